@@ -1,0 +1,42 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.gemlog</groupId>
+    <artifactId>gemlog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>gemlog-cli</artifactId>
+  <description>The gemlog command and the local cluster.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

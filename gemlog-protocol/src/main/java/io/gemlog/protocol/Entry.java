@@ -1,0 +1,29 @@
+package io.gemlog.protocol;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+
+/**
+ * One committed entry of a log.
+ *
+ * @param number the entry number, from 1
+ * @param timestampMillis the primary's clock when it accepted the append, in Unix milliseconds
+ * @param data the appended bytes
+ */
+public record Entry(long number, long timestampMillis, byte[] data) {
+  /** Flow control and response limits charge this much per entry, besides its data. */
+  public static final int OVERHEAD_BYTES = 32;
+
+  /** Returns what this entry counts against a credit or a response limit. */
+  public int getCostBytes() {
+    return data.length + OVERHEAD_BYTES;
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(number).writeLong(timestampMillis).writeBytes(data);
+  }
+
+  public static Entry readFrom(ByteReader reader) {
+    return new Entry(reader.readVarLong(), reader.readLong(), reader.readBytes());
+  }
+}

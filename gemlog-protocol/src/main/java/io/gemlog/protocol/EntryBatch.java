@@ -1,0 +1,67 @@
+package io.gemlog.protocol;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The payloads of one atomic append, kept encoded so that replication and storage copy one array.
+ *
+ * @param count the number of entries
+ * @param encoded each payload as a variable-length size followed by its bytes
+ */
+public record EntryBatch(int count, byte[] encoded) {
+  public static final EntryBatch EMPTY = new EntryBatch(0, new byte[0]);
+
+  /** Copies {@code payloads}, or throws {@link IllegalArgumentException} if a limit is exceeded. */
+  public static EntryBatch of(List<byte[]> payloads) {
+    Limits.checkLimit("batch entries", payloads.size(), Limits.MAX_BATCH_ENTRIES);
+    long payloadBytes = 0;
+    int prefixBytes = 0;
+    for (byte[] payload : payloads) {
+      Limits.checkLimit("entry bytes", payload.length, Limits.MAX_ENTRY_BYTES);
+      payloadBytes += payload.length;
+      prefixBytes += ByteWriter.getVarLongSize(payload.length);
+    }
+    Limits.checkLimit("batch bytes", payloadBytes, Limits.MAX_BATCH_BYTES);
+    ByteWriter writer = new ByteWriter((int) payloadBytes + prefixBytes);
+    for (byte[] payload : payloads) {
+      writer.writeBytes(payload);
+    }
+    return new EntryBatch(payloads.size(), writer.getArray());
+  }
+
+  /** Throws {@link IllegalArgumentException} if the batch is malformed or exceeds a limit. */
+  public void validate() {
+    Limits.checkLimit("batch entries", count, Limits.MAX_BATCH_ENTRIES);
+    ByteReader reader = new ByteReader(encoded);
+    long payloadBytes = 0;
+    for (int index = 0; index < count; index++) {
+      int size = reader.readVarInt();
+      Limits.checkLimit("entry bytes", size, Limits.MAX_ENTRY_BYTES);
+      reader.skipBytes(size);
+      payloadBytes += size;
+    }
+    Limits.checkLimit("batch bytes", payloadBytes, Limits.MAX_BATCH_BYTES);
+    reader.checkEnd();
+  }
+
+  /** Decodes the payloads as entries numbered from {@code firstEntryNumber}. */
+  public List<Entry> toEntries(long firstEntryNumber, long timestampMillis) {
+    ByteReader reader = new ByteReader(encoded);
+    List<Entry> entries = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      entries.add(new Entry(firstEntryNumber + index, timestampMillis, reader.readBytes()));
+    }
+    return entries;
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(count).writeBytes(encoded);
+  }
+
+  public static EntryBatch readFrom(ByteReader reader) {
+    return new EntryBatch(reader.readVarInt(), reader.readBytes());
+  }
+}

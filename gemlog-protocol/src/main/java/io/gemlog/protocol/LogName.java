@@ -1,0 +1,125 @@
+package io.gemlog.protocol;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of a log: 1 to 512 bytes of UTF-8 without control characters.
+ *
+ * <p>Names are ordered by unsigned hash, then by bytes, which makes a shard a contiguous range.
+ */
+public final class LogName implements Comparable<LogName> {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final byte[] bytes;
+  private final long hash;
+
+  private LogName(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = computeHash(bytes);
+  }
+
+  /** Returns the name for {@code text}, or throws {@link IllegalArgumentException}. */
+  public static LogName of(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    LogName name = new LogName(bytes);
+    name.validate();
+    // getBytes replaces an unpaired surrogate with '?', which would merge distinct names.
+    checkArgument(text.equals(name.toString()), "log name contains an unpaired surrogate");
+    return name;
+  }
+
+  /** Wraps {@code bytes} without copying or validating them. */
+  public static LogName wrap(byte[] bytes) {
+    return new LogName(bytes);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the bytes form a legal name. */
+  public void validate() {
+    checkArgument(bytes.length > 0, "log name is empty");
+    Limits.checkLimit("log name bytes", bytes.length, Limits.MAX_NAME_BYTES);
+    boolean ascii = true;
+    for (byte value : bytes) {
+      ascii &= value >= 0;
+      if ((value >= 0 && value < ' ') || value == 0x7f) {
+        throw new IllegalArgumentException(
+            String.format("log name contains control character U+%04X", value));
+      }
+    }
+    checkArgument(
+        ascii || Arrays.equals(bytes, toString().getBytes(UTF_8)), "log name is not valid UTF-8");
+  }
+
+  /** Returns the UTF-8 bytes, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public long getHash() {
+    return hash;
+  }
+
+  /** Returns the shard that holds this log in a cluster of {@code shardCount} shards. */
+  public int getShard(int shardCount) {
+    return (int) (((hash >>> 32) * shardCount) >>> 32);
+  }
+
+  /** This function is part of the wire and disk formats: it decides the shard and the key order. */
+  private static long computeHash(byte[] bytes) {
+    long hash = bytes.length * 0x9e3779b97f4a7c15L;
+    int offset = 0;
+    for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
+      hash = mixBits(hash ^ (long) LONGS.get(bytes, offset));
+    }
+    long remainder = 0;
+    for (; offset < bytes.length; offset++) {
+      remainder = remainder << 8 | (bytes[offset] & 0xff);
+    }
+    return mixBits(hash ^ remainder);
+  }
+
+  /** The SplitMix64 finalizer. */
+  private static long mixBits(long value) {
+    value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
+    return value ^ (value >>> 31);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeBytes(bytes);
+  }
+
+  public static LogName readFrom(ByteReader reader) {
+    return new LogName(reader.readBytes());
+  }
+
+  @Override
+  public int compareTo(LogName other) {
+    int order = Long.compareUnsigned(hash, other.hash);
+    return order != 0 ? order : Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LogName name && hash == name.hash && Arrays.equals(bytes, name.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, UTF_8);
+  }
+}

@@ -1,0 +1,83 @@
+package io.gemlog.protocol;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.LogChange;
+
+/** What a client asks to do to a log. */
+public sealed interface WriteOperation {
+  /**
+   * Returns the change that this operation makes to a log in {@code state}.
+   *
+   * @param timestampMillis the timestamp of any new entries
+   */
+  Change toChange(LogName name, LogState state, long timestampMillis);
+
+  void writeTo(ByteWriter writer);
+
+  static WriteOperation readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Append.TAG -> new Append(EntryBatch.readFrom(reader), LogProperties.readFrom(reader));
+      case Trim.TAG -> new Trim(reader.readVarLong());
+      case Delete.TAG -> new Delete();
+      default -> throw new MalformedDataException("unknown write operation tag=" + tag);
+    };
+  }
+
+  /** Appends zero or more entries and updates properties. It creates the log if necessary. */
+  record Append(EntryBatch entries, LogProperties propertyUpdates) implements WriteOperation {
+    private static final int TAG = 1;
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      return new LogChange.Append(
+          name, state.lastEntryNumber() + 1, timestampMillis, entries, propertyUpdates);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      entries.writeTo(writer.writeByte(TAG));
+      propertyUpdates.writeTo(writer);
+    }
+  }
+
+  /** Removes the existing entries numbered below {@code beforeEntryNumber}. */
+  record Trim(long beforeEntryNumber) implements WriteOperation {
+    private static final int TAG = 2;
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      long first = Math.min(beforeEntryNumber, state.lastEntryNumber() + 1);
+      return first <= state.firstEntryNumber()
+          ? Change.NONE
+          : new LogChange.Reset(
+              name, new LogState(true, first, state.lastEntryNumber(), state.properties()));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarLong(beforeEntryNumber);
+    }
+  }
+
+  /** Removes all entries and properties. The name keeps its last entry number. */
+  record Delete() implements WriteOperation {
+    private static final int TAG = 3;
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      long last = state.lastEntryNumber();
+      return state.exists()
+          ? new LogChange.Reset(name, new LogState(false, last + 1, last, LogProperties.EMPTY))
+          : Change.NONE;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+    }
+  }
+}

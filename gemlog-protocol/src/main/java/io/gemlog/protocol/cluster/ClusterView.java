@@ -1,0 +1,93 @@
+package io.gemlog.protocol.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published state of the configuration log as of one index. Controllers, servers and clients
+ * each keep one on their event loop, and any of them can bring another up to date.
+ */
+public final class ClusterView {
+  private record Versioned<T>(T value, long index) {}
+
+  private final SortedMap<Integer, Versioned<ServerInfo>> servers = new TreeMap<>();
+  private ShardConfiguration[] shards = new ShardConfiguration[0];
+  private long[] shardIndexes = new long[0];
+  private List<Address> controllers = List.of();
+  private long index;
+
+  public long getIndex() {
+    return index;
+  }
+
+  /** Returns the number of shards, which is 0 until the cluster is bootstrapped. */
+  public int getShardCount() {
+    return shards.length;
+  }
+
+  public ShardConfiguration getShard(int shard) {
+    return shards[shard];
+  }
+
+  public List<Address> getControllers() {
+    return controllers;
+  }
+
+  public @Nullable ServerInfo findServer(int serverId) {
+    Versioned<ServerInfo> server = servers.get(serverId);
+    return server == null ? null : server.value();
+  }
+
+  /** Returns a server that a shard configuration names. */
+  public ServerInfo getServer(int serverId) {
+    return requireNonNull(findServer(serverId), () -> "unknown serverId=" + serverId);
+  }
+
+  /** Returns all servers in id order. */
+  public List<ServerInfo> getServers() {
+    return servers.values().stream().map(Versioned::value).toList();
+  }
+
+  /** Applies {@code delta} and returns true, unless it is not newer or would leave a gap. */
+  public boolean applyDelta(ClusterDelta delta) {
+    if (delta.index() <= index || delta.afterIndex() > index) {
+      return false;
+    }
+    index = delta.index();
+    controllers = delta.controllers();
+    if (shards.length != delta.shardCount()) {
+      shards = new ShardConfiguration[delta.shardCount()];
+      shardIndexes = new long[delta.shardCount()];
+    }
+    for (ServerInfo server : delta.servers()) {
+      servers.put(server.id(), new Versioned<>(server, index));
+    }
+    for (ShardConfiguration configuration : delta.shards()) {
+      shards[configuration.shard()] = configuration;
+      shardIndexes[configuration.shard()] = index;
+    }
+    return true;
+  }
+
+  /** Returns a delta that brings a view at {@code afterIndex} or later up to this one. */
+  public ClusterDelta getDeltaAfter(long afterIndex) {
+    List<ServerInfo> changedServers =
+        servers.values().stream()
+            .filter(server -> server.index() > afterIndex)
+            .map(Versioned::value)
+            .toList();
+    List<ShardConfiguration> changedShards =
+        IntStream.range(0, shards.length)
+            .filter(shard -> shardIndexes[shard] > afterIndex)
+            .mapToObj(this::getShard)
+            .toList();
+    return new ClusterDelta(
+        afterIndex, index, shards.length, controllers, changedServers, changedShards);
+  }
+}

@@ -1,0 +1,17 @@
+package io.gemlog.protocol.cluster;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+
+/** Where a server listens, and the failure domains that it is in. */
+public record ServerLocation(Address address, String zone, String host) {
+  public void writeTo(ByteWriter writer) {
+    address.writeTo(writer);
+    writer.writeString(zone).writeString(host);
+  }
+
+  public static ServerLocation readFrom(ByteReader reader) {
+    return new ServerLocation(Address.readFrom(reader), reader.readString(), reader.readString());
+  }
+}

@@ -1,0 +1,140 @@
+package io.gemlog.protocol.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A growable output buffer. Fixed-width integers are little-endian; variable-length are LEB128. */
+public final class ByteWriter {
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] array;
+  private int size;
+
+  public ByteWriter(int initialCapacity) {
+    array = new byte[initialCapacity];
+  }
+
+  /** Returns the bytes that {@code encoder} writes. */
+  public static byte[] encode(Consumer<ByteWriter> encoder) {
+    ByteWriter writer = new ByteWriter(128);
+    encoder.accept(writer);
+    return Arrays.copyOf(writer.array, writer.size);
+  }
+
+  /** Returns the number of bytes that {@link #writeVarLong} writes for {@code value}. */
+  public static int getVarLongSize(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
+  /** Returns the backing array, valid up to {@link #getSize} and until the next write. */
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Discards everything after the first {@code newSize} bytes. */
+  public void truncate(int newSize) {
+    size = Objects.checkIndex(newSize, size + 1);
+  }
+
+  public ByteWriter writeByte(int value) {
+    ensureCapacity(1);
+    array[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  /** Writes the ordinal, so the order of the enum's constants is part of the format. */
+  @SuppressWarnings("EnumOrdinal")
+  public ByteWriter writeEnum(Enum<?> value) {
+    return writeByte(value.ordinal());
+  }
+
+  public ByteWriter writeInt(int value) {
+    ensureCapacity(Integer.BYTES);
+    setInt(size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  /** Overwrites the four bytes at {@code offset}. */
+  public void setInt(int offset, int value) {
+    INTS.set(array, offset, value);
+  }
+
+  public ByteWriter writeLong(long value) {
+    ensureCapacity(Long.BYTES);
+    LONGS.set(array, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** Writes a non-negative {@code value} in 1 to 9 bytes. */
+  public ByteWriter writeVarLong(long value) {
+    ensureCapacity(getVarLongSize(value));
+    byte[] target = array;
+    int offset = size;
+    for (; (value & ~0x7fL) != 0; value >>>= 7) {
+      target[offset++] = (byte) (value | 0x80);
+    }
+    target[offset] = (byte) value;
+    size = offset + 1;
+    return this;
+  }
+
+  /** Writes the length of {@code bytes}, then the bytes. */
+  public ByteWriter writeBytes(byte[] bytes) {
+    return writeVarLong(bytes.length).writeRawBytes(bytes, 0, bytes.length);
+  }
+
+  public ByteWriter writeRawBytes(byte[] bytes, int offset, int length) {
+    ensureCapacity(length);
+    System.arraycopy(bytes, offset, array, size, length);
+    size += length;
+    return this;
+  }
+
+  public ByteWriter writeString(String text) {
+    return writeBytes(text.getBytes(UTF_8));
+  }
+
+  public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<T, ByteWriter> encoder) {
+    writeVarLong(elements.size());
+    for (T element : elements) {
+      encoder.accept(element, this);
+    }
+    return this;
+  }
+
+  public <T> ByteWriter writeNullable(@Nullable T value, BiConsumer<T, ByteWriter> encoder) {
+    writeBoolean(value != null);
+    if (value != null) {
+      encoder.accept(value, this);
+    }
+    return this;
+  }
+
+  private void ensureCapacity(int additionalBytes) {
+    if (additionalBytes > array.length - size) {
+      array = Arrays.copyOf(array, Math.max(size + additionalBytes, array.length * 2));
+    }
+  }
+}

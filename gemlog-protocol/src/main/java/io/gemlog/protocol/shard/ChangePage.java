@@ -1,0 +1,20 @@
+package io.gemlog.protocol.shard;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * The first changes of a {@link ChangeRange}, in key order.
+ *
+ * @param last whether the range has no further change; otherwise {@code changes} is not empty
+ */
+public record ChangePage(List<StoredChange> changes, boolean last) {
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(changes, StoredChange::writeTo).writeBoolean(last);
+  }
+
+  public static ChangePage readFrom(ByteReader reader) {
+    return new ChangePage(reader.readList(StoredChange::readFrom), reader.readBoolean());
+  }
+}

@@ -1,0 +1,36 @@
+package io.gemlog.protocol.shard;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the stored changes of a shard with a sequence in {@code (afterSequence, throughSequence]}
+ * and a key in {@code (afterKey, throughKey]}. A null key leaves that end unbounded.
+ */
+public record ChangeRange(
+    long afterSequence,
+    long throughSequence,
+    @Nullable ChangeKey afterKey,
+    @Nullable ChangeKey throughKey) {
+
+  /** Returns the part of this range that follows {@code key}. */
+  public ChangeRange resumeAfter(ChangeKey key) {
+    return new ChangeRange(afterSequence, throughSequence, key, throughKey);
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(afterSequence).writeVarLong(throughSequence);
+    writer
+        .writeNullable(afterKey, ChangeKey::writeTo)
+        .writeNullable(throughKey, ChangeKey::writeTo);
+  }
+
+  public static ChangeRange readFrom(ByteReader reader) {
+    return new ChangeRange(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readNullable(ChangeKey::readFrom),
+        reader.readNullable(ChangeKey::readFrom));
+  }
+}

@@ -1,0 +1,30 @@
+package io.gemlog.runtime;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.Message;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Connections and datagrams of one {@link EventLoop}, on which every callback runs. */
+public interface Network {
+  /** Starts to connect. Messages sent before the connection opens are queued. */
+  Connection connect(Address address, ConnectionHandler handler);
+
+  /**
+   * Accepts connections, asking {@code acceptor} for the handler of each.
+   *
+   * @throws IOException if the port is in use
+   */
+  void listen(Address address, Function<Connection, ConnectionHandler> acceptor) throws IOException;
+
+  /**
+   * Binds the UDP port, and drops malformed datagrams.
+   *
+   * @throws IOException if the port is in use
+   */
+  void listenForDatagrams(Address address, Consumer<Message> receiver) throws IOException;
+
+  /** Sends from the bound UDP port. A datagram may be lost, duplicated or reordered. */
+  void sendDatagram(Address address, Message message);
+}

@@ -1,0 +1,23 @@
+package io.gemlog.runtime;
+
+import java.io.IOException;
+
+/** A running data server or controller. */
+public interface Node {
+  /**
+   * Makes the node's state durable and marks the shutdown as clean. Only the event loop may call
+   * this. After {@code onStopped} has run, the process may exit.
+   */
+  void stop(Runnable onStopped);
+
+  /** Starts one kind of node. */
+  @FunctionalInterface
+  interface Factory {
+    /**
+     * Recovers the disk and starts to listen. It runs on the event loop, and may block it.
+     *
+     * @throws IOException with a message for the operator, if the disk or the port is unusable
+     */
+    Node start(NodeContext context) throws IOException;
+  }
+}

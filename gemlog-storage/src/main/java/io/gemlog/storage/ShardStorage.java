@@ -1,0 +1,119 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.protocol.shard.StoredChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: committed state, followed by a suffix of uncommitted records.
+ *
+ * <p>Queries see committed state only. A restart may move the commit point back, turning committed
+ * records into uncommitted ones again, but it keeps every record through the durable sequence.
+ */
+public interface ShardStorage {
+  /** Receives the result of a query on the event loop; at once, if memory suffices to answer it. */
+  interface Callback<T> {
+    void onResult(T result);
+
+    /** The data is damaged, or the shard was dropped meanwhile. */
+    void onUnavailable(String reason);
+  }
+
+  /**
+   * A transfer in progress, which survives restarts.
+   *
+   * @param remaining the changes still to be fetched
+   */
+  record Transfer(ShardSnapshot snapshot, ChangeRange remaining) {}
+
+  long getCommitSequence();
+
+  long getLastSequence();
+
+  /** Returns the highest sequence through which the current records survive a power loss. */
+  long getDurableSequence();
+
+  /** Returns the position of {@code sequence}, from the commit sequence through the last one. */
+  Position getPosition(long sequence);
+
+  /** Returns the uncommitted record at {@code sequence}. */
+  ShardRecord getRecord(long sequence);
+
+  /** Adds {@code record}, whose sequence must follow the last one, to the suffix. */
+  void appendRecord(ShardRecord record);
+
+  /** Discards the uncommitted records above {@code sequence}, and lowers the durable sequence. */
+  void truncateAfter(long sequence);
+
+  /**
+   * Commits and returns the first uncommitted record, which need not be durable here yet. It
+   * updates the sessions and, unless a transfer has already supplied the change, the log.
+   */
+  ShardRecord commitNextRecord();
+
+  /** Returns the committed sessions, which the caller must not modify. */
+  ClientSessions getSessions();
+
+  /** Returns the state of a log without reading the disk. */
+  LogState getLogState(LogName name);
+
+  /**
+   * Reads the entries from {@code fromEntryNumber} through {@code throughEntryNumber}, all of which
+   * exist now. The result ends early with the entry at which its cost reaches {@code maxBytes}. A
+   * later trim or delete does not affect it.
+   */
+  void readEntries(
+      LogName name,
+      long fromEntryNumber,
+      long throughEntryNumber,
+      int maxBytes,
+      Callback<List<Entry>> callback);
+
+  /**
+   * Lists, in order, the first {@code maxNames} existing logs with {@code prefix} after {@code
+   * afterName}.
+   */
+  void listLogs(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);
+
+  /**
+   * Reads the first changes of {@code range}, which ends at or below the commit sequence, until
+   * they reach {@code maxBytes}. Changes that a committed reset has made obsolete may be missing.
+   */
+  void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback);
+
+  /** Returns the commit position and the sessions at it. */
+  ShardSnapshot takeSnapshot();
+
+  /**
+   * Starts a transfer to {@code snapshot}, which is ahead of the commit point, replacing any other.
+   */
+  void beginTransfer(ShardSnapshot snapshot);
+
+  /**
+   * Returns the transfer in progress, or null. It lapses if the commit point reaches its snapshot.
+   */
+  @Nullable Transfer getTransfer();
+
+  /**
+   * Stores the next page of the transfer, skipping the changes that a log already has.
+   *
+   * <p>The last page moves the commit point to the snapshot and installs its sessions. The records
+   * after that point are kept if the suffix holds the snapshot's position, and discarded otherwise.
+   */
+  void addTransferPage(ChangePage page);
+
+  /** Returns the ranges that failed their checksum and are not yet repaired. */
+  List<ChangeRange> getDamagedRanges();
+
+  /** Replaces a damaged {@code range} with all of another replica's {@code changes} in it. */
+  void repairRange(ChangeRange range, List<StoredChange> changes);
+}

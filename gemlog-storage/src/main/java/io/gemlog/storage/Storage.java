@@ -1,0 +1,63 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.runtime.NodeFailureException;
+import java.util.List;
+
+/**
+ * The durable state of one data server. Only its event loop may call it, and no call blocks.
+ *
+ * <p>Changes to all shards go through one write-ahead log, and become durable in the order in which
+ * they were made: a crash keeps a prefix. A sync starts by itself after the current batch of input.
+ * A failed write or sync is never retried; it stops the node with a {@link NodeFailureException}.
+ */
+public interface Storage {
+  /** Receives events on the event loop, never from within a call on the storage. */
+  interface Listener {
+    /** The durable sequence of {@code shard} has risen. */
+    void onShardDurable(int shard);
+
+    /** Stored changes failed their checksum: see {@link ShardStorage#getDamagedRanges}. */
+    void onShardDamaged(int shard);
+  }
+
+  void setListener(Listener listener);
+
+  /** Returns what recovery found. Everything that it found has been synced. */
+  DiskState getRecoveredState();
+
+  /** Writes the incarnation, which also clears the clean-shutdown and damaged marks. */
+  void writeIncarnation(long incarnation);
+
+  /** Returns the storage of {@code shard}, which is empty if the server holds nothing of it. */
+  ShardStorage openShard(int shard);
+
+  /** Returns the shards that were recovered or opened, and not dropped. */
+  List<Integer> getShards();
+
+  /** Deletes everything of {@code shard}. Its {@link ShardStorage} must not be used again. */
+  void dropShard(int shard);
+
+  /** Runs {@code callback} after a sync, begun after this call, that covers all earlier changes. */
+  void sync(Runnable callback);
+
+  /**
+   * Returns the durable end of the write-ahead log, comparable to {@link DiskState#logPosition}.
+   */
+  long getDurableLogPosition();
+
+  /** Returns how long the write and sync in progress have taken so far, or 0 if there is none. */
+  long getStallNanos();
+
+  /** Returns a moving average of the time that recent syncs took. */
+  long getSyncLatencyNanos();
+
+  /**
+   * Returns whether flushing has fallen behind. The caller then adds no avoidable work. If it falls
+   * further behind, the storage delays syncs, which slows the primaries that feed it.
+   */
+  boolean isOverloaded();
+
+  /** Syncs, marks the shutdown as clean, then runs {@code onClosed}. No change may follow. */
+  void close(Runnable onClosed);
+}
