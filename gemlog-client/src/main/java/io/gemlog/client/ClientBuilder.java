@@ -1,0 +1,112 @@
+package io.gemlog.client;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+
+/** Configures a {@link GemlogClient}. Start with {@link GemlogClient#builder}. */
+public final class ClientBuilder {
+  private final List<Address> bootstrapAddresses;
+  private String clusterId = "";
+  private String token = "";
+  private Duration timeout = Duration.ofSeconds(10);
+  private int maxPendingRequests = 250_000;
+  private long maxPendingBytes = 128 << 20;
+  private int maxResultBytes = 128 << 20;
+  private int maxSubscriptions = 250_000;
+  private int subscriptionBufferBytes = 256 << 10;
+
+  ClientBuilder(List<Address> bootstrapAddresses) {
+    checkArgument(!bootstrapAddresses.isEmpty(), "bootstrapAddresses is empty");
+    this.bootstrapAddresses = List.copyOf(bootstrapAddresses);
+  }
+
+  /** Accepts only this cluster. By default the client keeps to the first cluster that answers. */
+  public ClientBuilder clusterId(String clusterId) {
+    this.clusterId = clusterId;
+    return this;
+  }
+
+  /** Sets the access token. By default there is none. */
+  public ClientBuilder token(String token) {
+    this.token = token;
+    return this;
+  }
+
+  /** Sets how long a request may take, retries included. The default is 10 s. */
+  public ClientBuilder timeout(Duration timeout) {
+    this.timeout = timeout;
+    return this;
+  }
+
+  /** Rejects a request while this many are incomplete. The default is 250,000. */
+  public ClientBuilder maxPendingRequests(int maxPendingRequests) {
+    checkPositive("maxPendingRequests", maxPendingRequests);
+    this.maxPendingRequests = maxPendingRequests;
+    return this;
+  }
+
+  /** Rejects a write that takes the incomplete ones above this size. The default is 128 MiB. */
+  public ClientBuilder maxPendingBytes(long maxPendingBytes) {
+    checkPositive("maxPendingBytes", maxPendingBytes);
+    this.maxPendingBytes = maxPendingBytes;
+    return this;
+  }
+
+  /** Limits the result of one read or listing. The default is 128 MiB. */
+  public ClientBuilder maxResultBytes(int maxResultBytes) {
+    checkPositive("maxResultBytes", maxResultBytes);
+    this.maxResultBytes = maxResultBytes;
+    return this;
+  }
+
+  /** Rejects a subscription while this many are open. The default is 250,000. */
+  public ClientBuilder maxSubscriptions(int maxSubscriptions) {
+    checkPositive("maxSubscriptions", maxSubscriptions);
+    this.maxSubscriptions = maxSubscriptions;
+    return this;
+  }
+
+  /**
+   * Sets how far a subscription receives ahead of its subscriber's demand, plus at most one entry.
+   * The default is 256 KiB. A subscriber that keeps up uses none of it.
+   */
+  public ClientBuilder subscriptionBufferBytes(int subscriptionBufferBytes) {
+    checkPositive("subscriptionBufferBytes", subscriptionBufferBytes);
+    this.subscriptionBufferBytes = subscriptionBufferBytes;
+    return this;
+  }
+
+  /** Creates a client with a thread of its own. It connects at its first request. */
+  public GemlogClient build() {
+    throw new UnsupportedOperationException();
+  }
+
+  /**
+   * Creates a client on the caller's event loop, for a simulation or for use inside a server.
+   * Closing the client leaves the loop running.
+   */
+  public GemlogClient build(EventLoop loop, Network network) {
+    throw new UnsupportedOperationException(timeout + " " + toOptions());
+  }
+
+  private ClientOptions toOptions() {
+    return new ClientOptions(
+        bootstrapAddresses,
+        clusterId,
+        token,
+        maxPendingRequests,
+        maxPendingBytes,
+        maxResultBytes,
+        maxSubscriptions,
+        subscriptionBufferBytes);
+  }
+
+  private static void checkPositive(String parameter, long value) {
+    checkArgument(value > 0, "%s=%d is not positive", parameter, value);
+  }
+}

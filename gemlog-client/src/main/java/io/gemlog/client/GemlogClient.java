@@ -1,0 +1,156 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+
+/**
+ * An asynchronous client of one Gemlog cluster. It is thread-safe, and one instance serves any
+ * number of logs and subscriptions.
+ *
+ * <pre>{@code
+ * try (GemlogClient client = GemlogClient.builder("127.0.0.1:7400").build()) {
+ *   long number = client.append("doc/7", edit).join().lastEntryNumber();
+ *   List<Entry> entries = client.read("doc/7", 1, 100).join().entries();
+ * }
+ * }</pre>
+ *
+ * <p><b>Outcomes.</b> The future of a write completes normally only once the write is durable.
+ * Otherwise it fails with a {@link ConflictException}, a {@link RejectedException} or an {@link
+ * OutcomeUnknownException}. Reads fail only with {@link RejectedException}. The client retries
+ * through failovers until the timeout, and a write takes effect at most once. An invalid argument
+ * or a full buffer yields a future that has already failed. Cancelling a future does not cancel its
+ * request.
+ *
+ * <p><b>Order.</b> Writes to one log take effect in the order of the calls, so the caller need not
+ * wait for one before it starts the next. Their futures may complete in another order.
+ *
+ * <p><b>Threads.</b> Futures complete, and subscribers are called, on the client's event loop. A
+ * callback must not block: use the {@code Async} methods of {@link CompletableFuture} for slow
+ * work. Waiting on the loop for one of the client's futures throws {@link IllegalStateException}.
+ */
+public interface GemlogClient extends AutoCloseable {
+  /**
+   * Starts to configure a client from a comma-separated list of data servers' {@code HOST:PORT}.
+   */
+  static ClientBuilder builder(String bootstrapAddresses) {
+    return builder(Address.parseList(bootstrapAddresses));
+  }
+
+  /** Starts to configure a client that learns the cluster from any of these data servers. */
+  static ClientBuilder builder(List<Address> bootstrapAddresses) {
+    return new ClientBuilder(bootstrapAddresses);
+  }
+
+  /** Appends one entry, and creates the log if necessary. The client copies {@code data}. */
+  default CompletableFuture<Acknowledgment> append(String log, byte[] data) {
+    return appendBatch(log, List.of(data));
+  }
+
+  /** Appends consecutive entries atomically. */
+  default CompletableFuture<Acknowledgment> appendBatch(String log, List<byte[]> entries) {
+    return appendBatchIf(log, WriteCondition.NONE, entries, LogProperties.EMPTY);
+  }
+
+  /**
+   * Appends one entry if the log's last entry number is {@code expectedLastEntryNumber}, which is 0
+   * for a log that was never written.
+   *
+   * <p>If this append continues an incomplete conditional append of this client, it takes effect
+   * only if that one does, even if a rival's entry makes the condition true.
+   */
+  default CompletableFuture<Acknowledgment> appendIf(
+      String log, long expectedLastEntryNumber, byte[] data) {
+    return appendBatchIf(log, expectedLastEntryNumber, List.of(data));
+  }
+
+  /** Appends consecutive entries atomically, under the condition of {@link #appendIf}. */
+  default CompletableFuture<Acknowledgment> appendBatchIf(
+      String log, long expectedLastEntryNumber, List<byte[]> entries) {
+    if (expectedLastEntryNumber < 0) {
+      return RejectedException.createInvalidFuture(
+          "expectedLastEntryNumber=" + expectedLastEntryNumber + " is negative");
+    }
+    return appendBatchIf(
+        log,
+        WriteCondition.ofLastEntryNumber(expectedLastEntryNumber),
+        entries,
+        LogProperties.EMPTY);
+  }
+
+  /** Appends zero or more entries and updates properties, atomically, if the condition holds. */
+  CompletableFuture<Acknowledgment> appendBatchIf(
+      String log, WriteCondition condition, List<byte[]> entries, LogProperties propertyUpdates);
+
+  /** Removes the entries numbered below {@code beforeEntryNumber}. */
+  default CompletableFuture<Acknowledgment> trim(String log, long beforeEntryNumber) {
+    return trimIf(log, WriteCondition.NONE, beforeEntryNumber);
+  }
+
+  /** Trims like {@link #trim} if the condition holds. */
+  CompletableFuture<Acknowledgment> trimIf(
+      String log, WriteCondition condition, long beforeEntryNumber);
+
+  /** Removes all entries and properties. A later append continues from the last entry number. */
+  default CompletableFuture<Acknowledgment> delete(String log) {
+    return deleteIf(log, WriteCondition.NONE);
+  }
+
+  /** Deletes like {@link #delete} if the condition holds. */
+  CompletableFuture<Acknowledgment> deleteIf(String log, WriteCondition condition);
+
+  /** Returns the last entry number, which is 0 for a log that was never written. Linearizable. */
+  default CompletableFuture<Long> getLastEntryNumber(String log) {
+    return readLast(log, 0).thenApply(slice -> slice.state().lastEntryNumber());
+  }
+
+  /** Returns the state of a log, with its properties. Linearizable. */
+  CompletableFuture<LogState> getState(String log);
+
+  /**
+   * Reads up to {@code maxEntries} entries from {@code fromEntryNumber} (at least 1), or from the
+   * first that is not trimmed if that is higher. Linearizable. The result ends early once it
+   * reaches {@link ClientBuilder#maxResultBytes}; see {@link LogSlice#isAtEnd}.
+   */
+  CompletableFuture<LogSlice> read(String log, long fromEntryNumber, int maxEntries);
+
+  /** Reads the last {@code maxEntries} entries, in ascending order, like {@link #read}. */
+  CompletableFuture<LogSlice> readLast(String log, int maxEntries);
+
+  /**
+   * Returns a publisher that gives each subscriber the entries from {@code fromEntryNumber} (at
+   * least 1), in order and without gaps, as they commit. Neither the log nor the entry need exist.
+   *
+   * <p>A subscription survives failovers and has no timeout. It ends when it is cancelled, or with
+   * {@code onError}: a {@link TrimmedException} if its next entry is gone, otherwise a {@link
+   * RejectedException}, as when the client closes. It never calls {@code onComplete}.
+   */
+  Flow.Publisher<Entry> subscribe(String log, long fromEntryNumber);
+
+  /**
+   * Returns the sorted names of the existing logs that start with {@code prefix}. It scans every
+   * shard, and is not atomic. It is rejected if the names exceed {@link
+   * ClientBuilder#maxResultBytes}.
+   */
+  CompletableFuture<List<String>> list(String prefix);
+
+  /**
+   * Returns a handle on this client whose requests have another timeout. It shares connections,
+   * buffers and write order, and closing either closes both.
+   */
+  GemlogClient withTimeout(Duration timeout);
+
+  /**
+   * Closes the connections without waiting for answers. An incomplete write that may have reached a
+   * server fails with {@link OutcomeUnknownException}, everything else with {@link
+   * RejectedException}.
+   */
+  @Override
+  void close();
+}

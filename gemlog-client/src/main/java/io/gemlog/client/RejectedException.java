@@ -1,0 +1,43 @@
+package io.gemlog.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The request had no effect and never will, so it is safe to repeat. */
+public final class RejectedException extends GemlogException {
+  private static final long serialVersionUID = 1;
+
+  /** Why a request was rejected. */
+  public enum Reason {
+    /** An argument is malformed or exceeds a limit. */
+    INVALID,
+    /** The client holds too many incomplete requests, bytes or subscriptions. */
+    BUFFER_FULL,
+    /** The timeout passed. The message names the last obstacle. */
+    TIMEOUT,
+    /** The token does not permit the request. */
+    FORBIDDEN,
+    /** A salvage has closed the log's shard to writes. */
+    SEALED,
+    /** An earlier write of the same pipeline timed out or was refused. */
+    PREDECESSOR_FAILED,
+    /** The servers refuse this client, or broke the protocol. */
+    INCOMPATIBLE,
+    /** The client is closed. */
+    CLOSED
+  }
+
+  private final Reason reason;
+
+  public RejectedException(Reason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  static <T> CompletableFuture<T> createInvalidFuture(String message) {
+    return CompletableFuture.failedFuture(new RejectedException(Reason.INVALID, message));
+  }
+}
