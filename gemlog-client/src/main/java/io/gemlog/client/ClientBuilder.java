@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Configures a {@link GemlogClient}. Start with {@link GemlogClient#builder}. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class ClientBuilder {
   private final List<Address> bootstrapAddresses;
   private String clusterId = "";
