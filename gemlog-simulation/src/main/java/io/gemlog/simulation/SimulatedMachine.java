@@ -1,0 +1,117 @@
+package io.gemlog.simulation;
+
+import static io.gemlog.protocol.Checks.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.runtime.Node;
+import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a clock, a disk and at most one running process. */
+public final class SimulatedMachine {
+  private final Simulation simulation;
+  private final String name;
+  private final int index;
+  private final SplittableRandom random;
+  private final SimulatedClock clock;
+  private final SimulatedDisk disk;
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+  private boolean powered = true;
+
+  SimulatedMachine(Simulation simulation, String name, int index, SplittableRandom random) {
+    this.simulation = simulation;
+    this.name = name;
+    this.index = index;
+    this.random = random;
+    this.clock = new SimulatedClock(simulation, random.nextLong(1L << random.nextInt(50)));
+    this.disk = new SimulatedDisk(simulation, random.split());
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the process that was started last, which may have ended. */
+  public SimulatedProcess getProcess() {
+    return requireNonNull(process, "no process has been started");
+  }
+
+  public boolean isRunning() {
+    return process != null && process.isRunning();
+  }
+
+  /** Restores power if necessary, and starts a process that has no code yet. */
+  public SimulatedProcess startProcess() {
+    checkState(!isRunning(), "a process is already running on %s", name);
+    if (!powered) {
+      powered = true;
+      simulation.getNetwork().retransmitBlockedFrames();
+    }
+    node = null;
+    process = new SimulatedProcess(simulation, this, random.split());
+    return process;
+  }
+
+  /**
+   * Starts a process and runs {@code factory} on it now. An {@link IOException} from the factory
+   * ends the process, and is the cause of its {@link SimulatedProcess#getFailure}.
+   */
+  public SimulatedProcess startNode(Node.Factory factory, Settings settings) {
+    SimulatedProcess started = startProcess();
+    started.runNow(
+        () -> {
+          try {
+            node = factory.start(started.createContext(settings));
+          } catch (IOException e) {
+            throw new NodeFailureException("cannot start", e);
+          }
+        });
+    return started;
+  }
+
+  /** Asks the running node to shut down cleanly. The process ends when the node has done so. */
+  public void stopNode() {
+    Node stoppingNode = requireNonNull(node, "no node has been started");
+    SimulatedProcess stoppingProcess = getProcess();
+    stoppingProcess.execute(() -> stoppingNode.stop(stoppingProcess::exit));
+  }
+
+  /** Kills the process, if any. Its connections close, and unsynced writes stay in the cache. */
+  public void crash() {
+    if (process != null) {
+      process.kill();
+    }
+  }
+
+  /** Kills the process silently, and drops or tears unsynced writes. The next start ends this. */
+  public void losePower() {
+    powered = false;
+    crash();
+    disk.losePower();
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
