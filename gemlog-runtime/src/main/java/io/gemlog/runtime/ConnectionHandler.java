@@ -6,7 +6,11 @@ import io.gemlog.protocol.message.Message;
 public interface ConnectionHandler {
   void onMessage(Message message);
 
-  /** The queued bytes have dropped to zero after a write that the socket did not accept whole. */
+  /**
+   * The socket has accepted a backlog: output that it did not accept at once, or 64 KiB or more
+   * sent in one loop iteration. A sender that pauses on {@link Connection#getQueuedBytes} resumes
+   * here.
+   */
   default void onDrained() {}
 
   /**

@@ -1,0 +1,50 @@
+package io.gemlog.runtime;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A file of a {@link LocalDisk}. Interrupting a thread during a call closes the file. */
+record LocalDiskFile(Path path, FileChannel channel) implements DiskFile {
+  @Override
+  public void read(long offset, ByteBuffer target) throws IOException {
+    int length = target.remaining();
+    while (target.hasRemaining()) {
+      if (channel.read(target, offset + length - target.remaining()) < 0) {
+        throw new EOFException(
+            "read of offset=%d length=%d exceeds size=%d of file=%s"
+                .formatted(offset, length, channel.size(), path));
+      }
+    }
+  }
+
+  @Override
+  public void write(long offset, ByteBuffer source) throws IOException {
+    for (long position = offset; source.hasRemaining(); ) {
+      position += channel.write(source, position);
+    }
+  }
+
+  /** Calls fdatasync, which also covers the size. */
+  @Override
+  public void sync() throws IOException {
+    channel.force(/* metaData= */ false);
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return channel.size();
+  }
+
+  @Override
+  public void truncate(long size) throws IOException {
+    channel.truncate(size);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

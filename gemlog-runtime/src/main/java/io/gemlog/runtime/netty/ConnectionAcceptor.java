@@ -1,0 +1,56 @@
+package io.gemlog.runtime.netty;
+
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the channels that a listener accepts into connections. It runs on the loop. */
+final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionAcceptor.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final LoopThread loop;
+  private final Sockets sockets;
+  private final FrameBuffers buffers;
+  private final Function<Connection, ConnectionHandler> handlerFactory;
+
+  ConnectionAcceptor(
+      LoopThread loop,
+      Sockets sockets,
+      FrameBuffers buffers,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    this.loop = loop;
+    this.sockets = sockets;
+    this.buffers = buffers;
+    this.handlerFactory = handlerFactory;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    NettyConnection connection = new NettyConnection(loop, buffers);
+    if (connection.accept(sockets, (Channel) accepted)) {
+      loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
+    }
+  }
+
+  /** Usually the process is out of file descriptors, and an immediate retry would spin. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    ChannelConfig config = context.channel().config();
+    if (config.isAutoRead()) {
+      LOG.warn(
+          "cannot accept a connection on address={}: {}",
+          context.channel().localAddress(),
+          Sockets.describeError(cause));
+      config.setAutoRead(false);
+      loop.schedule(RETRY_DELAY_NANOS, () -> config.setAutoRead(true));
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.gemlog.runtime.netty;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.MalformedDataException;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into the payloads of its {@link Frames}. It holds memory only during a frame
+ * that spans reads, in proportion to the bytes received, whatever the length field says.
+ */
+final class FrameParser {
+  private static final int GROWTH_FACTOR = 4;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final byte[] decodeArray;
+  private long header;
+  private int headerBytes;
+  private byte[] partialPayload = EMPTY;
+  private int partialPayloadBytes;
+
+  /** The parser may overwrite {@code decodeArray} during any call to {@link #readPayload}. */
+  FrameParser(byte[] decodeArray) {
+    this.decodeArray = decodeArray;
+  }
+
+  /**
+   * Returns the next verified payload, or null after it has consumed all of {@code input}.
+   *
+   * @throws MalformedDataException if the length or the checksum is invalid
+   */
+  @Nullable ByteReader readPayload(ByteBuf input) {
+    for (; headerBytes < Frames.HEADER_BYTES; headerBytes++) {
+      if (!input.isReadable()) {
+        return null;
+      }
+      header = header >>> Byte.SIZE | (long) input.readByte() << (Long.SIZE - Byte.SIZE);
+    }
+    int length = getPayloadLength();
+    if (partialPayloadBytes == 0 && length <= Math.min(input.readableBytes(), decodeArray.length)) {
+      input.readBytes(decodeArray, 0, length);
+      return completeFrame(decodeArray, length);
+    }
+    appendToPartialPayload(input, length);
+    return partialPayloadBytes < length ? null : completeFrame(partialPayload, length);
+  }
+
+  private int getPayloadLength() {
+    long length = header & 0xffff_ffffL;
+    if (length > Limits.MAX_FRAME_BYTES) {
+      throw new MalformedDataException(
+          "frame bytes=" + length + " exceeds the limit of " + Limits.MAX_FRAME_BYTES);
+    }
+    return (int) length;
+  }
+
+  private void appendToPartialPayload(ByteBuf input, int length) {
+    int count = Math.min(input.readableBytes(), length - partialPayloadBytes);
+    int newSize = partialPayloadBytes + count;
+    if (newSize > partialPayload.length) {
+      partialPayload = Arrays.copyOf(partialPayload, Math.min(length, newSize * GROWTH_FACTOR));
+    }
+    input.readBytes(partialPayload, partialPayloadBytes, count);
+    partialPayloadBytes = newSize;
+  }
+
+  private ByteReader completeFrame(byte[] payload, int length) {
+    headerBytes = 0;
+    partialPayload = EMPTY;
+    partialPayloadBytes = 0;
+    int expectedChecksum = (int) (header >>> Integer.SIZE);
+    int checksum = Frames.computeChecksum(payload, 0, length);
+    if (checksum != expectedChecksum) {
+      throw new MalformedDataException(
+          "frame checksum=%08x does not match expectedChecksum=%08x"
+              .formatted(checksum, expectedChecksum));
+    }
+    return new ByteReader(payload, 0, length);
+  }
+}

@@ -1,0 +1,198 @@
+package io.gemlog.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of a {@link NettyRuntime}. One iteration reads the ready sockets, runs the due timers,
+ * runs the submitted tasks, and then flushes each connection that has output.
+ */
+final class LoopThread {
+  /** A longer chain of tasks that submit tasks resumes in the next iteration, after I/O. */
+  private static final int MAX_TASK_GENERATIONS = 16;
+
+  private final Thread thread;
+  private final ManualIoEventLoop nettyLoop;
+  private final Consumer<Throwable> failureHandler;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private boolean closeRequested;
+  private volatile boolean stopped;
+
+  private final Object externalTasksLock = new Object();
+  private List<Runnable> externalTasks = new ArrayList<>();
+  private List<Runnable> spareTaskList = new ArrayList<>();
+
+  LoopThread(String name, Transport transport, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    // Netty's buffer pool has a thread-local cache only on this kind of thread.
+    thread = new FastThreadLocalThread(this::runUntilStopped, name);
+    thread.setDaemon(true);
+    nettyLoop = new ManualIoEventLoop(thread, transport.createIoHandlerFactory());
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  boolean isCurrentThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  void checkCurrentThread() {
+    if (!isCurrentThread()) {
+      throw new IllegalStateException(
+          "called from thread=%s instead of the event loop thread=%s"
+              .formatted(Thread.currentThread().getName(), thread.getName()));
+    }
+  }
+
+  /** Returns whether tasks and handlers must no longer run. */
+  boolean isStopped() {
+    return stopped;
+  }
+
+  /** Registers {@code channel}, which completes before this returns. */
+  ChannelFuture registerChannel(Channel channel) {
+    ChannelPromise registration = channel.newPromise();
+    channel.unsafe().register(nettyLoop, registration);
+    return registration;
+  }
+
+  /** Any thread may call this. */
+  void execute(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    if (isCurrentThread()) {
+      tasks.add(task);
+      return;
+    }
+    boolean first;
+    synchronized (externalTasksLock) {
+      first = externalTasks.isEmpty();
+      externalTasks.add(task);
+    }
+    if (first) {
+      wakeUp();
+    }
+  }
+
+  void schedule(long delayNanos, Runnable task) {
+    checkCurrentThread();
+    nettyLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs {@code flush} after the tasks of this iteration. */
+  void requestFlush(Runnable flush) {
+    flushes.add(flush);
+  }
+
+  /** Runs node code from a Netty callback, where an exception would otherwise only be logged. */
+  void runGuarded(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable cause) {
+      fail(cause);
+    }
+  }
+
+  /** Any thread may call this. */
+  void fail(Throwable cause) {
+    failure.compareAndSet(null, cause);
+    stopped = true;
+    wakeUp();
+  }
+
+  /** Any thread may call this. */
+  void close() {
+    execute(() -> closeRequested = true);
+    if (!isCurrentThread()) {
+      termination.join();
+    }
+  }
+
+  private void wakeUp() {
+    try {
+      nettyLoop.execute(() -> {});
+    } catch (RejectedExecutionException terminated) {
+      // The loop has ended, so there is nothing to wake up.
+    }
+  }
+
+  private void runUntilStopped() {
+    try {
+      while (!stopped && !closeRequested) {
+        runIteration();
+      }
+    } catch (Throwable cause) {
+      fail(cause);
+    }
+    stopped = true;
+    try {
+      closeChannels();
+    } finally {
+      termination.complete(true);
+      Throwable cause = failure.get();
+      if (cause != null) {
+        failureHandler.accept(cause);
+      }
+    }
+  }
+
+  private void runIteration() {
+    if (tasks.isEmpty()) {
+      nettyLoop.run(/* waitNanos= */ 0); // Blocks until there is I/O, a timer or a wake-up.
+    } else {
+      nettyLoop.runNow();
+    }
+    takeExternalTasks();
+    for (int generation = 0; generation < MAX_TASK_GENERATIONS && !tasks.isEmpty(); generation++) {
+      for (int taskCount = tasks.size(); taskCount > 0 && !stopped; taskCount--) {
+        tasks.remove().run();
+      }
+    }
+    while (!flushes.isEmpty() && !stopped) {
+      flushes.remove().run();
+    }
+  }
+
+  private void takeExternalTasks() {
+    List<Runnable> taken;
+    synchronized (externalTasksLock) {
+      if (externalTasks.isEmpty()) {
+        return;
+      }
+      taken = externalTasks;
+      externalTasks = spareTaskList;
+    }
+    tasks.addAll(taken);
+    taken.clear();
+    spareTaskList = taken;
+  }
+
+  private void closeChannels() {
+    nettyLoop.shutdownGracefully(0, 0, TimeUnit.NANOSECONDS);
+    while (!nettyLoop.isTerminated()) {
+      nettyLoop.runNow();
+    }
+  }
+}

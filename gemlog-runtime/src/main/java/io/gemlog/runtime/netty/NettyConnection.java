@@ -1,0 +1,324 @@
+package io.gemlog.runtime.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection, owned by the loop. Messages are encoded straight into an open frame, so Netty
+ * sees one buffer and one promise per frame, and nothing per message.
+ */
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  /** A frame is sealed at this size, so that both sides encode and decode within the CPU cache. */
+  static final int TARGET_FRAME_BYTES = 64 << 10;
+
+  private enum State {
+    CONNECTING,
+    OPEN,
+    CLOSED
+  }
+
+  private final LoopThread loop;
+  private final FrameBuffers buffers;
+  private final FrameParser parser;
+  private final Runnable flushTask = this::flushOutput;
+  private final List<ByteBuf> sealedFrames = new ArrayList<>();
+  private State state = State.CONNECTING;
+  private boolean readEnabled = true;
+  private boolean flushRequested;
+  private boolean drainEventDue;
+  private @Nullable Channel channel;
+  private @Nullable ByteWriter openFrame;
+  private long sealedBytes;
+
+  /** The bytes of the frames that the channel holds and the socket has not yet accepted whole. */
+  private long channelBytes;
+
+  /** Null once the handler must get no further call. */
+  private @Nullable ConnectionHandler handler;
+
+  private boolean closedByOwner;
+
+  NettyConnection(LoopThread loop, FrameBuffers buffers) {
+    this.loop = loop;
+    this.buffers = buffers;
+    this.parser = new FrameParser(buffers.getDecodeArray());
+  }
+
+  void setHandler(ConnectionHandler handler) {
+    this.handler = closedByOwner ? null : handler;
+  }
+
+  void connect(Sockets sockets, InetSocketAddress address) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    try {
+      Channel newChannel = sockets.createStreamChannel();
+      if (attachChannel(sockets, newChannel)) {
+        newChannel
+            .connect(address)
+            .addListener(result -> loop.runGuarded(() -> completeConnect(result.cause())));
+      }
+    } catch (ChannelException e) {
+      abort(false, Sockets.describeError(e));
+    }
+  }
+
+  /** Takes over an accepted channel, and returns false if it has already failed. */
+  boolean accept(Sockets sockets, Channel accepted) {
+    state = State.OPEN;
+    return attachChannel(sockets, accepted);
+  }
+
+  private boolean attachChannel(Sockets sockets, Channel newChannel) {
+    Throwable cause;
+    try {
+      newChannel.config().setAutoRead(readEnabled);
+      cause = sockets.registerStream(newChannel, this).cause();
+    } catch (ChannelException e) {
+      cause = e;
+    }
+    if (cause != null) {
+      newChannel.unsafe().closeForcibly();
+      abort(false, Sockets.describeError(cause));
+      return false;
+    }
+    channel = newChannel;
+    return true;
+  }
+
+  private void completeConnect(@Nullable Throwable cause) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    Channel connected = requireNonNull(channel);
+    if (cause != null) {
+      // Netty also reports timeouts and other errors as a ConnectException.
+      String reason = Sockets.describeError(cause);
+      abort(cause instanceof ConnectException && reason.contains("refused"), reason);
+    } else if (connected.isActive() && connected.localAddress().equals(connected.remoteAddress())) {
+      // The kernel chose the unused target port as the source port, and connected it to itself.
+      abort(true, "Connection refused");
+    } else {
+      state = State.OPEN;
+      drainEventDue = getQueuedBytes() > 0;
+      requestFlush();
+    }
+  }
+
+  @Override
+  public void send(Message message) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    ByteWriter frame = openFrame;
+    if (frame == null) {
+      frame = buffers.acquireFrame();
+      openFrame = frame;
+      requestFlush();
+    }
+    int messageOffset = frame.getSize();
+    MessageCodec.writeMessage(message, frame);
+    if (frame.getSize() >= TARGET_FRAME_BYTES) {
+      sealFullFrame(frame, message, messageOffset);
+    }
+  }
+
+  private void sealFullFrame(ByteWriter frame, Message lastMessage, int lastMessageOffset) {
+    int payloadBytes = frame.getSize() - Frames.HEADER_BYTES;
+    drainEventDue = true;
+    if (payloadBytes <= Limits.MAX_FRAME_BYTES) {
+      sealOpenFrame();
+    } else if (lastMessageOffset > Frames.HEADER_BYTES) {
+      frame.truncate(lastMessageOffset);
+      sealOpenFrame();
+      send(lastMessage);
+    } else {
+      frame.truncate(lastMessageOffset);
+      refuse(
+          "%s message bytes=%d exceeds the limit of %d"
+              .formatted(
+                  lastMessage.getClass().getSimpleName(), payloadBytes, Limits.MAX_FRAME_BYTES));
+    }
+  }
+
+  private void sealOpenFrame() {
+    if (openFrame != null) {
+      sealedBytes += openFrame.getSize();
+      sealedFrames.add(Frames.sealFrame(openFrame));
+      buffers.releaseFrame(openFrame);
+      openFrame = null;
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      loop.checkCurrentThread();
+      flushRequested = true;
+      loop.requestFlush(flushTask);
+    }
+  }
+
+  /** While the socket is full, output stays here, where small messages still share a frame. */
+  private void flushOutput() {
+    flushRequested = false;
+    if (state == State.OPEN && channelBytes == 0) {
+      writeFrames();
+      if (channelBytes > 0) {
+        drainEventDue = true;
+      } else if (drainEventDue) {
+        drainEventDue = false;
+        loop.execute(this::reportDrain);
+      }
+    }
+  }
+
+  private void writeFrames() {
+    Channel target = requireNonNull(channel);
+    sealOpenFrame();
+    channelBytes += sealedBytes;
+    sealedBytes = 0;
+    for (ByteBuf frame : sealedFrames) {
+      int frameBytes = frame.readableBytes();
+      target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
+    }
+    sealedFrames.clear();
+    target.flush();
+  }
+
+  private void completeWrite(int frameBytes, @Nullable Throwable cause) {
+    channelBytes -= frameBytes;
+    if (cause != null) {
+      // Deferred, since Netty may call this from within writeFrames.
+      loop.execute(() -> abort(false, Sockets.describeError(cause)));
+    } else if (channelBytes == 0 && drainEventDue) {
+      requestFlush();
+    }
+  }
+
+  private void reportDrain() {
+    if (handler != null && state == State.OPEN) {
+      handler.onDrained();
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return channelBytes + sealedBytes + (openFrame == null ? 0 : openFrame.getSize());
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    readEnabled = enabled;
+    if (channel != null && state != State.CLOSED) {
+      channel.config().setAutoRead(enabled);
+    }
+  }
+
+  @Override
+  public void close() {
+    closedByOwner = true;
+    handler = null;
+    flushAndClose();
+  }
+
+  /** Tells the other side and the handler why the connection cannot continue, and closes it. */
+  private void refuse(String reason) {
+    send(new SessionMessage.Goodbye(reason));
+    flushAndClose();
+    reportClose(false, reason);
+  }
+
+  /** Closes without sending, and tells the handler. */
+  void abort(boolean refused, String reason) {
+    if (state != State.CLOSED) {
+      releaseResources();
+      reportClose(refused, reason);
+    }
+  }
+
+  private void flushAndClose() {
+    if (state == State.OPEN) {
+      writeFrames();
+    }
+    releaseResources();
+  }
+
+  private void releaseResources() {
+    state = State.CLOSED;
+    openFrame = null;
+    sealedFrames.forEach(ByteBuf::release);
+    sealedFrames.clear();
+    sealedBytes = 0;
+    if (channel != null && channel.isOpen()) {
+      channel.close();
+    }
+  }
+
+  private void reportClose(boolean refused, String reason) {
+    loop.execute(
+        () -> {
+          ConnectionHandler finalHandler = handler;
+          handler = null;
+          if (finalHandler != null) {
+            finalHandler.onClose(refused, reason);
+          }
+        });
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object data) {
+    ByteBuf input = (ByteBuf) data;
+    loop.runGuarded(() -> deliverMessages(input));
+    input.release();
+  }
+
+  private void deliverMessages(ByteBuf input) {
+    ByteReader payload = null;
+    while (state == State.OPEN && !loop.isStopped()) {
+      Message message;
+      try {
+        while (payload == null || !payload.hasRemaining()) {
+          payload = parser.readPayload(input);
+          if (payload == null) {
+            return;
+          }
+        }
+        message = MessageCodec.readMessage(payload);
+      } catch (MalformedDataException e) {
+        refuse("malformed input: " + e.getMessage());
+        return;
+      }
+      requireNonNull(handler).onMessage(message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    abort(false, "connection closed by the other side");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    abort(false, Sockets.describeError(cause));
+  }
+}
