@@ -35,6 +35,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <distribution.skip>false</distribution.skip>
     <!-- The client depends on no annotation library, byte arrays in records are never compared,
          and an event loop ignores most futures. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:AnnotateFormatMethod:OFF -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -192,6 +193,31 @@
   </build>
 
   <profiles>
+    <!-- When Maven runs on an older JDK, compiles and tests with an installed JDK 25. -->
+    <profile>
+      <id>find-jdk</id>
+      <activation>
+        <jdk>(,25)</jdk>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-toolchains-plugin</artifactId>
+            <version>3.3.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>select-jdk-toolchain</goal>
+                </goals>
+                <configuration>
+                  <version>[25,)</version>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code, NullAway on source alone. Needs Maven itself to run on JDK 25. -->
     <profile>
       <id>lint</id>
