@@ -61,6 +61,18 @@ public final class MessageCodec {
     registerType(83, ControlMessage.Propose.class, ControlMessage.Propose::readFrom);
     registerType(84, ControlMessage.RaiseFloors.class, ControlMessage.RaiseFloors::readFrom);
     registerType(85, ControlMessage.FloorsRaised.class, ControlMessage.FloorsRaised::readFrom);
+    registerType(
+        112, ControllerMessage.RaftEnvelope.class, ControllerMessage.RaftEnvelope::readFrom);
+    registerType(113, ControllerMessage.Probe.class, ControllerMessage.Probe::readFrom);
+    registerType(114, ControllerMessage.ProbeResult.class, ControllerMessage.ProbeResult::readFrom);
+    registerType(128, AdminMessage.Bootstrap.class, AdminMessage.Bootstrap::readFrom);
+    registerType(129, AdminMessage.GetStatus.class, AdminMessage.GetStatus::readFrom);
+    registerType(130, AdminMessage.SetDrainState.class, AdminMessage.SetDrainState::readFrom);
+    registerType(131, AdminMessage.DeclareLost.class, AdminMessage.DeclareLost::readFrom);
+    registerType(132, AdminMessage.Salvage.class, AdminMessage.Salvage::readFrom);
+    registerType(133, AdminMessage.ForceRecovery.class, AdminMessage.ForceRecovery::readFrom);
+    registerType(134, AdminMessage.AdminResult.class, AdminMessage.AdminResult::readFrom);
+    registerType(135, AdminMessage.StatusResult.class, AdminMessage.StatusResult::readFrom);
   }
 
   private MessageCodec() {}

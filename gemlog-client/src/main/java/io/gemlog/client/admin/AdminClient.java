@@ -1,0 +1,367 @@
+package io.gemlog.client.admin;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.AdminMessage;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.DeclareLost;
+import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
+import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.Outcome;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.AdminMessage.StatusResult;
+import io.gemlog.protocol.message.ClientMessage.InspectReplica;
+import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import io.gemlog.runtime.netty.NettyRuntime;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Administers a cluster. Any thread may call it, and futures complete on its event loop. Each
+ * operation retries until its timeout, and fails with {@link AdminException}. An operation that
+ * changes something completes with a sentence that describes the result.
+ */
+public final class AdminClient implements AutoCloseable {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<Address> seeds;
+  private final Duration timeout;
+  private final String token;
+  private final Runnable closer;
+  private final Set<Address> controllers = new LinkedHashSet<>();
+  private final Set<Operation<?>> operations = new LinkedHashSet<>();
+  private volatile boolean closed;
+
+  /**
+   * Creates a client on an existing event loop.
+   *
+   * @param seeds addresses of controllers or of data servers
+   * @param timeout the time limit of each operation
+   */
+  public AdminClient(EventLoop loop, Network network, List<Address> seeds, Duration timeout) {
+    this(loop, network, seeds, timeout, "", () -> {});
+  }
+
+  private AdminClient(
+      EventLoop loop,
+      Network network,
+      List<Address> seeds,
+      Duration timeout,
+      String token,
+      Runnable closer) {
+    checkArgument(!seeds.isEmpty(), "seeds must hold at least one address");
+    this.loop = loop;
+    this.network = network;
+    this.seeds = List.copyOf(seeds);
+    this.timeout = timeout;
+    this.token = token;
+    this.closer = closer;
+  }
+
+  /** Creates a client with a thread of its own, which {@link #close} ends. */
+  public static AdminClient connect(List<Address> seeds, Duration timeout) {
+    return connect(seeds, timeout, "");
+  }
+
+  /** Creates a client with a thread of its own, which presents {@code token} to each node. */
+  public static AdminClient connect(List<Address> seeds, Duration timeout, String token) {
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    NettyRuntime runtime = new NettyRuntime("gemlog-admin", failure::complete);
+    AdminClient client = new AdminClient(runtime, runtime, seeds, timeout, token, runtime::close);
+    failure.thenAccept(cause -> client.failOperations("the client failed: " + cause));
+    return client;
+  }
+
+  /**
+   * Forms the controllers' Raft group, which needs all of them, and completes once it has a leader.
+   * The shards are placed when {@code serverCount} servers are ready. Repeating it with the same
+   * {@code shardCount} changes nothing.
+   */
+  public CompletableFuture<String> bootstrap(int shardCount, int serverCount) {
+    checkArgument(shardCount > 0, "shardCount=%d must be positive", shardCount);
+    checkArgument(serverCount > 0, "serverCount=%d must be positive", serverCount);
+    return runCommand(new Bootstrap(shardCount, serverCount));
+  }
+
+  /** Returns the highest view among the seeds and the controllers. It needs no leader. */
+  public CompletableFuture<ClusterView> getView() {
+    return startOperation(operation -> operation.fetchView(operation.future::complete));
+  }
+
+  /**
+   * Returns the leader's status. Without a leader, the failure says what each controller awaits.
+   */
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return startOperation(
+        operation ->
+            operation.callLeader(
+                new GetStatus(),
+                reply -> operation.future.complete(((StatusResult) reply).status())));
+  }
+
+  /** Starts to move a server's primaries and replicas to other servers. */
+  public CompletableFuture<String> drain(int serverId) {
+    return runCommand(new SetDrainState(serverId, DrainState.DRAINING));
+  }
+
+  /** Returns a draining or decommissioned server to service. */
+  public CompletableFuture<String> undrain(int serverId) {
+    return runCommand(new SetDrainState(serverId, DrainState.ACTIVE));
+  }
+
+  /** Drains a server, and completes once no shard needs it. Draining continues after a timeout. */
+  public CompletableFuture<String> decommission(int serverId) {
+    return runCommand(new SetDrainState(serverId, DrainState.DECOMMISSIONED));
+  }
+
+  /** Declares that the disk of a stopped server is lost for good. */
+  public CompletableFuture<String> declareLost(int serverId) {
+    return startOperation(
+        operation ->
+            operation.fetchView(
+                view -> {
+                  ServerInfo server = view.findServer(serverId);
+                  if (server == null) {
+                    operation.fail(ServerInfo.formatId(serverId) + " has never registered", false);
+                  } else {
+                    sendCommand(operation, new DeclareLost(server.toMember()));
+                  }
+                }));
+  }
+
+  /**
+   * Restarts a blocked shard from the best replica on any reachable server. The shard reopens if
+   * that replica provably holds every acknowledged write, and is sealed otherwise.
+   */
+  public CompletableFuture<String> salvage(int shard) {
+    return startOperation(
+        operation ->
+            operation.fetchView(
+                view -> {
+                  if (shard < 0 || shard >= view.getShardCount()) {
+                    operation.fail(
+                        "shard=" + shard + " is outside shardCount=" + view.getShardCount(), false);
+                    return;
+                  }
+                  List<Address> servers =
+                      view.getServers().stream()
+                          .map(server -> server.location().address())
+                          .toList();
+                  long version = view.getShard(shard).version();
+                  operation.exchangeMessages(
+                      servers,
+                      new InspectReplica(1, shard),
+                      reply -> false,
+                      result ->
+                          sendCommand(
+                              operation,
+                              new Salvage(shard, version, result.getReplies(ReplicaStatus.class))));
+                }));
+  }
+
+  /**
+   * Overrides the controllers' wait for missing peers: the reachable ones form a new group, which
+   * starts from the highest view of the connected servers.
+   */
+  public CompletableFuture<String> forceRecovery() {
+    return runCommand(new ForceRecovery());
+  }
+
+  /** Fails the pending operations. */
+  @Override
+  public void close() {
+    closed = true;
+    loop.execute(() -> failOperations("the client is closed"));
+    closer.run();
+  }
+
+  private void failOperations(String reason) {
+    closed = true;
+    List.copyOf(operations).forEach(operation -> operation.fail(reason, true));
+  }
+
+  private CompletableFuture<String> runCommand(AdminMessage request) {
+    return startOperation(operation -> sendCommand(operation, request));
+  }
+
+  private static void sendCommand(Operation<String> operation, AdminMessage request) {
+    operation.callLeader(request, reply -> operation.future.complete(((AdminResult) reply).text()));
+  }
+
+  private <T> CompletableFuture<T> startOperation(Consumer<Operation<T>> firstStep) {
+    if (closed) {
+      return CompletableFuture.failedFuture(new AdminException("the client is closed", false));
+    }
+    Operation<T> operation = new Operation<>();
+    loop.execute(
+        () -> {
+          operations.add(operation);
+          loop.schedule(timeout.toNanos(), operation::expire);
+          firstStep.accept(operation);
+        });
+    return operation.future;
+  }
+
+  private static boolean isFinalReply(Message reply) {
+    return reply instanceof StatusResult
+        || (reply instanceof AdminResult result && result.outcome() != Outcome.RETRY);
+  }
+
+  /** The steps of one call, which stop when its future completes. */
+  private final class Operation<T> {
+    private final CompletableFuture<T> future = new CompletableFuture<>();
+    private final Map<Address, String> obstacles = new LinkedHashMap<>();
+
+    void fetchView(Consumer<ClusterView> next) {
+      discoverControllers(
+          () -> {
+            List<Address> nodes = Stream.concat(seeds.stream(), controllers.stream()).toList();
+            exchangeMessages(
+                nodes,
+                new FetchView(0, false),
+                reply -> false,
+                result -> {
+                  ClusterView view = new ClusterView();
+                  result
+                      .getReplies(ViewUpdate.class)
+                      .forEach(update -> view.applyDelta(update.delta()));
+                  if (view.getIndex() > 0) {
+                    next.accept(view);
+                  } else {
+                    retryStep(() -> fetchView(next));
+                  }
+                });
+          });
+    }
+
+    void callLeader(AdminMessage request, Consumer<Message> next) {
+      discoverControllers(
+          () ->
+              exchangeMessages(
+                  controllers,
+                  request,
+                  AdminClient::isFinalReply,
+                  result -> {
+                    Message reply =
+                        result.replies().values().stream()
+                            .filter(AdminClient::isFinalReply)
+                            .findFirst()
+                            .orElse(null);
+                    if (reply == null) {
+                      retryStep(() -> callLeader(request, next));
+                    } else if (reply instanceof AdminResult refusal
+                        && refusal.outcome() == Outcome.REFUSED) {
+                      fail(refusal.text(), false);
+                    } else {
+                      next.accept(reply);
+                    }
+                  }));
+    }
+
+    /** Asks the seeds and the known controllers for the controllers that they know. */
+    private void discoverControllers(Runnable next) {
+      List<Address> nodes = Stream.concat(seeds.stream(), controllers.stream()).toList();
+      exchangeMessages(
+          nodes,
+          new FetchView(Long.MAX_VALUE, false),
+          reply -> false,
+          result -> {
+            result
+                .getReplies(ViewUpdate.class)
+                .forEach(update -> controllers.addAll(update.delta().controllers()));
+            if (controllers.isEmpty()) {
+              retryStep(() -> discoverControllers(next));
+            } else {
+              next.run();
+            }
+          });
+    }
+
+    void exchangeMessages(
+        Collection<Address> nodes,
+        Message request,
+        Predicate<Message> isFinal,
+        Consumer<Exchange.Result> next) {
+      Hello hello =
+          new Hello(
+              SessionMessage.PROTOCOL_VERSION,
+              "",
+              Role.CLIENT,
+              loop.getRandom().nextLong(),
+              0,
+              loop.getClockMillis(),
+              token);
+      new Exchange(
+              loop,
+              isFinal,
+              result -> {
+                recordObstacles(result);
+                if (!future.isDone()) {
+                  next.accept(result);
+                }
+                if (future.isDone()) {
+                  operations.remove(this);
+                }
+              })
+          .sendRequest(network, nodes, hello, request);
+    }
+
+    private void recordObstacles(Exchange.Result result) {
+      obstacles.putAll(result.failures());
+      result
+          .replies()
+          .forEach(
+              (address, reply) -> {
+                if (reply instanceof AdminResult answer) {
+                  obstacles.put(address, answer.text());
+                } else if (reply instanceof ViewUpdate update && update.delta().index() == 0) {
+                  obstacles.putIfAbsent(address, "has no view of the cluster yet");
+                }
+              });
+    }
+
+    private void retryStep(Runnable step) {
+      loop.schedule(RETRY_DELAY_NANOS, step);
+    }
+
+    void expire() {
+      StringBuilder text =
+          new StringBuilder("no result within timeout=" + timeout.toMillis() + "ms");
+      obstacles.forEach(
+          (address, reason) -> text.append("\n  ").append(address).append(": ").append(reason));
+      fail(text.toString(), true);
+    }
+
+    void fail(String reason, boolean timedOut) {
+      operations.remove(this);
+      future.completeExceptionally(new AdminException(reason, timedOut));
+    }
+  }
+}

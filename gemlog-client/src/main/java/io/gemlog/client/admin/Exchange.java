@@ -1,0 +1,109 @@
+package io.gemlog.client.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Sends one request to several nodes, each on a connection of its own. Owned by the loop. */
+final class Exchange {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** How long the other nodes may take after a first reply, so that a paused node costs little. */
+  private static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The replies, and why each other node gave none. */
+  record Result(Map<Address, Message> replies, Map<Address, String> failures) {
+    <M extends Message> List<M> getReplies(Class<M> type) {
+      return replies.values().stream().filter(type::isInstance).map(type::cast).toList();
+    }
+  }
+
+  private final EventLoop loop;
+  private final Predicate<Message> isFinal;
+  private final Consumer<Result> callback;
+  private final Map<Address, Connection> pending = new LinkedHashMap<>();
+  private final Result result = new Result(new LinkedHashMap<>(), new LinkedHashMap<>());
+  private boolean finished;
+
+  /** Creates an exchange that ends when all nodes have replied, or one reply {@code isFinal}. */
+  Exchange(EventLoop loop, Predicate<Message> isFinal, Consumer<Result> callback) {
+    this.loop = loop;
+    this.isFinal = isFinal;
+    this.callback = callback;
+  }
+
+  void sendRequest(Network network, Collection<Address> addresses, Hello hello, Message request) {
+    for (Address address : new LinkedHashSet<>(addresses)) {
+      Connection connection = network.connect(address, new ReplyHandler(address));
+      connection.send(hello);
+      connection.send(request);
+      pending.put(address, connection);
+    }
+    loop.schedule(pending.isEmpty() ? 0 : TIMEOUT_NANOS, this::finishExchange);
+  }
+
+  private void closeConnection(Address address) {
+    requireNonNull(pending.remove(address)).close();
+    if (pending.isEmpty()) {
+      finishExchange();
+    }
+  }
+
+  private void finishExchange() {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    pending.forEach(
+        (address, connection) -> {
+          connection.close();
+          result.failures().put(address, "no reply");
+        });
+    callback.accept(result);
+  }
+
+  private final class ReplyHandler implements ConnectionHandler {
+    private final Address address;
+
+    ReplyHandler(Address address) {
+      this.address = address;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message instanceof Goodbye goodbye) {
+        onClose(false, goodbye.reason());
+      } else if (!(message instanceof Hello)) {
+        result.replies().put(address, message);
+        closeConnection(address);
+        if (isFinal.test(message)) {
+          finishExchange();
+        } else if (!(message instanceof AdminResult)) {
+          loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishExchange);
+        }
+      }
+    }
+
+    @Override
+    public void onClose(boolean refused, String reason) {
+      result.failures().put(address, reason);
+      closeConnection(address);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.gemlog.protocol.cluster;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The health of a cluster, as the controller leader sees it.
+ *
+ * @param shardCount 0 until the shards are placed
+ * @param expectedServerCount the number of ready servers for which the first placement waits
+ * @param servingShardCount the shards whose members are all running
+ * @param movingShardCount the shards whose members or primary differ from their targets
+ * @param degradedShards the shards with fewer running members than targets, fewest first
+ * @param blockedShards the shards that do not recover without an operator
+ * @param reconfigurations the most recent decisions, oldest first
+ */
+public record ClusterStatus(
+    long viewIndex,
+    int shardCount,
+    int expectedServerCount,
+    int servingShardCount,
+    int movingShardCount,
+    List<ControllerStatus> controllers,
+    List<ServerStatus> servers,
+    List<DegradedShard> degradedShards,
+    List<BlockedShard> blockedShards,
+    List<Reconfiguration> reconfigurations) {
+
+  /** The role of a controller in its Raft group. */
+  public enum ControllerRole {
+    LEADER,
+    FOLLOWER,
+    LEARNER,
+    RECOVERING,
+    UNREACHABLE
+  }
+
+  /** Whether placement may use a server. */
+  public enum DrainState {
+    ACTIVE,
+    DRAINING,
+    DECOMMISSIONED
+  }
+
+  /**
+   * One member of the Raft group.
+   *
+   * @param address null if the leader has not heard from the controller since its own start
+   */
+  public record ControllerStatus(int id, @Nullable Address address, ControllerRole role) {
+    void writeTo(ByteWriter writer) {
+      writer.writeVarLong(id).writeNullable(address, Address::writeTo).writeEnum(role);
+    }
+
+    static ControllerStatus readFrom(ByteReader reader) {
+      return new ControllerStatus(
+          reader.readVarInt(),
+          reader.readNullable(Address::readFrom),
+          reader.readEnum(ControllerRole.values()));
+    }
+  }
+
+  /**
+   * One data server.
+   *
+   * @param live whether its latest incarnation is reporting to the leader
+   * @param memberCount the shards whose configuration names it, {@code primaryCount} included
+   * @param learnerCount the shards of which it is a target, but not a running member
+   */
+  public record ServerStatus(
+      ServerInfo info,
+      boolean live,
+      boolean quarantined,
+      DrainState drainState,
+      int primaryCount,
+      int memberCount,
+      int learnerCount) {
+    void writeTo(ByteWriter writer) {
+      info.writeTo(writer);
+      writer.writeBoolean(live).writeBoolean(quarantined).writeEnum(drainState);
+      writer.writeVarLong(primaryCount).writeVarLong(memberCount).writeVarLong(learnerCount);
+    }
+
+    static ServerStatus readFrom(ByteReader reader) {
+      return new ServerStatus(
+          ServerInfo.readFrom(reader),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readEnum(DrainState.values()),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          reader.readVarInt());
+    }
+  }
+
+  /** A shard below full strength. */
+  public record DegradedShard(int shard, int runningMemberCount, int targetCount) {
+    void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(runningMemberCount).writeVarLong(targetCount);
+    }
+
+    static DegradedShard readFrom(ByteReader reader) {
+      return new DegradedShard(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
+    }
+  }
+
+  /**
+   * A shard that no member can recover.
+   *
+   * @param command the operator command that gives up on the missing data
+   */
+  public record BlockedShard(int shard, String reason, String command) {
+    void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeString(reason).writeString(command);
+    }
+
+    static BlockedShard readFrom(ByteReader reader) {
+      return new BlockedShard(reader.readVarInt(), reader.readString(), reader.readString());
+    }
+  }
+
+  /** A decided compare-and-set, with the version and the members that it left. */
+  public record Reconfiguration(
+      long timestampMillis, int shard, long version, List<Member> members, String reason) {
+    public void writeTo(ByteWriter writer) {
+      writer.writeLong(timestampMillis).writeVarLong(shard).writeVarLong(version);
+      writer.writeList(members, Member::writeTo).writeString(reason);
+    }
+
+    public static Reconfiguration readFrom(ByteReader reader) {
+      return new Reconfiguration(
+          reader.readLong(),
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readList(Member::readFrom),
+          reader.readString());
+    }
+  }
+
+  /** Returns whether the shards are placed, and every member of every shard is running. */
+  public boolean isServing() {
+    return shardCount > 0 && servingShardCount == shardCount;
+  }
+
+  /** Returns whether every shard serves with at least as many members as targets. */
+  public boolean isAtFullStrength() {
+    return isServing() && degradedShards.isEmpty();
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(viewIndex).writeVarLong(shardCount).writeVarLong(expectedServerCount);
+    writer.writeVarLong(servingShardCount).writeVarLong(movingShardCount);
+    writer
+        .writeList(controllers, ControllerStatus::writeTo)
+        .writeList(servers, ServerStatus::writeTo);
+    writer
+        .writeList(degradedShards, DegradedShard::writeTo)
+        .writeList(blockedShards, BlockedShard::writeTo);
+    writer.writeList(reconfigurations, Reconfiguration::writeTo);
+  }
+
+  public static ClusterStatus readFrom(ByteReader reader) {
+    return new ClusterStatus(
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readList(ControllerStatus::readFrom),
+        reader.readList(ServerStatus::readFrom),
+        reader.readList(DegradedShard::readFrom),
+        reader.readList(BlockedShard::readFrom),
+        reader.readList(Reconfiguration::readFrom));
+  }
+}
