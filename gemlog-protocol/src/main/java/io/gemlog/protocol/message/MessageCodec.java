@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,10 @@ public final class MessageCodec {
       int tag, Class<M> type, Function<ByteReader, M> decoder) {
     checkState(DECODERS.set(tag, decoder) == null, "tag=%d is registered twice", tag);
     TAGS.put(type, tag);
+  }
+
+  static Set<Class<?>> getRegisteredTypes() {
+    return Collections.unmodifiableSet(TAGS.keySet());
   }
 
   public static void writeMessage(Message message, ByteWriter writer) {

@@ -1,0 +1,78 @@
+package io.gemlog.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class LocalDiskTest {
+  @TempDir Path directory;
+
+  @Test
+  void keepsAFileUsableThroughRenameAndDelete() throws IOException {
+    try (LocalDisk disk = LocalDisk.open(directory.resolve("new/data"));
+        DiskFile file = disk.openFile("a")) {
+      file.write(2, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+      file.truncate(4);
+      file.sync();
+      disk.openFile("b").close();
+      assertThat(disk.listFiles()).containsExactly("a", "b");
+      disk.renameFile("a", "b");
+      assertThat(disk.listFiles()).containsExactly("b");
+      disk.deleteFile("b");
+      disk.deleteFile("b");
+      disk.syncDirectory();
+      assertThat(disk.listFiles()).isEmpty();
+
+      ByteBuffer target = ByteBuffer.allocate(4).put((byte) 9);
+      file.read(1, target);
+      assertThat(target.array()).containsExactly(9, 0, 1, 2);
+      assertThatThrownBy(() -> file.read(1, ByteBuffer.allocate(4)))
+          .isInstanceOf(EOFException.class)
+          .hasMessageContaining("offset=1 length=4 exceeds size=4");
+    }
+  }
+
+  @Test
+  void locksTheDirectoryUntilItIsClosed() throws IOException {
+    LocalDisk disk = LocalDisk.open(directory);
+    assertThatThrownBy(() -> LocalDisk.open(directory.resolve(".")))
+        .isInstanceOf(IOException.class)
+        .hasMessageStartingWith("data directory in use");
+    disk.close();
+    LocalDisk.open(directory).close();
+  }
+
+  @Test
+  void refusesAPathThatIsAFile() throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+    assertThatThrownBy(() -> LocalDisk.open(file))
+        .hasMessageStartingWith("cannot open data directory " + file);
+  }
+
+  @Test
+  void aWorkerRunsTasksInOrderAndNoneAfterAFailure() throws IOException {
+    List<Object> events = new ArrayList<>();
+    RuntimeException failure = new IllegalStateException("invariant violated");
+    try (LocalDisk disk = LocalDisk.open(directory, events::add)) {
+      Executor worker = disk.createWorker("test-worker", 1);
+      worker.execute(() -> events.add(1));
+      worker.execute(() -> events.add(2));
+      worker.execute(
+          () -> {
+            throw failure;
+          });
+      worker.execute(() -> events.add(3));
+    }
+    assertThat(events).containsExactly(1, 2, failure);
+  }
+}
