@@ -6,7 +6,7 @@ A server must move over a million small messages a second on one thread, answer 
 
 ## Decisions
 
-Only the last section was measured. The other choices come from reading Netty's source and from counting copies.
+Only the last two sections were measured. The other choices come from reading Netty's source and from counting copies.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -32,4 +32,15 @@ The question was whether to pass `--sun-misc-unsafe-memory-access=allow`, with w
 | None | 0.86, 3.01, 4.56 | 106, 105, 93 |
 | `Unsafe` allowed | 0.79, 4.45, 4.17 | 109, 108, 100 |
 
-The spread between runs is far larger than any difference between the rows; the cause of the slow first pair was not found. Netty touches memory once per frame, so little difference was expected. The launch script does not pass the option.
+The spread between runs is far larger than any difference between the rows (see below). Netty touches memory once per frame, so little difference was expected. The launch script does not pass the option.
+
+## Heap growth
+
+The slow runs were first blamed on the concurrent compilation, but they recurred. The same benchmark, alternating:
+
+| Heap | Million requests/s, runs 1 to 3 |
+|---|---|
+| Default, growing on demand | 0.54, 2.68, 0.99 |
+| `-Xms256m -Xmx256m -XX:+AlwaysPreTouch` | 4.18, 4.64, 4.10 |
+
+The likely cause is page faults on first use of new heap, which are expensive in a virtual machine; the fixed size and the pre-touch were not measured separately. The launch script sets neither, since an idle server should stay under 200 MB. A loaded server or a benchmark should set both through `GEMLOG_JAVA_OPTIONS`.
