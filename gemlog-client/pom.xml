@@ -23,6 +23,10 @@
       <artifactId>gemlog-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.gemlog</groupId>
       <artifactId>gemlog-simulation</artifactId>
       <scope>test</scope>

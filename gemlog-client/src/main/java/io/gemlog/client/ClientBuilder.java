@@ -3,13 +3,15 @@ package io.gemlog.client;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Limits;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import io.gemlog.runtime.netty.NettyRuntime;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Configures a {@link GemlogClient}. Start with {@link GemlogClient#builder}. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ClientBuilder {
   private final List<Address> bootstrapAddresses;
   private String clusterId = "";
@@ -40,6 +42,7 @@ public final class ClientBuilder {
 
   /** Sets how long a request may take, retries included. The default is 10 s. */
   public ClientBuilder timeout(Duration timeout) {
+    DefaultClient.checkTimeout(timeout);
     this.timeout = timeout;
     return this;
   }
@@ -78,13 +81,18 @@ public final class ClientBuilder {
    */
   public ClientBuilder subscriptionBufferBytes(int subscriptionBufferBytes) {
     checkPositive("subscriptionBufferBytes", subscriptionBufferBytes);
+    Limits.checkLimit("subscriptionBufferBytes", subscriptionBufferBytes, 1 << 30);
     this.subscriptionBufferBytes = subscriptionBufferBytes;
     return this;
   }
 
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
-    throw new UnsupportedOperationException();
+    CompletableFuture<Throwable> loopFailure = new CompletableFuture<>();
+    NettyRuntime runtime = new NettyRuntime("gemlog-client", loopFailure::complete);
+    ClientEngine engine = new ClientEngine(runtime, runtime, toOptions());
+    loopFailure.thenAccept(engine::abort);
+    return new DefaultClient(engine, timeout, runtime::close);
   }
 
   /**
@@ -92,7 +100,7 @@ public final class ClientBuilder {
    * Closing the client leaves the loop running.
    */
   public GemlogClient build(EventLoop loop, Network network) {
-    throw new UnsupportedOperationException(timeout + " " + toOptions());
+    return new DefaultClient(new ClientEngine(loop, network, toOptions()), timeout, () -> {});
   }
 
   private ClientOptions toOptions() {

@@ -29,7 +29,8 @@ import java.util.concurrent.Flow;
  * request.
  *
  * <p><b>Order.</b> Writes to one log take effect in the order of the calls, so the caller need not
- * wait for one before it starts the next. Their futures may complete in another order.
+ * wait for one before it starts the next. Their futures may complete in another order. A write that
+ * fails does not stop later unconditional ones.
  *
  * <p><b>Threads.</b> Futures complete, and subscribers are called, on the client's event loop. A
  * callback must not block: use the {@code Async} methods of {@link CompletableFuture} for slow
@@ -63,7 +64,8 @@ public interface GemlogClient extends AutoCloseable {
    * for a log that was never written.
    *
    * <p>If this append continues an incomplete conditional append of this client, it takes effect
-   * only if that one does, even if a rival's entry makes the condition true.
+   * only if that one does, even if a rival's entry makes the condition true. That protection ends
+   * when the earlier future completes; {@link #createPipeline} has no such limit.
    */
   default CompletableFuture<Acknowledgment> appendIf(
       String log, long expectedLastEntryNumber, byte[] data) {
@@ -87,6 +89,13 @@ public interface GemlogClient extends AutoCloseable {
   /** Appends zero or more entries and updates properties, atomically, if the condition holds. */
   CompletableFuture<Acknowledgment> appendBatchIf(
       String log, WriteCondition condition, List<byte[]> entries, LogProperties propertyUpdates);
+
+  /**
+   * Returns a chain of conditional appends that starts after {@code expectedLastEntryNumber}.
+   *
+   * @throws IllegalArgumentException if the name is invalid or the number is negative
+   */
+  AppendPipeline createPipeline(String log, long expectedLastEntryNumber);
 
   /** Removes the entries numbered below {@code beforeEntryNumber}. */
   default CompletableFuture<Acknowledgment> trim(String log, long beforeEntryNumber) {

@@ -18,7 +18,7 @@ public final class RejectedException extends GemlogException {
     FORBIDDEN,
     /** A salvage has closed the log's shard to writes. */
     SEALED,
-    /** An earlier write of the same pipeline timed out or was refused. */
+    /** An earlier append of the same {@link AppendPipeline} was not accepted. */
     PREDECESSOR_FAILED,
     /** The servers refuse this client, or broke the protocol. */
     INCOMPATIBLE,
@@ -37,6 +37,7 @@ public final class RejectedException extends GemlogException {
     return reason;
   }
 
+  /** Returns a future that has failed because of an invalid argument. */
   static <T> CompletableFuture<T> createInvalidFuture(String message) {
     return CompletableFuture.failedFuture(new RejectedException(Reason.INVALID, message));
   }

@@ -1,0 +1,88 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The client's connections, one per address, and the identity that they present. */
+final class ConnectionPool {
+  final EventLoop loop;
+  final Network network;
+  final ServerConnection.Listener listener;
+
+  /** More unsent bytes than this cannot all belong to incomplete requests. */
+  final long maxQueuedBytes;
+
+  private final Map<Address, ServerConnection> connections = new LinkedHashMap<>();
+  private final String token;
+  private String clusterId;
+
+  /** Drawn on the loop, at the first connection. */
+  private long clientId;
+
+  ConnectionPool(
+      EventLoop loop, Network network, ClientOptions options, ServerConnection.Listener listener) {
+    this.loop = loop;
+    this.network = network;
+    this.listener = listener;
+    this.token = options.token();
+    this.clusterId = options.clusterId();
+    long queryCount = (long) options.maxPendingRequests() + options.maxSubscriptions();
+    this.maxQueuedBytes =
+        2 * (Math.min(options.maxPendingBytes(), 1L << 60) + queryCount * Limits.MAX_NAME_BYTES);
+  }
+
+  ServerConnection getConnection(Address address) {
+    return connections.computeIfAbsent(address, key -> new ServerConnection(this, key));
+  }
+
+  ServerConnection getConnection(ClusterView view, Member member) {
+    return getConnection(view.getServer(member.serverId()).location().address());
+  }
+
+  Hello createHello() {
+    while (clientId == 0) {
+      clientId = loop.getRandom().nextLong();
+    }
+    return new Hello(
+        SessionMessage.PROTOCOL_VERSION,
+        clusterId,
+        Role.CLIENT,
+        clientId,
+        0,
+        loop.getClockMillis(),
+        token);
+  }
+
+  /** Returns why the sender is unusable, or null. The first usable sender fixes the cluster id. */
+  @Nullable String acceptHello(Hello hello) {
+    if (hello.role() != Role.SERVER) {
+      return "role=" + hello.role() + " is not a data server";
+    }
+    String expectedClusterId = clusterId.isEmpty() ? hello.clusterId() : clusterId;
+    String incompatibility = hello.findIncompatibility(expectedClusterId);
+    if (incompatibility == null) {
+      clusterId = expectedClusterId;
+    }
+    return incompatibility;
+  }
+
+  void handleTick() {
+    // A copy, since the loss of one connection may add another.
+    List.copyOf(connections.values()).forEach(ServerConnection::handleTick);
+  }
+
+  void close() {
+    connections.values().forEach(ServerConnection::close);
+  }
+}

@@ -1,0 +1,95 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.runtime.EventLoop;
+import java.util.function.Consumer;
+
+/** The reads, or the subscriptions, of one shard. A refused query delays no other. */
+final class QueryQueue extends RequestQueue {
+  private final RequestList<Query> sent = new RequestList<>();
+  private final RequestList<Query> waiting = new RequestList<>();
+
+  QueryQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
+    super(loop, table, primary);
+  }
+
+  void addQuery(Query query) {
+    query.queue = this;
+    ServerConnection primary = getPrimary();
+    if (primary.requestOpen()) {
+      sent.addLast(query);
+      table.assignId(query);
+      primary.startAttempt(query, query.createAttempt());
+    } else {
+      waiting.addLast(query);
+    }
+  }
+
+  void repeatQuery(Query query) {
+    removeRequest(query);
+    addQuery(query);
+  }
+
+  @Override
+  void sendWaitingRequests() {
+    if (!waiting.isEmpty() && getPrimary().requestOpen()) {
+      waiting.forEach(this::repeatQuery);
+    }
+  }
+
+  @Override
+  void handleResult(Request request, ClientMessage result) {
+    if (waiting.isEmpty()) {
+      recordSuccess();
+    }
+    ((Query) request).handleResult(result);
+  }
+
+  @Override
+  void handleRefusal(Request request, Refusal refusal) {
+    endAttempt(request);
+    postponeQuery((Query) request);
+    if (refusal.code() == RefusalCode.TRIMMED && request instanceof Subscription subscription) {
+      subscription.handleTrim(refusal.value());
+    } else if (!abortIfFinal(request, refusal)) {
+      scheduleRetry();
+    }
+  }
+
+  @Override
+  void abandonAttempts() {
+    sent.forEach(this::postponeQuery);
+  }
+
+  private void postponeQuery(Query query) {
+    removeRequest(query);
+    waiting.addLast(query);
+  }
+
+  @Override
+  void removeRequest(Request request) {
+    if (request instanceof Subscription && request.connection != null) {
+      request.connection.send(new Unsubscribe(request.id));
+    }
+    endAttempt(request);
+    requireNonNull(request.list).remove(request);
+  }
+
+  private void endAttempt(Request request) {
+    if (request.connection != null) {
+      request.connection.endAttempt(request);
+      table.removeRequest(request);
+    }
+  }
+
+  @Override
+  void forEachRequest(Consumer<Request> action) {
+    sent.forEach(action);
+    waiting.forEach(action);
+  }
+}

@@ -1,0 +1,273 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one address, which is opened on demand and reopened after a backoff. Owned by
+ * the loop.
+ *
+ * <p>Requests wait for the server's {@link Hello}. That costs one round trip per connection, and
+ * makes it certain that a write to a server that is down, paused or cut off was never sent.
+ *
+ * <p>Silence is counted in ticks, so time during which the client itself was paused does not count.
+ */
+final class ServerConnection implements ConnectionHandler {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  // The silence after which to ping: with a request in flight, and with subscriptions alone.
+  private static final int REQUEST_PING_TICKS = 2;
+  private static final int SUBSCRIPTION_PING_TICKS = 25;
+
+  private static final int SUSPICION_TICKS = 2;
+  private static final int MIN_TIMEOUT_TICKS = 10;
+  private static final int MAX_TIMEOUT_TICKS = 80;
+  private static final int IDLE_TIMEOUT_TICKS = 300;
+
+  /** Receives the events of every connection. */
+  interface Listener {
+    void onReady(ServerConnection connection);
+
+    void onMessage(ServerConnection connection, Message message);
+
+    /** The connection is closed, and no current attempt will be answered. */
+    void onLoss(ServerConnection connection);
+  }
+
+  private final ConnectionPool pool;
+  private final Address address;
+  private final Backoff backoff;
+  private final Alarm openAlarm;
+  private @Nullable Connection socket;
+  private boolean ready;
+  private boolean followed;
+  private boolean fetchingView;
+  private long clockOffsetMillis;
+  private @Nullable String failure;
+  private boolean incompatible;
+  private int requestCount;
+  private int subscriptionCount;
+  private int silentTicks;
+  private int idleTicks;
+
+  /** Ticks since a Hello or a Ping was sent without anything arriving, or -1. */
+  private int unansweredTicks = -1;
+
+  /** Doubles after each timeout, so that one large message can cross a slow link eventually. */
+  private int timeoutTicks = MIN_TIMEOUT_TICKS;
+
+  ServerConnection(ConnectionPool pool, Address address) {
+    this.pool = pool;
+    this.address = address;
+    this.backoff = new Backoff(pool.loop);
+    this.openAlarm = new Alarm(pool.loop, this::requestOpen);
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  /** Returns whether the connection is ready, and otherwise starts to open it. */
+  boolean requestOpen() {
+    if (socket == null) {
+      if (isBackingOff()) {
+        openAlarm.setNoLaterThan(backoff.getRetryNanos());
+      } else {
+        openAlarm.cancel();
+        socket = pool.network.connect(address, this);
+        socket.send(pool.createHello());
+        unansweredTicks = 0;
+        idleTicks = 0;
+      }
+    }
+    return ready;
+  }
+
+  private boolean isBackingOff() {
+    return pool.loop.getNanoTime() < backoff.getRetryNanos();
+  }
+
+  /** Permits an immediate attempt to connect, because the view shows that the server is alive. */
+  void resetBackoff() {
+    backoff.reset();
+  }
+
+  /** Returns whether the server has just failed, or is late with an answer. */
+  boolean isSuspected() {
+    return socket == null ? isBackingOff() : unansweredTicks >= SUSPICION_TICKS;
+  }
+
+  /** Returns whether the latest attempt to connect failed, or the connection was lost since. */
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Returns whether that failure was one that reconnecting will not cure. */
+  boolean isIncompatible() {
+    return incompatible;
+  }
+
+  String describeObstacle() {
+    return failure == null ? address + " did not answer" : address + " failed: " + failure;
+  }
+
+  /** Sends a message if the connection is ready. */
+  void send(Message message) {
+    if (ready) {
+      requireNonNull(socket).send(message);
+    }
+  }
+
+  void startAttempt(Request request, Message attempt) {
+    request.connection = this;
+    countAttempt(request, 1);
+    idleTicks = 0;
+    send(attempt);
+  }
+
+  void endAttempt(Request request) {
+    request.connection = null;
+    countAttempt(request, -1);
+  }
+
+  private void countAttempt(Request request, int change) {
+    if (request.hasDeadline()) {
+      requestCount += change;
+    } else {
+      subscriptionCount += change;
+    }
+  }
+
+  /** Sets whether the server should push changes of the view, and fetches those it has. */
+  void setFollowed(boolean newFollowed, long viewIndex) {
+    followed = newFollowed;
+    fetchingView = false;
+    fetchView(viewIndex);
+  }
+
+  /** Asks for the changes after {@code viewIndex}, unless an earlier fetch is unanswered. */
+  void fetchView(long viewIndex) {
+    if (ready && !fetchingView) {
+      fetchingView = true;
+      send(new FetchView(viewIndex, followed));
+    }
+  }
+
+  /** Returns the server's clock, from its last report and the monotonic time since. */
+  long estimateClockMillis() {
+    return clockOffsetMillis + TimeUnit.NANOSECONDS.toMillis(pool.loop.getNanoTime());
+  }
+
+  void setClockMillis(long clockMillis) {
+    clockOffsetMillis += clockMillis - estimateClockMillis();
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    silentTicks = 0;
+    unansweredTicks = -1;
+    if (message instanceof Hello hello) {
+      handleHello(hello);
+    } else if (message instanceof Goodbye goodbye) {
+      fail(goodbye.reason(), /* permanent= */ true);
+    } else if (!ready) {
+      fail("the first message is not a Hello", /* permanent= */ true);
+    } else {
+      if (message instanceof ViewUpdate) {
+        fetchingView = false;
+      } else {
+        timeoutTicks = MIN_TIMEOUT_TICKS;
+      }
+      pool.listener.onMessage(this, message);
+    }
+  }
+
+  private void handleHello(Hello hello) {
+    String incompatibility = pool.acceptHello(hello);
+    if (incompatibility != null) {
+      fail(incompatibility, /* permanent= */ true);
+      return;
+    }
+    ready = true;
+    failure = null;
+    incompatible = false;
+    setClockMillis(hello.clockMillis());
+    pool.listener.onReady(this);
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    fail(reason, /* permanent= */ false);
+  }
+
+  /** Pings a quiet server, and closes a connection that is silent, congested or unused. */
+  void handleTick() {
+    if (socket == null) {
+      return;
+    }
+    silentTicks++;
+    boolean used = followed || requestCount > 0 || subscriptionCount > 0;
+    idleTicks = used ? 0 : idleTicks + 1;
+    long queuedBytes = socket.getQueuedBytes();
+    if (queuedBytes > pool.maxQueuedBytes) {
+      // Requests that time out free their share of the buffer, but their attempts stay queued.
+      fail(
+          "queuedBytes=" + queuedBytes + " exceeds " + pool.maxQueuedBytes, /* permanent= */ false);
+    } else if (unansweredTicks >= 0) {
+      checkAnswerTimeout();
+    } else if (idleTicks >= IDLE_TIMEOUT_TICKS) {
+      close();
+      pool.listener.onLoss(this);
+    } else if (followed
+        || (requestCount > 0 && silentTicks >= REQUEST_PING_TICKS)
+        || (subscriptionCount > 0 && silentTicks >= SUBSCRIPTION_PING_TICKS)) {
+      unansweredTicks = 0;
+      send(new Ping());
+    }
+  }
+
+  private void checkAnswerTimeout() {
+    if (++unansweredTicks >= (ready ? timeoutTicks : MIN_TIMEOUT_TICKS)) {
+      long silenceMillis = TimeUnit.NANOSECONDS.toMillis(unansweredTicks * TICK_NANOS);
+      if (ready) {
+        timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
+      }
+      fail("no answer for " + silenceMillis + " ms", /* permanent= */ false);
+    }
+  }
+
+  private void fail(String reason, boolean permanent) {
+    close();
+    failure = reason;
+    incompatible = permanent;
+    backoff.recordFailure();
+    pool.listener.onLoss(this);
+  }
+
+  /** Closes the socket without telling the listener. */
+  void close() {
+    openAlarm.cancel();
+    if (socket != null) {
+      socket.close();
+    }
+    socket = null;
+    ready = false;
+    fetchingView = false;
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+}

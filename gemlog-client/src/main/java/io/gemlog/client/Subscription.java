@@ -1,0 +1,200 @@
+package io.gemlog.client;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One subscriber's cursor in a log. The server's credit and the buffered entries together stay
+ * within the buffer size, so a subscriber without demand stops its own deliveries and no others.
+ * Any thread may call the methods of {@link Flow.Subscription}; the loop owns the rest.
+ */
+final class Subscription extends Query implements Flow.Subscription {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
+
+  private final Inbox inbox;
+  private final EventLoop loop;
+  private final LogName name;
+  private final int capacityBytes;
+  private final Flow.Subscriber<? super Entry> subscriber;
+  private final AtomicLong demand = new AtomicLong();
+  private final Queue<Entry> buffer = new ArrayDeque<>(1);
+  private volatile boolean cancelled;
+  private long nextEntryNumber;
+  private long bufferedBytes;
+
+  /** The credit that the server will have left once it has received our grants. */
+  private long creditBytes;
+
+  private boolean started;
+  private boolean released;
+
+  Subscription(
+      ClientEngine engine,
+      LogName name,
+      long fromEntryNumber,
+      Flow.Subscriber<? super Entry> subscriber) {
+    super(NO_DEADLINE);
+    this.inbox = engine.inbox;
+    this.loop = engine.loop;
+    this.capacityBytes = engine.options.subscriptionBufferBytes();
+    this.name = name;
+    this.nextEntryNumber = fromEntryNumber;
+    this.subscriber = subscriber;
+  }
+
+  /** Fails a subscriber that has not had {@code onSubscribe}, which must come first. */
+  static void rejectSubscriber(Flow.Subscriber<?> subscriber, Throwable failure) {
+    runCallback(
+        () -> {
+          subscriber.onSubscribe(
+              new Flow.Subscription() {
+                @Override
+                public void request(long count) {}
+
+                @Override
+                public void cancel() {}
+              });
+          subscriber.onError(failure);
+        });
+  }
+
+  private static void runCallback(Runnable callback) {
+    try {
+      callback.run();
+    } catch (Throwable thrown) {
+      LOGGER.warn("A subscriber threw an exception while it was told of a failure", thrown);
+    }
+  }
+
+  void start() {
+    started = true;
+    try {
+      subscriber.onSubscribe(this);
+    } catch (Throwable thrown) {
+      fail(thrown);
+    }
+  }
+
+  @Override
+  public void request(long count) {
+    if (count <= 0) {
+      loop.execute(() -> fail(new IllegalArgumentException("count=" + count + " is not positive")));
+    } else if (demand.getAndAccumulate(count, Subscription::addSaturating) == 0) {
+      loop.execute(this::deliverEntries);
+    }
+  }
+
+  private static long addSaturating(long first, long second) {
+    long sum = first + second;
+    return sum < 0 ? Long.MAX_VALUE : sum;
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    loop.execute(this::release);
+  }
+
+  @Override
+  int getShard(int shardCount) {
+    return name.getShard(shardCount);
+  }
+
+  @Override
+  Message createAttempt() {
+    creditBytes = Math.max(0, capacityBytes - bufferedBytes);
+    return new Subscribe(id, name, nextEntryNumber, (int) creditBytes);
+  }
+
+  @Override
+  void handleResult(ClientMessage result) {
+    if (!(result instanceof Delivery delivery)) {
+      return;
+    }
+    for (Entry entry : delivery.entries()) {
+      if (entry.number() != nextEntryNumber) {
+        abort(
+            Reason.INCOMPATIBLE,
+            "%s delivered entryNumber=%d of log=%s instead of entryNumber=%d"
+                .formatted(connection, entry.number(), name, nextEntryNumber));
+        return;
+      }
+      nextEntryNumber++;
+      buffer.add(entry);
+      bufferedBytes += entry.getCostBytes();
+      creditBytes -= entry.getCostBytes();
+    }
+    deliverEntries();
+  }
+
+  private void deliverEntries() {
+    try {
+      while (!buffer.isEmpty() && !cancelled && demand.get() > 0) {
+        Entry entry = buffer.remove();
+        bufferedBytes -= entry.getCostBytes();
+        subscriber.onNext(entry);
+        // After onNext, so that a request from within it need not schedule a task.
+        if (demand.get() != Long.MAX_VALUE) {
+          demand.decrementAndGet();
+        }
+      }
+    } catch (Throwable thrown) {
+      fail(thrown);
+    }
+    long freeBytes = capacityBytes - bufferedBytes - creditBytes;
+    if (connection != null && freeBytes > capacityBytes / 2) {
+      creditBytes += freeBytes;
+      connection.send(new GrantCredit(id, (int) freeBytes));
+    }
+  }
+
+  void handleTrim(long firstEntryNumber) {
+    fail(
+        new TrimmedException(
+            "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
+                .formatted(nextEntryNumber, name, firstEntryNumber),
+            firstEntryNumber));
+  }
+
+  @Override
+  void abort(Reason reason, String message) {
+    fail(new RejectedException(reason, message));
+  }
+
+  @Override
+  void reportFailure(GemlogException failure) {
+    rejectSubscriber(subscriber, failure);
+  }
+
+  private void fail(Throwable failure) {
+    release();
+    if (!started) {
+      rejectSubscriber(subscriber, failure);
+    } else if (!cancelled) {
+      cancelled = true;
+      runCallback(() -> subscriber.onError(failure));
+    }
+  }
+
+  private void release() {
+    if (!released) {
+      released = true;
+      withdraw();
+      buffer.clear();
+      inbox.releaseRequest(this);
+    }
+  }
+}

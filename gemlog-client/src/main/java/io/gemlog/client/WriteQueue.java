@@ -1,0 +1,165 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The incomplete writes to one shard, in submission order.
+ *
+ * <p>A write has at most one current attempt. Once an attempt is refused, the primary refuses those
+ * behind it too, so the queue sends nothing until all have been answered, and then starts again
+ * from its head. It also halves its window then, and widens it by one with each result, which keeps
+ * the wasted attempts proportional to the useful ones.
+ */
+final class WriteQueue extends RequestQueue {
+  private static final int MIN_WINDOW = 8;
+  private static final int MAX_WINDOW = 1 << 20;
+
+  private final RequestList<WriteRequest> writes = new RequestList<>();
+  private final DeferredTask sendTask;
+
+  /** Writes that completed without a success, and whose outcome a queued successor depends on. */
+  private final SortedSet<Long> failedPredecessorIds = new TreeSet<>();
+
+  private @Nullable WriteRequest nextToSend;
+  private int attemptCount;
+  private int window = MAX_WINDOW;
+
+  /** Whether the queue is waiting for the remaining answers after a refusal. */
+  private boolean draining;
+
+  WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
+    super(loop, table, primary);
+    this.sendTask = new DeferredTask(loop, this::sendWaitingRequests);
+  }
+
+  void addWrite(WriteRequest write) {
+    write.queue = this;
+    table.assignId(write);
+    writes.addLast(write);
+    WriteRequest predecessor = write.predecessor;
+    if (predecessor != null) {
+      predecessor.successorCount++;
+      if (predecessor.queue == null) {
+        retainIfFailed(predecessor);
+      }
+    }
+    if (nextToSend == null) {
+      nextToSend = write;
+    }
+    sendWaitingRequests();
+  }
+
+  private void retainIfFailed(WriteRequest completed) {
+    if (!completed.applied && completed.successorCount > 0) {
+      failedPredecessorIds.add(completed.id);
+    }
+  }
+
+  @Override
+  void sendWaitingRequests() {
+    ServerConnection primary = getPrimary();
+    if (nextToSend == null || draining || isBackingOff() || !primary.requestOpen()) {
+      return;
+    }
+    long oldestRetainedId = requireNonNull(writes.getFirst()).id;
+    if (!failedPredecessorIds.isEmpty()) {
+      oldestRetainedId = Math.min(oldestRetainedId, failedPredecessorIds.first());
+    }
+    long clockMillis = primary.estimateClockMillis();
+    while (nextToSend != null && attemptCount < window) {
+      WriteRequest write = nextToSend;
+      nextToSend = writes.getNext(write);
+      attemptCount++;
+      primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
+    }
+  }
+
+  @Override
+  void handleResult(Request request, ClientMessage result) {
+    if (result instanceof WriteResult writeResult) {
+      recordSuccess();
+      window = Math.min(window + 1, MAX_WINDOW);
+      ((WriteRequest) request).complete(writeResult);
+    }
+  }
+
+  @Override
+  void handleRefusal(Request request, Refusal refusal) {
+    WriteRequest write = (WriteRequest) request;
+    if (!draining) {
+      draining = true;
+      window = Math.max(attemptCount / 2, MIN_WINDOW);
+    }
+    write.inDoubt |= refusal.code() == RefusalCode.INTERRUPTED;
+    endAttempt(write);
+    if (refusal.code() == RefusalCode.EXPIRED) {
+      getPrimary().setClockMillis(refusal.value());
+      if (write.inDoubt) {
+        write.abort(Reason.TIMEOUT, refusal.message());
+        return;
+      }
+    }
+    abortIfFinal(write, refusal);
+  }
+
+  private void endAttempt(WriteRequest write) {
+    if (write.connection != null) {
+      write.connection.endAttempt(write);
+      if (--attemptCount == 0 && draining) {
+        draining = false;
+        nextToSend = writes.getFirst();
+        scheduleRetry();
+      }
+    }
+  }
+
+  @Override
+  void abandonAttempts() {
+    draining = false;
+    window = MAX_WINDOW;
+    for (WriteRequest write = writes.getFirst();
+        write != null && attemptCount > 0;
+        write = writes.getNext(write)) {
+      write.inDoubt |= write.connection != null;
+      endAttempt(write);
+    }
+    nextToSend = writes.getFirst();
+  }
+
+  @Override
+  void removeRequest(Request request) {
+    WriteRequest write = (WriteRequest) request;
+    endAttempt(write);
+    if (write.equals(nextToSend)) {
+      nextToSend = writes.getNext(write);
+    }
+    writes.remove(write);
+    table.removeRequest(write);
+    retainIfFailed(write);
+    WriteRequest predecessor = write.predecessor;
+    if (predecessor != null && --predecessor.successorCount == 0 && !predecessor.applied) {
+      failedPredecessorIds.remove(predecessor.id);
+    }
+    if (nextToSend != null) {
+      // Deferred, so that a write that is about to be aborted as well is not sent first.
+      sendTask.request();
+    }
+  }
+
+  @Override
+  void forEachRequest(Consumer<Request> action) {
+    writes.forEach(action);
+  }
+}
