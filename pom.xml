@@ -26,6 +26,7 @@
     <module>gemlog-replication</module>
     <module>gemlog-controller</module>
     <module>gemlog-server</module>
+    <module>gemlog-cluster</module>
     <module>gemlog-bench</module>
     <module>gemlog-verification</module>
     <module>gemlog-cli</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>io.gemlog</groupId>
         <artifactId>gemlog-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gemlog</groupId>
+        <artifactId>gemlog-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

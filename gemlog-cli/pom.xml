@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>gemlog-cli</artifactId>
-  <description>The gemlog command and the local cluster.</description>
+  <description>The gemlog command.</description>
 
   <dependencies>
     <dependency>
@@ -25,6 +25,10 @@
     <dependency>
       <groupId>io.gemlog</groupId>
       <artifactId>gemlog-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>io.gemlog</groupId>
@@ -47,6 +51,17 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.4.2</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
       <!-- Collects this jar and its dependencies in target/lib, the launch script's class path. -->
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>

@@ -1,0 +1,132 @@
+package io.gemlog.cluster;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Waits for a starting or recovering {@link LocalCluster}. One instance serves one wait. */
+final class ClusterHealth {
+  /** Short, so that the exit of a node is noticed soon. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a shard may be reported as blocked although every server is live. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
+
+  private final LocalCluster cluster;
+  private final List<LocalNode> runningNodes;
+  private String lastObstacle = "";
+  private long lastUnblockedNanos = System.nanoTime();
+
+  private ClusterHealth(LocalCluster cluster) {
+    this.cluster = cluster;
+    this.runningNodes = cluster.getNodes().stream().filter(LocalNode::isRunning).toList();
+  }
+
+  static void bootstrap(LocalCluster cluster, Duration timeout) throws IOException {
+    ClusterLayout layout = cluster.getLayout();
+    try (AdminClient admin = connectAdmin(cluster)) {
+      new ClusterHealth(cluster)
+          .retryAttempt(
+              timeout,
+              () -> {
+                admin.bootstrap(layout.shardCount(), layout.serverCount()).join();
+                return true;
+              });
+    }
+  }
+
+  /**
+   * The controllers' status lags behind a crash, so it counts only after every shard has answered a
+   * linearizable read, which every member of the shard must confirm.
+   */
+  static void waitUntilHealthy(LocalCluster cluster, Duration timeout) throws IOException {
+    ClusterHealth health = new ClusterHealth(cluster);
+    List<String> logs = findLogPerShard(cluster.getLayout().shardCount());
+    try (AdminClient admin = connectAdmin(cluster);
+        GemlogClient client =
+            GemlogClient.builder(cluster.getBootstrapAddresses())
+                .clusterId(cluster.getClusterId())
+                .timeout(ATTEMPT_TIMEOUT)
+                .build()) {
+      health.retryAttempt(
+          timeout,
+          () -> {
+            if (!health.isAtFullStrength(admin)) {
+              return false;
+            }
+            logs.stream().map(client::getLastEntryNumber).toList().forEach(CompletableFuture::join);
+            return health.isAtFullStrength(admin);
+          });
+    }
+  }
+
+  private void retryAttempt(Duration timeout, Polling.Condition attempt) throws IOException {
+    if (!Polling.waitUntil(timeout, () -> runAttempt(attempt))) {
+      throw new IOException(
+          "the cluster in %s is not healthy after %d s: %s"
+              .formatted(cluster.getDirectory(), timeout.toSeconds(), lastObstacle));
+    }
+  }
+
+  private boolean runAttempt(Polling.Condition attempt) throws IOException {
+    for (LocalNode node : runningNodes) {
+      if (!node.isRunning()) {
+        throw new IOException(node + " has exited: " + node.readLogTail(0));
+      }
+    }
+    try {
+      return attempt.isSatisfied();
+    } catch (CompletionException e) {
+      lastObstacle = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
+      return false;
+    }
+  }
+
+  private boolean isAtFullStrength(AdminClient admin) throws IOException {
+    ClusterStatus status = admin.getStatus().join();
+    if (status.blockedShards().isEmpty()
+        || !status.servers().stream().allMatch(ServerStatus::live)) {
+      lastUnblockedNanos = System.nanoTime();
+    } else if (System.nanoTime() - lastUnblockedNanos > BLOCKED_TIMEOUT.toNanos()) {
+      BlockedShard first = status.blockedShards().getFirst();
+      throw new IOException(
+          "%d shards need an operator (see: gemlog admin status); shard=%d: %s"
+              .formatted(status.blockedShards().size(), first.shard(), first.reason()));
+    }
+    lastObstacle =
+        "%d of %d shards serve, and %d lack a replica"
+            .formatted(
+                status.servingShardCount(),
+                cluster.getLayout().shardCount(),
+                status.degradedShards().size());
+    return status.isAtFullStrength();
+  }
+
+  private static AdminClient connectAdmin(LocalCluster cluster) {
+    return AdminClient.connect(cluster.getControllerAddresses(), ATTEMPT_TIMEOUT);
+  }
+
+  private static List<String> findLogPerShard(int shardCount) {
+    List<String> logs = new ArrayList<>();
+    BitSet coveredShards = new BitSet();
+    for (int suffix = 0; logs.size() < shardCount; suffix++) {
+      String log = "health-check/" + suffix;
+      int shard = LogName.of(log).getShard(shardCount);
+      if (!coveredShards.get(shard)) {
+        coveredShards.set(shard);
+        logs.add(log);
+      }
+    }
+    return logs;
+  }
+}

@@ -1,0 +1,148 @@
+package io.gemlog.cluster;
+
+import io.gemlog.cluster.NodeId.Role;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * How a {@link LocalCluster} launches node processes. The options are not stored with the cluster,
+ * and a change applies to later launches. Nodes inherit the caller's environment, which includes
+ * every {@code GEMLOG_*} variable, and get the JVM options in {@code GEMLOG_JAVA_OPTIONS}.
+ */
+public final class LaunchOptions {
+  private static final String MAIN_CLASS = "io.gemlog.cli.GemlogCommand";
+  private static final Predicate<String> SELECTS_COLLECTOR =
+      Pattern.compile("-XX:\\+Use\\w+GC").asMatchPredicate();
+
+  private static final List<String> COMMON_JVM_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-XX:+ExitOnOutOfMemoryError",
+          // The JVM updates its memory-mapped counters during a pause, and would wait for the disk.
+          "-XX:+PerfDisableSharedMem");
+
+  // A node has one event loop, so thread counts that grow with the machine only cost memory.
+  private static final List<String> SERVER_JVM_OPTIONS =
+      List.of(
+          "-XX:InitialHeapSize=64m",
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:ParallelGCThreads=2",
+          "-XX:CICompilerCount=2");
+
+  // A controller has a small heap and is off the data path.
+  private static final List<String> CONTROLLER_JVM_OPTIONS =
+      List.of("-XX:InitialHeapSize=32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  private final Map<Role, Map<String, String>> settings = new EnumMap<>(Role.class);
+  private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
+  private final Map<NodeId, Map<String, String>> environments = new HashMap<>();
+  private final Map<NodeId, List<Integer>> cores = new HashMap<>();
+  private boolean detached;
+
+  /** Passes {@code --name=value} to every node of {@code role}. */
+  public synchronized LaunchOptions putSetting(Role role, String name, String value) {
+    settings.computeIfAbsent(role, _ -> new TreeMap<>()).put(name, value);
+    return this;
+  }
+
+  /** Adds JVM options after the defaults, which they therefore override. */
+  public synchronized LaunchOptions addJvmOptions(Role role, List<String> options) {
+    jvmOptions.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(options);
+    return this;
+  }
+
+  public synchronized LaunchOptions putEnvironmentVariable(NodeId id, String name, String value) {
+    environments.computeIfAbsent(id, _ -> new TreeMap<>()).put(name, value);
+    return this;
+  }
+
+  /** Restricts a node to the given cores. It needs the {@code taskset} program. */
+  public synchronized LaunchOptions pinNode(NodeId id, List<Integer> coreNumbers) {
+    cores.put(id, List.copyOf(coreNumbers));
+    return this;
+  }
+
+  /** Gives {@code coresPerServer} consecutive elements of {@code coreNumbers} to each server. */
+  public LaunchOptions pinServers(List<Integer> coreNumbers, int coresPerServer) {
+    for (int number = 1; number * coresPerServer <= coreNumbers.size(); number++) {
+      int end = number * coresPerServer;
+      pinNode(NodeId.ofServer(number), coreNumbers.subList(end - coresPerServer, end));
+    }
+    return this;
+  }
+
+  /**
+   * Starts each node in its own session where {@code setsid} exists, so that a signal to the
+   * caller's process group does not reach it.
+   */
+  public synchronized LaunchOptions detachProcesses() {
+    detached = true;
+    return this;
+  }
+
+  /**
+   * Returns the command for a node, on the JVM and the class path of this process.
+   *
+   * @param marker a JVM option that goes first, since Java truncates a long command line
+   * @param nodeSettings settings that {@link #putSetting} may override
+   */
+  synchronized ProcessBuilder createCommand(
+      NodeId id, String marker, Map<String, String> nodeSettings) {
+    List<String> command = new ArrayList<>();
+    if (detached && isInstalled("setsid")) {
+      command.add("setsid");
+    }
+    if (cores.containsKey(id)) {
+      command.addAll(List.of("taskset", "--cpu-list", joinWithCommas(cores.get(id))));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(marker);
+    command.addAll(getJvmOptions(id.role()));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(MAIN_CLASS, id.role().toString()));
+    Map<String, String> flags = new TreeMap<>(nodeSettings);
+    flags.putAll(settings.getOrDefault(id.role(), Map.of()));
+    flags.forEach((name, value) -> command.add("--" + name + "=" + value));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environments.getOrDefault(id, Map.of()));
+    return builder;
+  }
+
+  private List<String> getJvmOptions(Role role) {
+    List<String> overrides = new ArrayList<>(jvmOptions.getOrDefault(role, List.of()));
+    Pattern.compile("\\S+")
+        .matcher(System.getenv().getOrDefault("GEMLOG_JAVA_OPTIONS", ""))
+        .results()
+        .forEach(option -> overrides.add(option.group()));
+    List<String> options = new ArrayList<>(COMMON_JVM_OPTIONS);
+    options.addAll(role == Role.SERVER ? SERVER_JVM_OPTIONS : CONTROLLER_JVM_OPTIONS);
+    if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
+      options.removeIf(SELECTS_COLLECTOR); // The JVM refuses to start with two.
+    }
+    options.addAll(overrides);
+    return options;
+  }
+
+  static String joinWithCommas(List<?> values) {
+    return values.stream().map(Object::toString).collect(Collectors.joining(","));
+  }
+
+  private static boolean isInstalled(String program) {
+    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+  }
+}

@@ -1,0 +1,197 @@
+package io.gemlog.cluster;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.cluster.LocalNode.Launch;
+import io.gemlog.cluster.NodeId.Role;
+import io.gemlog.protocol.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of node processes on loopback, kept under one directory. The processes outlive the
+ * caller; {@link TemporaryCluster} removes them. They run on the caller's JVM and class path, which
+ * must include {@code gemlog-cli}.
+ *
+ * <pre>
+ * cluster.properties
+ * server-1/{data/, node.log, pid}
+ * controller-1/{data/, node.log, pid}
+ * </pre>
+ */
+public final class LocalCluster {
+  public static final Duration DEFAULT_HEALTH_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final LaunchOptions launchOptions;
+  private volatile ClusterFile file;
+
+  private LocalCluster(Path directory, ClusterFile file, LaunchOptions launchOptions)
+      throws IOException {
+    this.directory = directory.toRealPath();
+    this.file = file;
+    this.launchOptions = launchOptions;
+  }
+
+  public static Path getDefaultDirectory() {
+    return Path.of(System.getProperty("user.home"), ".gemlog", "cluster");
+  }
+
+  public static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve(ClusterFile.NAME));
+  }
+
+  /** Defines a new cluster with a random id, without starting it. */
+  public static LocalCluster create(Path directory, ClusterLayout layout, LaunchOptions options)
+      throws IOException {
+    if (existsIn(directory)) {
+      throw new IOException("directory=" + directory + " already holds a cluster");
+    }
+    Files.createDirectories(directory);
+    String clusterId = "local-" + UUID.randomUUID().toString().substring(0, 8);
+    ClusterFile file = new ClusterFile(clusterId, layout, false);
+    file.writeTo(directory);
+    return new LocalCluster(directory, file, options);
+  }
+
+  public static LocalCluster open(Path directory) throws IOException {
+    return open(directory, new LaunchOptions());
+  }
+
+  public static LocalCluster open(Path directory, LaunchOptions options) throws IOException {
+    if (!existsIn(directory)) {
+      throw new IOException(
+          "directory=" + directory + " holds no cluster; create one with: gemlog cluster start");
+    }
+    return new LocalCluster(directory, ClusterFile.readFrom(directory), options);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public String getClusterId() {
+    return file.clusterId();
+  }
+
+  public ClusterLayout getLayout() {
+    return file.layout();
+  }
+
+  public LaunchOptions getLaunchOptions() {
+    return launchOptions;
+  }
+
+  /** Returns the addresses for a client. */
+  public List<Address> getBootstrapAddresses() {
+    return getLayout().getAddresses(Role.SERVER);
+  }
+
+  public List<Address> getControllerAddresses() {
+    return getLayout().getAddresses(Role.CONTROLLER);
+  }
+
+  /** Returns the servers, then the controllers. */
+  public List<LocalNode> getNodes() {
+    return Stream.of(Role.values()).flatMap(role -> getNodes(role).stream()).toList();
+  }
+
+  public List<LocalNode> getNodes(Role role) {
+    return getLayout().getNodeIds(role).stream().map(this::getNode).toList();
+  }
+
+  public LocalNode getNode(NodeId id) {
+    ClusterLayout layout = getLayout();
+    checkArgument(
+        layout.getNodeIds(id.role()).contains(id),
+        "node=%s is not in this cluster of %d servers and %d controllers",
+        id,
+        layout.serverCount(),
+        layout.controllerCount());
+    return new LocalNode(id, layout.getAddress(id), directory.resolve(id.toString()));
+  }
+
+  public LocalNode getServer(int serverId) {
+    return getNode(NodeId.ofServer(serverId));
+  }
+
+  /**
+   * Starts whichever nodes are down, bootstraps a new cluster, and returns when every shard serves
+   * with all of its replicas. If a node fails to start, the nodes that this call started are
+   * stopped.
+   */
+  public void start() throws IOException {
+    startNodes(getNodes());
+    if (!file.bootstrapped()) {
+      ClusterHealth.bootstrap(this, DEFAULT_HEALTH_TIMEOUT);
+      updateFile(new ClusterFile(getClusterId(), getLayout(), true));
+    }
+    waitUntilHealthy(DEFAULT_HEALTH_TIMEOUT);
+  }
+
+  /** Starts one node unless it is running, and returns once it listens. */
+  public void startNode(NodeId id) throws IOException {
+    startNodes(List.of(getNode(id)));
+  }
+
+  /** Starts in parallel those of {@code nodes} that are down, and returns once they listen. */
+  public void startNodes(List<LocalNode> nodes) throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "cluster-id", getClusterId(),
+            "controllers", LaunchOptions.joinWithCommas(getControllerAddresses()));
+    List<Launch> launches = new ArrayList<>();
+    try {
+      for (LocalNode node : nodes) {
+        if (!node.isRunning()) {
+          launches.add(node.launch(launchOptions, settings));
+        }
+      }
+      for (Launch launch : launches) {
+        launch.node().waitUntilListening(launch);
+      }
+    } catch (IOException e) {
+      launches.forEach(launch -> launch.process().destroy());
+      launches.forEach(launch -> launch.process().onExit().join());
+      throw e;
+    }
+  }
+
+  /** Adds servers to the layout. They run after the next {@link #start}. */
+  public void addServers(int count) throws IOException {
+    checkArgument(count >= 0, "count=%d of added servers is negative", count);
+    ClusterLayout layout = getLayout().withServerCount(getLayout().serverCount() + count);
+    updateFile(new ClusterFile(getClusterId(), layout, file.bootstrapped()));
+  }
+
+  /** Returns when every shard answers a linearizable read and has all of its targets as members. */
+  public void waitUntilHealthy(Duration timeout) throws IOException {
+    ClusterHealth.waitUntilHealthy(this, timeout);
+  }
+
+  /**
+   * Shuts every node down cleanly, and keeps the data. The controllers exit first, so that no
+   * server can be removed from a configuration for stopping before the others.
+   */
+  public void stop() throws IOException {
+    LocalNode.stopAll(getNodes(Role.CONTROLLER));
+    LocalNode.stopAll(getNodes(Role.SERVER));
+  }
+
+  /** Kills every node at the same moment. */
+  public void kill() throws IOException {
+    LocalNode.killAll(getNodes());
+  }
+
+  private void updateFile(ClusterFile updated) throws IOException {
+    updated.writeTo(directory);
+    file = updated;
+  }
+}

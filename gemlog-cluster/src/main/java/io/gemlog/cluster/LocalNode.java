@@ -1,0 +1,213 @@
+package io.gemlog.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gemlog.protocol.Address;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * One node of a {@link LocalCluster}. All state is in the node's directory, so any process can
+ * control a node that another one started. The node writes its pid file once it listens.
+ */
+public final class LocalNode {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_QUOTED_LOG_LINES = 5;
+
+  /** A process that has been created, and may not be listening yet. */
+  record Launch(LocalNode node, Process process, long logOffset) {}
+
+  private final NodeId id;
+  private final Address address;
+  private final Path directory;
+
+  LocalNode(NodeId id, Address address, Path directory) {
+    this.id = id;
+    this.address = address;
+    this.directory = directory;
+  }
+
+  public NodeId getId() {
+    return id;
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  /** Returns the file to which every run of the node appends its output. */
+  public Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  /**
+   * Returns the process, unless the node is down. The command line must match, which excludes both
+   * a zombie and an unrelated process that has reused the pid.
+   */
+  public Optional<ProcessHandle> findProcess() {
+    return readPid()
+        .flatMap(ProcessHandle::of)
+        .filter(process -> process.info().commandLine().orElse("").contains(getMarker() + " "));
+  }
+
+  public boolean isRunning() {
+    return findProcess().isPresent();
+  }
+
+  /** Sends SIGKILL, and returns once the ports and the data directory are released. */
+  public void kill() throws IOException {
+    killAll(List.of(this));
+  }
+
+  /** Shuts the node down cleanly with SIGTERM, and returns once it has exited. */
+  public void stop() throws IOException {
+    stopAll(List.of(this));
+  }
+
+  /** Freezes the process with SIGSTOP. Its connections stay open. */
+  public void pause() throws IOException {
+    sendSignal("STOP");
+  }
+
+  public void resume() throws IOException {
+    sendSignal("CONT");
+  }
+
+  /** Kills the nodes at the same moment, and returns once all have exited. */
+  public static void killAll(List<LocalNode> nodes) throws IOException {
+    List<ProcessHandle> processes = findProcesses(nodes);
+    processes.forEach(ProcessHandle::destroyForcibly);
+    if (!waitForExit(processes)) {
+      throw new IOException("a process of " + nodes + " did not exit after SIGKILL");
+    }
+  }
+
+  /** Stops the nodes in parallel, and kills those that exceed the timeout. */
+  public static void stopAll(List<LocalNode> nodes) throws IOException {
+    List<ProcessHandle> processes = findProcesses(nodes);
+    processes.forEach(ProcessHandle::destroy);
+    for (LocalNode node : nodes) {
+      node.resume();
+    }
+    if (!waitForExit(processes)) {
+      killAll(nodes);
+    }
+  }
+
+  Launch launch(LaunchOptions options, Map<String, String> clusterSettings) throws IOException {
+    Files.createDirectories(directory);
+    Map<String, String> settings = new TreeMap<>(clusterSettings);
+    settings.put("id", Integer.toString(id.number()));
+    settings.put("address", address.toString());
+    settings.put("data-directory", getDataDirectory().toString());
+    settings.put("pid-file", getPidFile().toString());
+    if (id.role() == NodeId.Role.SERVER) {
+      // Placement keeps the copies of a shard on distinct hosts.
+      settings.put("host", id.toString());
+    }
+    File logFile = getLogFile().toFile();
+    long logOffset = logFile.length();
+    Process process =
+        options
+            .createCommand(id, getMarker(), settings)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(logFile))
+            .redirectErrorStream(true)
+            .start();
+    return new Launch(this, process, logOffset);
+  }
+
+  /** Returns once the node listens, or throws with the node's own message. */
+  void waitUntilListening(Launch launch) throws IOException {
+    Process process = launch.process();
+    Optional<Long> expectedPid = Optional.of(process.pid());
+    if (!Polling.waitUntil(
+        START_TIMEOUT, () -> !process.isAlive() || readPid().equals(expectedPid))) {
+      throw new IOException(
+          "%s did not start within %d s; see %s"
+              .formatted(id, START_TIMEOUT.toSeconds(), getLogFile()));
+    }
+    if (!process.isAlive()) {
+      throw new IOException(id + " failed to start: " + readLogTail(launch.logOffset()));
+    }
+  }
+
+  /** Returns the last lines that the node wrote after {@code offset}. */
+  String readLogTail(long offset) throws IOException {
+    try (InputStream input = Files.newInputStream(getLogFile())) {
+      input.skipNBytes(offset);
+      List<String> lines = new String(input.readAllBytes(), UTF_8).lines().toList();
+      int firstIndex = Math.max(0, lines.size() - MAX_QUOTED_LOG_LINES);
+      return String.join("\n", lines.subList(firstIndex, lines.size()));
+    }
+  }
+
+  private Path getPidFile() {
+    return directory.resolve("pid");
+  }
+
+  private String getMarker() {
+    return "-Dgemlog.node=" + directory;
+  }
+
+  private Optional<Long> readPid() {
+    try {
+      return Optional.of(Long.parseLong(Files.readString(getPidFile()).strip()));
+    } catch (IOException | NumberFormatException absentOrIncomplete) {
+      return Optional.empty();
+    }
+  }
+
+  /** Uses the shell's built-in command, since Java sends only SIGTERM and SIGKILL. */
+  private void sendSignal(String signal) throws IOException {
+    Optional<ProcessHandle> process = findProcess();
+    if (process.isPresent()) {
+      new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.get().pid())
+          .redirectError(Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join();
+    }
+  }
+
+  private static List<ProcessHandle> findProcesses(List<LocalNode> nodes) {
+    return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+  }
+
+  private static boolean waitForExit(List<ProcessHandle> processes) throws IOException {
+    return Polling.waitUntil(EXIT_TIMEOUT, () -> processes.stream().allMatch(LocalNode::hasExited));
+  }
+
+  /**
+   * Java reports a zombie as alive, and the init process of a container may never reap it. A zombie
+   * has closed its files once its other threads are gone.
+   */
+  private static boolean hasExited(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !process.isAlive()
+          || (status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    } catch (IOException noProcessFile) {
+      return !process.isAlive();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+}
