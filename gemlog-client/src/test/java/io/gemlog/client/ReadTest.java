@@ -1,0 +1,78 @@
+package io.gemlog.client;
+
+import static io.gemlog.client.ScriptedCluster.createTexts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.ClientMessage.Read;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReadTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private final GemlogClient client = cluster.createClient();
+
+  private void assertRange(CompletableFuture<LogSlice> read, long first, long last) {
+    assertThat(cluster.awaitResult(read).entries().stream().map(Entry::number))
+        .isEqualTo(LongStream.rangeClosed(first, last).boxed().toList());
+  }
+
+  @Test
+  void readsRangesInPages() {
+    cluster.appendEntries("log", createTexts(1000));
+    assertRange(client.read("log", 5, 350), 5, 354);
+    assertRange(client.read("log", 700, Integer.MAX_VALUE), 700, 1000);
+    assertRange(client.readLast("log", 250), 751, 1000);
+    assertRange(client.readLast("log", 5000), 1, 1000);
+    assertThat(cluster.awaitResult(client.read("log", 2000, 10)).entries()).isEmpty();
+    assertThat(cluster.awaitResult(client.getLastEntryNumber("log"))).isEqualTo(1000);
+    assertThat(cluster.awaitResult(client.getLastEntryNumber("other"))).isZero();
+  }
+
+  @Test
+  void endsAtTheResultLimit() {
+    cluster.appendEntries("log", createTexts(1000));
+    GemlogClient small = cluster.createClient(builder -> builder.maxResultBytes(100));
+    var read = small.read("log", 1, 1000);
+    assertRange(read, 1, 3);
+    assertThat(read.join().isAtEnd()).isFalse();
+  }
+
+  @Test
+  void startsAgainIfATrimOvertakesIt() {
+    cluster.appendEntries("log", createTexts(300));
+    cluster.servers.getFirst().script =
+        (message, normal) -> {
+          if (message instanceof Read read && read.fromEntryNumber() == 101) {
+            cluster.store.applyOperation(read.name(), new WriteOperation.Trim(150));
+          }
+          return normal.get();
+        };
+    assertRange(client.read("log", 1, 300), 150, 300);
+  }
+
+  @Test
+  void returnsPropertiesWithTheState() {
+    LogProperties properties = LogProperties.of(Map.of("owner", "ada"));
+    cluster.awaitResult(client.appendBatchIf("log", WriteCondition.NONE, List.of(), properties));
+    assertThat(cluster.awaitResult(client.getState("log")).properties()).isEqualTo(properties);
+  }
+
+  @Test
+  void listsAllShardsInSortedOrder() {
+    List<String> names = IntStream.range(0, 1000).mapToObj("doc/%04d"::formatted).toList();
+    names.forEach(name -> cluster.appendEntries(name, List.of("x")));
+    cluster.appendEntries("chat/1", List.of("x"));
+    assertThat(cluster.awaitResult(client.list("doc/"))).isEqualTo(names);
+    GemlogClient small = cluster.createClient(builder -> builder.maxResultBytes(100));
+    assertThat(cluster.awaitFailure(small.list(""), RejectedException.class))
+        .hasMessageContaining("maxResultBytes=100");
+  }
+}
