@@ -1,0 +1,90 @@
+package io.gemlog.storage;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts the changes of a {@link ChangeBuffer} and iterates over them. */
+final class BufferCursor implements ChangeCursor {
+  private final ChangeBuffer.Snapshot buffer;
+
+  /** The high bits of a change's hash, biased for signed comparison, above its index. */
+  private final long[] sortKeys;
+
+  private final long indexMask;
+  private int count;
+  private int position;
+
+  /** Selects the changes whose name hash passes {@code hashFilter}. */
+  BufferCursor(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
+    this.buffer = buffer;
+    indexMask = -1L >>> Long.numberOfLeadingZeros(buffer.count() | 1);
+    long[] selected = new long[Math.min(buffer.count(), 64)];
+    for (int index = 0; index < buffer.count(); index++) {
+      long hash = buffer.getHash(index);
+      if (hashFilter.test(hash)) {
+        if (count == selected.length) {
+          selected = Arrays.copyOf(selected, Math.min(buffer.count(), 8 * count));
+        }
+        selected[count++] = ((hash ^ Long.MIN_VALUE) & ~indexMask) | index;
+      }
+    }
+    sortKeys = selected;
+    Arrays.sort(sortKeys, 0, count);
+    for (int start = 0, end = 1; end <= count; end++) {
+      if (end == count || ((sortKeys[start] ^ sortKeys[end]) & ~indexMask) != 0) {
+        sortTies(start, end);
+        start = end;
+      }
+    }
+  }
+
+  @Override
+  public @Nullable EncodedChange seek(Predicate<StoreKey> isBefore) {
+    position = ChangeCursor.findBoundary(position, count, i -> isBefore.test(readKey(sortKeys[i])));
+    return getCurrent();
+  }
+
+  @Override
+  public @Nullable EncodedChange next() {
+    position++;
+    return getCurrent();
+  }
+
+  private @Nullable EncodedChange getCurrent() {
+    return position < count ? buffer.readChange((int) (sortKeys[position] & indexMask)) : null;
+  }
+
+  private StoreKey readKey(long sortKey) {
+    return buffer.readChange((int) (sortKey & indexMask)).key();
+  }
+
+  /** Commit order is key order, unless the hash bits of two logs collide or a repair intervened. */
+  private void sortTies(int start, int end) {
+    if (end - start > 1 && !isSorted(start, end)) {
+      List<Long> sorted =
+          Arrays.stream(sortKeys, start, end)
+              .boxed()
+              .sorted(Comparator.comparing(this::readKey))
+              .toList();
+      for (int index = start; index < end; index++) {
+        sortKeys[index] = sorted.get(index - start);
+      }
+    }
+  }
+
+  private boolean isSorted(int start, int end) {
+    StoreKey previous = readKey(sortKeys[start]);
+    for (int index = start + 1; index < end; index++) {
+      StoreKey key = readKey(sortKeys[index]);
+      if (previous.compareTo(key) > 0) {
+        return false;
+      }
+      previous = key;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,61 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Writes a new file as consecutive extents. Owned by one worker. */
+final class ExtentWriter {
+  private static final int WRITE_BYTES = 256 << 10;
+
+  /** Bounds the dirty pages that a sync of the write-ahead log may have to queue behind. */
+  private static final int SYNC_BYTES = 4 << 20;
+
+  final String name;
+  final DiskFile file;
+
+  /** Receives the contents of the current extent. */
+  final ByteWriter buffer = new ByteWriter(1024);
+
+  private long writtenBytes;
+  private long syncedBytes;
+  private int extentStart;
+
+  ExtentWriter(DataDirectory directory, String namePrefix) throws IOException {
+    name = directory.allocateName(namePrefix);
+    file = directory.openFile(name);
+  }
+
+  int getExtentSize() {
+    return buffer.getSize() - extentStart;
+  }
+
+  Extent finishExtent() throws IOException {
+    int checksum = Extent.computeChecksum(buffer.getArray(), extentStart, getExtentSize());
+    Extent extent = new Extent(writtenBytes + extentStart, getExtentSize(), checksum);
+    if (buffer.getSize() >= WRITE_BYTES) {
+      writeBuffer();
+      if (writtenBytes - syncedBytes >= SYNC_BYTES) {
+        file.sync();
+        syncedBytes = writtenBytes;
+      }
+    }
+    extentStart = buffer.getSize();
+    return extent;
+  }
+
+  /** Finishes the last extent and syncs the file, but not its directory entry. */
+  Extent finishFile() throws IOException {
+    Extent footer = finishExtent();
+    writeBuffer();
+    file.sync();
+    return footer;
+  }
+
+  private void writeBuffer() throws IOException {
+    file.write(writtenBytes, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize()));
+    writtenBytes += buffer.getSize();
+    buffer.truncate(0);
+  }
+}

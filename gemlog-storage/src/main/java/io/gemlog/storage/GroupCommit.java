@@ -1,0 +1,140 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Decides when the write-ahead log seals a batch and when a checkpoint follows it, and reports what
+ * has become durable. Owned by the loop.
+ */
+final class GroupCommit {
+  /** With this many memtables waiting for their flush, the storage is overloaded. */
+  private static final int OVERLOAD_FROZEN_COUNT = 2;
+
+  /** With this many, no batch is sealed until a flush ends. */
+  private static final int MAX_FROZEN_COUNT = 4;
+
+  /** A checkpoint is due after this many memtable sizes of log, even if nothing commits. */
+  private static final int CHECKPOINT_LOG_FACTOR = 2;
+
+  private final WriteAheadLog wal;
+  private final Flusher flusher;
+  private final Memtables memtables;
+  private final long memtableBytes;
+  private final IntConsumer onShardDurable;
+  private final DeferredTask sealTask;
+
+  /** The shards with an entry in the open batch, or with a commit point that is not yet logged. */
+  private List<DiskShard> changedShards = new ArrayList<>();
+
+  private List<Runnable> syncCallbacks = new ArrayList<>();
+  private boolean syncRequested;
+  private boolean checkpointRequested;
+  private long checkpointPosition;
+  private boolean closed;
+
+  GroupCommit(
+      NodeContext context,
+      WriteAheadLog wal,
+      Flusher flusher,
+      Memtables memtables,
+      IntConsumer onShardDurable) {
+    this.wal = wal;
+    this.flusher = flusher;
+    this.memtables = memtables;
+    this.onShardDurable = onShardDurable;
+    memtableBytes = context.settings().get(StorageSettings.MEMTABLE_SIZE);
+    sealTask = new DeferredTask(context.loop(), this::sealBatch);
+    checkpointPosition = wal.getDurablePosition();
+  }
+
+  /** Starts an entry that is synced as soon as possible, and returns the writer for its fields. */
+  ByteWriter beginEntry(WalEntryType type) {
+    requestSync();
+    return wal.beginEntry(type);
+  }
+
+  /** Adds a commit point, which waits for a sync that something else requests. */
+  void logCommit(int shard, long sequence) {
+    wal.beginEntry(WalEntryType.COMMIT).writeVarLong(shard).writeVarLong(sequence);
+  }
+
+  void addChangedShard(DiskShard shard) {
+    changedShards.add(shard);
+  }
+
+  void sync(Runnable callback) {
+    requestSync();
+    syncCallbacks.add(callback);
+  }
+
+  /** Runs {@code callback} after the last sync. */
+  void close(Runnable callback) {
+    sync(callback);
+    closed = true;
+  }
+
+  void requestCheckpoint() {
+    if (!closed) {
+      checkpointRequested = true;
+      requestSync();
+    }
+  }
+
+  void checkMemtableSize() {
+    if (memtables.isActiveFull()) {
+      requestCheckpoint();
+    }
+  }
+
+  boolean isOverloaded() {
+    return memtables.getFrozenCount() >= OVERLOAD_FROZEN_COUNT
+        || wal.getOpenBatchBytes() > memtableBytes + BatchHeader.PAGE_BYTES;
+  }
+
+  private void requestSync() {
+    if (closed) {
+      throw new IllegalStateException("the storage is closed");
+    }
+    if (!syncRequested) {
+      syncRequested = true;
+      sealTask.request();
+    }
+  }
+
+  private void sealBatch() {
+    if (!syncRequested || wal.isWriting() || memtables.getFrozenCount() >= MAX_FROZEN_COUNT) {
+      return;
+    }
+    syncRequested = false;
+    List<DiskShard> shards = changedShards;
+    List<Runnable> callbacks = syncCallbacks;
+    changedShards = new ArrayList<>(shards.size());
+    syncCallbacks = new ArrayList<>();
+    shards.forEach(DiskShard::sealChanges);
+    wal.writeBatch(() -> completeBatch(shards, callbacks));
+
+    long logBytes = wal.getSealedPosition() - checkpointPosition;
+    if (!closed && (checkpointRequested || logBytes >= CHECKPOINT_LOG_FACTOR * memtableBytes)) {
+      checkpointRequested = false;
+      checkpointPosition = wal.getSealedPosition();
+      callbacks.addFirst(flusher.freezeState(checkpointPosition, wal.nonce, sealTask::request));
+    }
+  }
+
+  private void completeBatch(List<DiskShard> shards, List<Runnable> callbacks) {
+    // All sequences rise before any listener runs, since a listener may use any shard.
+    shards.removeIf(shard -> !shard.markSealedChangesDurable());
+    sealBatch();
+    for (DiskShard shard : shards) {
+      if (!shard.isDropped()) {
+        onShardDurable.accept(shard.getShard());
+      }
+    }
+    callbacks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,187 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The state of every log of one shard, in a linear-probing table of 40-byte slots that is 64% to
+ * 80% full. Only logs with properties cost an object. A slot number is valid until the next
+ * insertion. Owned by one thread.
+ */
+final class LogIndex {
+  private static final int FINGERPRINT_HIGH = 0;
+
+  /** The low 32 bits of the fingerprint, below the 32-bit tail pointer. */
+  private static final int FINGERPRINT_LOW = 1;
+
+  /** The sequence of the last change, which is 0 in a free slot. */
+  private static final int SEQUENCE = 2;
+
+  /** The first entry number, shifted left by two flags. */
+  private static final int FIRST_ENTRY = 3;
+
+  private static final int LAST_ENTRY = 4;
+  private static final int SLOT_WORDS = 5;
+
+  private static final int EXISTS = 1;
+  private static final int HAS_PROPERTIES = 2;
+  private static final int FLAG_BITS = 2;
+  private static final int MIN_CAPACITY = 4;
+
+  private final Map<NameHasher.Fingerprint, LogProperties> properties = new HashMap<>();
+  private long[] words = new long[MIN_CAPACITY * SLOT_WORDS];
+  private int capacity = MIN_CAPACITY;
+  private int logCount;
+
+  int getLogCount() {
+    return logCount;
+  }
+
+  long getTableBytes() {
+    return (long) words.length * Long.BYTES;
+  }
+
+  /** Returns the slot of the log, or else the free slot that {@link #putState} would use. */
+  int findSlot(NameHasher.Fingerprint fingerprint) {
+    int slot = getHomeSlot(fingerprint.high());
+    while (words[slot + SEQUENCE] != 0
+        && (words[slot + FINGERPRINT_HIGH] != fingerprint.high()
+            || (int) words[slot + FINGERPRINT_LOW] != fingerprint.low())) {
+      slot = getNextSlot(slot);
+    }
+    return slot;
+  }
+
+  /** Returns the slot of the log, like {@link #findSlot}, after making room to insert it. */
+  int prepareSlot(NameHasher.Fingerprint fingerprint) {
+    if ((logCount + 1) * 5L > capacity * 4L) {
+      resizeTable(capacity + capacity / 4 + 1);
+    }
+    return findSlot(fingerprint);
+  }
+
+  /** Returns the sequence of the log's last change, or 0. */
+  long getSequence(int slot) {
+    return words[slot + SEQUENCE];
+  }
+
+  /** Returns a hint at the log's last change in memory: see {@link ChangeBuffer}. */
+  int getTailPointer(int slot) {
+    return (int) (words[slot + FINGERPRINT_LOW] >>> Integer.SIZE);
+  }
+
+  LogState getState(int slot) {
+    if (getSequence(slot) == 0) {
+      return LogState.NEVER_WRITTEN;
+    }
+    long first = words[slot + FIRST_ENTRY];
+    return new LogState(
+        (first & EXISTS) != 0, first >>> FLAG_BITS, words[slot + LAST_ENTRY], getProperties(slot));
+  }
+
+  /** Stores the state of a log in the slot that {@link #prepareSlot} returned. */
+  void putState(
+      int slot,
+      NameHasher.Fingerprint fingerprint,
+      long sequence,
+      LogState state,
+      int tailPointer) {
+    if (getSequence(slot) == 0) {
+      logCount++;
+    }
+    int flags = state.exists() ? EXISTS : 0;
+    if (!state.properties().isEmpty()) {
+      flags |= HAS_PROPERTIES;
+      properties.put(fingerprint, state.properties());
+    } else if ((words[slot + FIRST_ENTRY] & HAS_PROPERTIES) != 0) {
+      properties.remove(fingerprint);
+    }
+    words[slot + FINGERPRINT_HIGH] = fingerprint.high();
+    words[slot + FINGERPRINT_LOW] =
+        (long) tailPointer << Integer.SIZE | Integer.toUnsignedLong(fingerprint.low());
+    words[slot + SEQUENCE] = sequence;
+    words[slot + FIRST_ENTRY] = state.firstEntryNumber() << FLAG_BITS | flags;
+    words[slot + LAST_ENTRY] = state.lastEntryNumber();
+  }
+
+  /** Encodes one slot as an update for {@link #applyUpdates}. */
+  void writeUpdate(int slot, boolean propertiesChanged, ByteWriter writer) {
+    writer.writeLong(words[slot + FINGERPRINT_HIGH]).writeInt((int) words[slot + FINGERPRINT_LOW]);
+    writer.writeVarLong(getSequence(slot)).writeVarLong(words[slot + LAST_ENTRY]);
+    long first = words[slot + FIRST_ENTRY];
+    writer.writeVarLong(first >>> FLAG_BITS).writeBoolean((first & EXISTS) != 0);
+    writer.writeNullable(propertiesChanged ? getProperties(slot) : null, LogProperties::writeTo);
+  }
+
+  /** Encodes every log as an update to an empty index. */
+  void writeAllUpdates(ByteWriter writer) {
+    for (int slot = 0; slot < words.length; slot += SLOT_WORDS) {
+      if (getSequence(slot) != 0) {
+        writeUpdate(slot, !getProperties(slot).isEmpty(), writer);
+      }
+    }
+  }
+
+  /**
+   * Makes room for {@code expectedLogCount} logs. Without it, the updates of {@link
+   * #writeAllUpdates}, which are in slot order, would form one long probe sequence.
+   */
+  void reserveCapacity(int expectedLogCount) {
+    if (expectedLogCount * 5L > capacity * 4L) {
+      resizeTable(Math.toIntExact(expectedLogCount * 3L / 2));
+    }
+  }
+
+  void applyUpdates(ByteReader reader) {
+    while (reader.hasRemaining()) {
+      var fingerprint = new NameHasher.Fingerprint(reader.readLong(), reader.readInt());
+      long sequence = reader.readVarLong();
+      long last = reader.readVarLong();
+      long first = reader.readVarLong();
+      boolean exists = reader.readBoolean();
+      LogProperties changed = reader.readNullable(LogProperties::readFrom);
+      int slot = prepareSlot(fingerprint);
+      LogProperties current = changed != null ? changed : getProperties(slot);
+      putState(slot, fingerprint, sequence, new LogState(exists, first, last, current), 0);
+    }
+  }
+
+  private LogProperties getProperties(int slot) {
+    if ((words[slot + FIRST_ENTRY] & HAS_PROPERTIES) == 0) {
+      return LogProperties.EMPTY;
+    }
+    var fingerprint =
+        new NameHasher.Fingerprint(
+            words[slot + FINGERPRINT_HIGH], (int) words[slot + FINGERPRINT_LOW]);
+    return Objects.requireNonNull(properties.get(fingerprint));
+  }
+
+  /** Preserves the order of fingerprints, so a resize reads and writes sequentially. */
+  private int getHomeSlot(long fingerprintHigh) {
+    return (int) Math.unsignedMultiplyHigh(fingerprintHigh, capacity) * SLOT_WORDS;
+  }
+
+  private int getNextSlot(int slot) {
+    return slot + SLOT_WORDS == words.length ? 0 : slot + SLOT_WORDS;
+  }
+
+  private void resizeTable(int newCapacity) {
+    long[] previous = words;
+    words = new long[Math.multiplyExact(newCapacity, SLOT_WORDS)];
+    capacity = newCapacity;
+    for (int source = 0; source < previous.length; source += SLOT_WORDS) {
+      if (previous[source + SEQUENCE] != 0) {
+        int slot = getHomeSlot(previous[source + FINGERPRINT_HIGH]);
+        while (getSequence(slot) != 0) {
+          slot = getNextSlot(slot);
+        }
+        System.arraycopy(previous, source, words, slot, SLOT_WORDS);
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.gemlog.storage;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs queries on the read workers, and reports the damage that they meet. Owned by the loop. */
+final class QueryExecutor {
+  static final int MAX_PENDING_QUERIES = 100_000;
+
+  /** Returns its result, or null if a change that it needs is missing. */
+  interface Query<T> {
+    @Nullable T run(ShardView view) throws DamagedChunkException;
+  }
+
+  private final Store store;
+  private int pendingCount;
+
+  QueryExecutor(Store store) {
+    this.store = store;
+  }
+
+  /** Runs {@code query} on the changes that {@code logs} has now. */
+  <T> void submitQuery(
+      ShardLogs logs,
+      BooleanSupplier isDropped,
+      Query<T> query,
+      ShardStorage.Callback<T> callback) {
+    if (store.workers.isStopping()) {
+      callback.onUnavailable("the storage is closed");
+      return;
+    }
+    if (pendingCount == MAX_PENDING_QUERIES) {
+      callback.onUnavailable("pending queries exceed the limit of " + MAX_PENDING_QUERIES);
+      return;
+    }
+    pendingCount++;
+    ReadTracker.Generation generation = store.reads.beginRead();
+    ShardView view =
+        new ShardView(
+            logs.replicaId,
+            logs.snapshotUnflushedBuffers(),
+            store.getCheckpoint().runs(),
+            store.damage.getRepairedChunks());
+    store.workers.submitTask(
+        store.workers.read,
+        "reading a shard",
+        () -> runQuery(query, view, callback),
+        completion -> {
+          pendingCount--;
+          store.reads.endRead(generation);
+          if (isDropped.getAsBoolean()) {
+            callback.onUnavailable("the shard was dropped");
+          } else {
+            completion.run();
+          }
+        });
+  }
+
+  /** Runs on a worker, and returns what the loop is to do. */
+  private <T> Runnable runQuery(Query<T> query, ShardView view, ShardStorage.Callback<T> callback) {
+    try {
+      T result = query.run(view);
+      return result != null
+          ? () -> callback.onResult(result)
+          : () -> callback.onUnavailable("a requested entry is not stored on this replica");
+    } catch (DamagedChunkException e) {
+      return () -> {
+        store.reportDamage(e);
+        callback.onUnavailable(e.getReason());
+      };
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.gemlog.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over one section of a run, and verifies every block before it parses it. */
+final class RunCursor implements ChangeCursor {
+  private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
+
+  private final Run run;
+  private final Run.Section section;
+  private final Set<Chunk.Id> repairedChunks;
+  private final Predicate<Summary> filter;
+
+  private int chunkIndex = -1;
+  private List<Summary> blocks = List.of();
+  private int blockIndex = -1;
+  private @Nullable EncodedChange current;
+
+  /** Holds {@code bufferLength} bytes of the file from {@code bufferOffset}. */
+  private byte[] buffer = new byte[0];
+
+  private long bufferOffset;
+  private int bufferLength;
+
+  /** The unread part of the current block in the buffer. */
+  private int changeStart;
+
+  private int blockEnd;
+
+  /** Skips the {@code repairedChunks}, and the chunks and blocks that fail {@code filter}. */
+  RunCursor(Run run, Run.Section section, Set<Chunk.Id> repairedChunks, Predicate<Summary> filter) {
+    this.run = run;
+    this.section = section;
+    this.repairedChunks = repairedChunks;
+    this.filter = filter;
+  }
+
+  @Override
+  public @Nullable EncodedChange seek(Predicate<StoreKey> isBefore) throws DamagedChunkException {
+    if (changeStart < blockEnd && isBefore.test(blocks.get(blockIndex).lastKey())) {
+      changeStart = blockEnd;
+    }
+    while (current == null || isBefore.test(current.key())) {
+      if (changeStart == blockEnd && !loadNextBlock(isBefore)) {
+        current = null;
+        break;
+      }
+      current = EncodedChange.readAt(buffer, changeStart);
+      changeStart += current.length();
+    }
+    return current;
+  }
+
+  @Override
+  public @Nullable EncodedChange next() throws DamagedChunkException {
+    current = null;
+    return seekFirst();
+  }
+
+  private boolean loadNextBlock(Predicate<StoreKey> isBefore) throws DamagedChunkException {
+    try {
+      while ((blockIndex = findNext(blocks, blockIndex, isBefore)) == blocks.size()) {
+        chunkIndex = findNext(section.chunks(), chunkIndex, isBefore);
+        if (chunkIndex == section.chunks().size()) {
+          return false;
+        }
+        Chunk chunk = new Chunk(run, section, chunkIndex);
+        blocks = repairedChunks.contains(chunk.getId()) ? List.of() : chunk.readDirectory();
+        blockIndex = -1;
+      }
+      loadBlock(blocks.get(blockIndex).extent());
+      return true;
+    } catch (IOException e) {
+      throw new DamagedChunkException(new Chunk(run, section, chunkIndex), e);
+    }
+  }
+
+  /** Returns the index of the first relevant summary after {@code index}, or the list's size. */
+  private int findNext(List<Summary> summaries, int index, Predicate<StoreKey> isBefore) {
+    int size = summaries.size();
+    int next =
+        ChangeCursor.findBoundary(
+            Math.min(index + 1, size), size, i -> isBefore.test(summaries.get(i).lastKey()));
+    while (next < size && !filter.test(summaries.get(next))) {
+      next++;
+    }
+    return next;
+  }
+
+  /** Reads further ahead, within the chunk, for as long as the accesses are sequential. */
+  private void loadBlock(Extent block) throws IOException {
+    long bufferEnd = bufferOffset + bufferLength;
+    if (block.getEndOffset() > bufferEnd) {
+      boolean sequential = block.offset() - bufferEnd < bufferLength;
+      long readAhead = sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
+      long chunkEnd = blocks.getLast().extent().getEndOffset();
+      bufferOffset = block.offset();
+      bufferLength = Math.clamp(readAhead, block.length(), (int) (chunkEnd - bufferOffset));
+      if (buffer.length < bufferLength) {
+        buffer = new byte[bufferLength];
+      }
+      run.file().read(bufferOffset, ByteBuffer.wrap(buffer, 0, bufferLength));
+    }
+    changeStart = (int) (block.offset() - bufferOffset);
+    blockEnd = changeStart + block.length();
+    block.verify(run.name(), buffer, changeStart);
+  }
+}

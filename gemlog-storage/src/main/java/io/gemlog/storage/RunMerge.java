@@ -1,0 +1,79 @@
+package io.gemlog.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** One compaction: copies the changes of some runs that are not obsolete. Runs on a worker. */
+record RunMerge(Checkpoint checkpoint, List<Run> inputs, BooleanSupplier isCancelled) {
+  /** How a merge ended. Only a written run leaves a file. */
+  sealed interface Outcome {
+    record Written(Run output) implements Outcome {}
+
+    record Damaged(DamagedChunkException damage) implements Outcome {}
+
+    /** The disk lacks space for the output, or the storage is closing. */
+    record Abandoned() implements Outcome {}
+  }
+
+  /** Free space is checked again after copying this much. */
+  private static final long SPACE_CHECK_BYTES = 4 << 20;
+
+  Outcome writeOutput(DataDirectory directory, long blockBytes) throws IOException {
+    RunWriter writer = new RunWriter(directory, blockBytes);
+    Outcome outcome;
+    try {
+      outcome = copySections(directory, writer);
+    } catch (DamagedChunkException e) {
+      outcome = new Outcome.Damaged(e);
+    }
+    if (!(outcome instanceof Outcome.Written)) {
+      directory.deleteFile(writer.getName());
+    }
+    return outcome;
+  }
+
+  private Outcome copySections(DataDirectory directory, RunWriter writer)
+      throws IOException, DamagedChunkException {
+    // A merge is optional, so it must not push a disk into its reserve and fail a flush.
+    long inputBytes = inputs.stream().mapToLong(Run::getSizeBytes).sum();
+    if (inputs.size() > 1 && !directory.hasSpace(2 * inputBytes)) {
+      return new Outcome.Abandoned();
+    }
+    long uncheckedBytes = 0;
+    for (long replicaId : checkpoint.image().getReplicaIds()) {
+      ChangeCursor cursor = openCursor(replicaId);
+      ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
+      for (EncodedChange change = cursor.seekFirst(); change != null; change = cursor.next()) {
+        if (!resets.isObsolete(change.key(), change.entryCount() > 0)) {
+          writer.addChange(change);
+          uncheckedBytes += change.length();
+        }
+        if (uncheckedBytes >= SPACE_CHECK_BYTES) {
+          uncheckedBytes = 0;
+          if (isCancelled.getAsBoolean() || !directory.hasSpace(SPACE_CHECK_BYTES)) {
+            return new Outcome.Abandoned();
+          }
+        }
+      }
+      writer.finishSection(replicaId);
+    }
+    return new Outcome.Written(
+        writer.finishRun(inputs.getFirst().level() + (inputs.size() > 1 ? 1 : 0)));
+  }
+
+  private ChangeCursor openCursor(long replicaId) {
+    Set<Chunk.Id> repairedChunks = new HashSet<>(checkpoint.image().repairedChunks());
+    List<RunCursor> cursors = new ArrayList<>();
+    for (Run run : inputs) {
+      Run.Section section = run.sections().get(replicaId);
+      if (section != null) {
+        cursors.add(new RunCursor(run, section, repairedChunks, _ -> true));
+      }
+    }
+    return new MergingCursor(cursors);
+  }
+}

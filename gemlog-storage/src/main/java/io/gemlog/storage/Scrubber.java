@@ -1,0 +1,76 @@
+package io.gemlog.storage;
+
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.Set;
+
+/** Verifies every run at a limited rate, to find damage that no query reads. Owned by the loop. */
+final class Scrubber {
+  private final EventLoop loop;
+  private final Store store;
+  private final long intervalNanos;
+  private final double nanosPerByte;
+  private final Deque<Chunk> remainingChunks = new ArrayDeque<>();
+
+  Scrubber(EventLoop loop, Store store, Settings settings) {
+    this.loop = loop;
+    this.store = store;
+    intervalNanos = settings.get(StorageSettings.SCRUB_INTERVAL);
+    nanosPerByte = 1e9 / settings.get(StorageSettings.SCRUB_RATE);
+  }
+
+  void schedulePass() {
+    loop.schedule(
+        intervalNanos,
+        () -> {
+          store.getCheckpoint().runs().forEach(run -> remainingChunks.addAll(run.getChunks()));
+          verifyNextChunk();
+        });
+  }
+
+  private void verifyNextChunk() {
+    if (store.workers.isStopping()) {
+      return;
+    }
+    Set<String> fileNames = store.getCheckpoint().getFileNames();
+    Chunk chunk;
+    do {
+      chunk = remainingChunks.pollFirst();
+    } while (chunk != null && !fileNames.contains(chunk.run().name()));
+    if (chunk == null) {
+      schedulePass();
+    } else {
+      submitChunk(chunk);
+    }
+  }
+
+  private void submitChunk(Chunk chunk) {
+    Run.Section section = chunk.section();
+    long delayNanos = (long) (nanosPerByte * section.sizeBytes() / section.chunks().size());
+    ReadTracker.Generation generation = store.reads.beginRead();
+    store.workers.submitTask(
+        store.workers.background,
+        "scrubbing a run",
+        () -> findDamage(chunk),
+        damage -> {
+          store.reads.endRead(generation);
+          damage.ifPresent(store::reportDamage);
+          loop.schedule(delayNanos, this::verifyNextChunk);
+        });
+  }
+
+  private static Optional<DamagedChunkException> findDamage(Chunk chunk) {
+    try {
+      for (Summary block : chunk.readDirectory()) {
+        block.extent().read(chunk.run().name(), chunk.run().file());
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(new DamagedChunkException(chunk, e));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.StoredChange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The logs of one replica in memory: their index and their recent changes. Owned by the loop. */
+final class ShardLogs {
+  /** Limits the work of a read on the loop. A longer one goes to a worker. */
+  private static final int MAX_TAIL_CHANGES = 256;
+
+  private static final int MAX_TAIL_BYTES = 1 << 20;
+
+  final long replicaId;
+
+  private final LogIndex index;
+  private final NameHasher hasher;
+  private final Memtables memtables;
+  private final Deque<ChangeBuffer> buffers = new ArrayDeque<>(4);
+
+  ShardLogs(long replicaId, LogIndex index, NameHasher hasher, Memtables memtables) {
+    this.replicaId = replicaId;
+    this.index = index;
+    this.hasher = hasher;
+    this.memtables = memtables;
+  }
+
+  LogState getState(LogName name) {
+    return index.getState(findSlot(name));
+  }
+
+  /** Returns the sequence of the log's last change, or 0. */
+  long getLastSequence(LogName name) {
+    return index.getSequence(findSlot(name));
+  }
+
+  /** Applies a committed change, unless the log already has it. */
+  void applyChange(long sequence, LogChange change) {
+    NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(change.name());
+    int slot = index.prepareSlot(fingerprint);
+    if (sequence <= index.getSequence(slot)) {
+      return;
+    }
+    LogState previous = index.getState(slot);
+    LogState state = change.applyTo(previous);
+    ChangeBuffer buffer = getActiveBuffer();
+    int pointer = buffer.getNextPointer();
+    buffer.addChange(sequence, change, index.getTailPointer(slot));
+    index.putState(slot, fingerprint, sequence, state, pointer);
+    buffer.addIndexUpdate(index, slot, !state.properties().equals(previous.properties()));
+  }
+
+  /** Stores another copy of a change that has been applied before. */
+  void restoreChange(StoredChange stored) {
+    ChangeBuffer buffer = getActiveBuffer();
+    buffer.addChange(stored.sequence(), stored.change(), buffer.getNextPointer());
+  }
+
+  /** Returns the requested entries if they are among the log's last ones in memory, or null. */
+  @Nullable List<Entry> readTail(EntryRequest request) {
+    List<EncodedChange> newestFirst = new ArrayList<>();
+    int pointer = index.getTailPointer(findSlot(request.name()));
+    int stepCount = 0;
+    int selectedBytes = 0;
+    for (ChangeBuffer buffer : buffers.reversed()) {
+      for (; buffer.containsPointer(pointer); pointer = buffer.getPreviousPointer(pointer)) {
+        EncodedChange change = buffer.readChange(pointer);
+        if (change.key().lastEntryNumber() - change.entryCount() < request.throughEntryNumber()) {
+          newestFirst.add(change);
+          selectedBytes += change.length();
+        }
+        if (!change.key().name().equals(request.name())
+            || ++stepCount > MAX_TAIL_CHANGES
+            || selectedBytes > MAX_TAIL_BYTES) {
+          return null;
+        }
+        if (change.containsEntry(request.fromEntryNumber())) {
+          EntryCollector collector = new EntryCollector(request);
+          newestFirst.reversed().forEach(collector::addChange);
+          return collector.getEntries();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the changes that no run holds yet, newest first. */
+  List<ChangeBuffer.Snapshot> snapshotUnflushedBuffers() {
+    return buffers.reversed().stream()
+        .takeWhile(buffer -> !buffer.memtable.isFlushed())
+        .map(ChangeBuffer::takeSnapshot)
+        .toList();
+  }
+
+  private int findSlot(LogName name) {
+    return index.findSlot(hasher.computeFingerprint(name));
+  }
+
+  private ChangeBuffer getActiveBuffer() {
+    ChangeBuffer newest = buffers.peekLast();
+    Memtable active = memtables.getActive();
+    return newest != null && newest.memtable.equals(active)
+        ? newest
+        : ChangeBuffer.create(active, replicaId, buffers);
+  }
+}

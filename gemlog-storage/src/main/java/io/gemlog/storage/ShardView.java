@@ -1,0 +1,143 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.shard.ChangeKey;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.StoredChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored changes of one replica at one instant. Its queries run on a worker.
+ *
+ * @param buffers the unflushed changes, newest first
+ * @param runs oldest first
+ */
+record ShardView(
+    long replicaId,
+    List<ChangeBuffer.Snapshot> buffers,
+    List<Run> runs,
+    Set<Chunk.Id> repairedChunks) {
+
+  /**
+   * Returns the requested entries, or null if one is missing.
+   *
+   * @param lastSequence the sequence of the log's last change
+   */
+  @Nullable List<Entry> readEntries(EntryRequest request, long lastSequence)
+      throws DamagedChunkException {
+    long hash = request.name().getHash();
+    // Later entries are in newer sources, so the sources older than the first entry's are skipped.
+    List<ChangeCursor> sources = new ArrayList<>();
+    for (ChangeCursor cursor : openCursors(0, lastSequence, other -> other == hash)) {
+      EncodedChange change = cursor.seek(request::isBefore);
+      if (change != null && change.key().name().equals(request.name())) {
+        sources.add(cursor);
+        if (change.containsEntry(request.fromEntryNumber())) {
+          break;
+        }
+      }
+    }
+    List<Entry> entries = collectEntries(request, sources);
+    // A repair, or a merge that left out a damaged run, puts old changes in a newer source.
+    return entries != null
+        ? entries
+        : collectEntries(request, openCursors(0, lastSequence, other -> other == hash));
+  }
+
+  ChangePage readChanges(ChangeRange range, int maxBytes) throws DamagedChunkException {
+    ChangeKey afterKey = range.afterKey();
+    ChangeKey throughKey = range.throughKey();
+    ChangeCursor cursor =
+        openCursorFrom(
+            afterKey == null ? null : afterKey.name(),
+            range.afterSequence(),
+            range.throughSequence());
+    List<StoredChange> changes = new ArrayList<>();
+    long sizeBytes = 0;
+    EncodedChange change =
+        cursor.seek(key -> afterKey != null && key.toChangeKey().compareTo(afterKey) <= 0);
+    for (; change != null; change = cursor.next()) {
+      if (throughKey != null && change.key().toChangeKey().compareTo(throughKey) > 0) {
+        break;
+      }
+      long sequence = change.key().sequence();
+      if (sequence > range.afterSequence() && sequence <= range.throughSequence()) {
+        if (sizeBytes >= maxBytes && !changes.isEmpty()) {
+          return new ChangePage(changes, false);
+        }
+        changes.add(new StoredChange(sequence, change.decodeChange()));
+        sizeBytes += change.length();
+      }
+    }
+    return new ChangePage(changes, true);
+  }
+
+  /** Returns the first {@code maxNames} names with {@code prefix}, including deleted logs. */
+  List<LogName> listNames(String prefix, @Nullable LogName afterName, int maxNames)
+      throws DamagedChunkException {
+    ChangeCursor cursor = openCursorFrom(afterName, 0, Long.MAX_VALUE);
+    List<LogName> names = new ArrayList<>();
+    for (LogName name = afterName; names.size() < maxNames; ) {
+      LogName previous = name;
+      EncodedChange change =
+          cursor.seek(key -> previous != null && key.name().compareTo(previous) <= 0);
+      if (change == null) {
+        break;
+      }
+      name = change.key().name();
+      if (name.toString().startsWith(prefix)) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  private static @Nullable List<Entry> collectEntries(
+      EntryRequest request, List<ChangeCursor> sources) throws DamagedChunkException {
+    ChangeCursor cursor = new MergingCursor(sources);
+    EntryCollector collector = new EntryCollector(request);
+    EncodedChange change = cursor.seek(request::isBefore);
+    while (change != null
+        && change.key().name().equals(request.name())
+        && collector.addChange(change)) {
+      change = cursor.next();
+    }
+    return collector.getEntries();
+  }
+
+  private ChangeCursor openCursorFrom(
+      @Nullable LogName firstName, long afterSequence, long throughSequence) {
+    long minHash = firstName == null ? 0 : firstName.getHash();
+    return new MergingCursor(
+        openCursors(
+            afterSequence, throughSequence, hash -> Long.compareUnsigned(hash, minHash) >= 0));
+  }
+
+  /** Returns cursors, newest first, that yield at least the changes which match the arguments. */
+  private List<ChangeCursor> openCursors(
+      long afterSequence, long throughSequence, LongPredicate hashFilter) {
+    List<ChangeCursor> cursors = new ArrayList<>();
+    for (ChangeBuffer.Snapshot buffer : buffers) {
+      if (buffer.maxSequence() > afterSequence && buffer.minSequence() <= throughSequence) {
+        cursors.add(new BufferCursor(buffer, hashFilter));
+      }
+    }
+    Predicate<Summary> filter =
+        summary ->
+            summary.maxSequence() > afterSequence && summary.minSequence() <= throughSequence;
+    for (Run run : runs.reversed()) {
+      Run.Section section = run.sections().get(replicaId);
+      if (section != null) {
+        cursors.add(new RunCursor(run, section, repairedChunks, filter));
+      }
+    }
+    return cursors;
+  }
+}

@@ -1,0 +1,66 @@
+package io.gemlog.storage;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.runtime.Setting;
+import java.util.List;
+import java.util.function.Function;
+
+/** The settings of {@link DiskStorage}. Each may change between restarts. */
+public final class StorageSettings {
+  public static final Setting<Long> WAL_SEGMENT_SIZE =
+      declareSize("wal-segment-size", "16MiB", "Size to which write-ahead log segments grow.");
+  public static final Setting<Long> MEMTABLE_SIZE =
+      declareSize("memtable-size", "32MiB", "Committed changes that are flushed as one run.");
+  public static final Setting<Long> TAIL_CACHE_SIZE =
+      Setting.ofBytes("tail-cache-size", "64MiB", "Flushed changes kept in memory for tail reads.");
+  public static final Setting<Long> BLOCK_SIZE =
+      declareSize("block-size", "16KiB", "Unit in which runs are read and checksummed.");
+  public static final Setting<Integer> COMPACTION_FAN_IN =
+      Setting.ofCount("compaction-fan-in", "16", "Runs of one level that are merged at once.");
+  public static final Setting<Long> MAX_RUN_SIZE =
+      Setting.ofBytes("max-run-size", "8GiB", "Largest run that a merge may write.");
+  public static final Setting<Long> RECLAIM_INTERVAL =
+      Setting.ofNanos(
+          "reclaim-interval", "30s", "Time between searches for trimmed and deleted data.");
+  public static final Setting<Long> SCRUB_INTERVAL =
+      Setting.ofNanos("scrub-interval", "1h", "Pause before each pass that verifies all runs.");
+  public static final Setting<Long> SCRUB_RATE =
+      declareSize("scrub-rate", "8MiB", "Bytes that a scrub pass reads per second.");
+  public static final Setting<Long> DISK_RESERVE =
+      Setting.ofBytes(
+          "disk-reserve", "256MiB", "Free space below which the server stops, kept for restarts.");
+  public static final Setting<Integer> READ_THREADS =
+      Setting.ofCount("read-threads", "4", "Threads that read runs for queries.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          WAL_SEGMENT_SIZE,
+          MEMTABLE_SIZE,
+          TAIL_CACHE_SIZE,
+          BLOCK_SIZE,
+          COMPACTION_FAN_IN,
+          MAX_RUN_SIZE,
+          RECLAIM_INTERVAL,
+          SCRUB_INTERVAL,
+          SCRUB_RATE,
+          DISK_RESERVE,
+          READ_THREADS);
+
+  private static final long MAX_SIZE_BYTES = 512L << 20;
+
+  private StorageSettings() {}
+
+  private static Setting<Long> declareSize(String name, String defaultValue, String description) {
+    Function<String, Long> parser = Setting.ofBytes(name, defaultValue, description).parser();
+    return new Setting<>(
+        name,
+        defaultValue,
+        description,
+        text -> {
+          long bytes = parser.apply(text);
+          checkArgument(bytes > 0 && bytes <= MAX_SIZE_BYTES, "expected 1B to 512MiB");
+          return bytes;
+        });
+  }
+}

@@ -1,0 +1,109 @@
+package io.gemlog.storage;
+
+import io.gemlog.runtime.DiskFile;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Assigns batches to segment files. Segments are filled with zeros before their first use and then
+ * reused, because syncing an overwrite needs no file system journal commit. Owned by the loop.
+ */
+final class WalSegments {
+  private static final int FIRST_SEGMENT_BYTES = 128 << 10;
+  private static final int FILL_BYTES = 1 << 20;
+  private static final int MAX_FREE_SEGMENTS = 8;
+
+  /** A segment file, whose directory entry is durable. */
+  record Segment(String name, DiskFile file, long sizeBytes) {}
+
+  /** Where a batch goes. */
+  record Location(DiskFile file, long offset) {}
+
+  private record FullSegment(Segment segment, long endPosition) {}
+
+  private final DataDirectory directory;
+  private final Workers workers;
+  private final long maxSegmentBytes;
+  private final Deque<Segment> free;
+  private final Deque<FullSegment> full = new ArrayDeque<>();
+  private Segment current;
+  private long offset;
+  private boolean preparing;
+
+  /** Takes over at least one segment, none of which holds a batch that is still needed. */
+  WalSegments(DataDirectory directory, Workers workers, Settings settings, List<Segment> segments) {
+    this.directory = directory;
+    this.workers = workers;
+    maxSegmentBytes = settings.get(StorageSettings.WAL_SEGMENT_SIZE);
+    free = new ArrayDeque<>(segments);
+    current = free.removeFirst();
+  }
+
+  static Segment createFirstSegment(DataDirectory directory, Settings settings) throws IOException {
+    long maxBytes = settings.get(StorageSettings.WAL_SEGMENT_SIZE);
+    return createSegment(directory, Math.min(FIRST_SEGMENT_BYTES, maxBytes));
+  }
+
+  /** Returns the location of the next batch. If no segment is free, the current one grows. */
+  Location allocateBatch(long position, int sizeBytes) {
+    if (offset > 0 && offset + sizeBytes > current.sizeBytes && !free.isEmpty()) {
+      full.addLast(new FullSegment(current, position));
+      current = free.removeFirst();
+      offset = 0;
+    }
+    Location location = new Location(current.file, offset);
+    offset += sizeBytes;
+    if (free.isEmpty() && !preparing && offset >= current.sizeBytes / 4) {
+      prepareSegment(Math.min(2 * Math.max(offset, current.sizeBytes), maxSegmentBytes));
+    }
+    return location;
+  }
+
+  /** Frees the segments that end at or before the position of a durable checkpoint. */
+  void releaseThrough(long position) {
+    while (!full.isEmpty() && full.getFirst().endPosition <= position) {
+      Segment segment = full.removeFirst().segment;
+      if (segment.sizeBytes >= maxSegmentBytes && free.size() < MAX_FREE_SEGMENTS) {
+        free.addLast(segment);
+      } else {
+        workers.submitAction(
+            workers.background,
+            "deleting a write-ahead log segment",
+            () -> directory.deleteFile(segment.name),
+            () -> {});
+      }
+    }
+  }
+
+  private void prepareSegment(long sizeBytes) {
+    preparing = true;
+    workers.submitTask(
+        workers.background,
+        "creating a write-ahead log segment",
+        () -> {
+          directory.checkSpace(sizeBytes);
+          return createSegment(directory, sizeBytes);
+        },
+        segment -> {
+          preparing = false;
+          free.addLast(segment);
+        });
+  }
+
+  private static Segment createSegment(DataDirectory directory, long sizeBytes) throws IOException {
+    String name = directory.allocateName(DataDirectory.WAL_PREFIX);
+    DiskFile file = directory.openFile(name);
+    byte[] zeros = new byte[(int) Math.min(FILL_BYTES, sizeBytes)];
+    for (long filled = 0; filled < sizeBytes; filled += zeros.length) {
+      file.write(
+          filled, ByteBuffer.wrap(zeros, 0, (int) Math.min(zeros.length, sizeBytes - filled)));
+      file.sync();
+    }
+    directory.syncDirectory();
+    return new Segment(name, file, sizeBytes);
+  }
+}

@@ -1,0 +1,120 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeFailureException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Collects entries into a batch while the previous batch is written and synced. At most one batch
+ * is ever unsynced, which lets recovery tell a torn tail from damage. Owned by the loop.
+ */
+final class WriteAheadLog {
+  private static final int MAX_BATCH_BYTES = 1 << 30;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 16 << 20;
+  private static final int LATENCY_SMOOTHING = 8;
+
+  final long nonce;
+
+  private final EventLoop loop;
+  private final Workers workers;
+  private final WalSegments segments;
+  private final byte[] zeros = new byte[BatchHeader.PAGE_BYTES];
+  private ByteWriter openBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
+  private ByteWriter sealedBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
+  private long sealedPosition;
+  private long durablePosition;
+  private long writeStartNanos;
+  private long syncLatencyNanos;
+
+  /** Continues from a durable checkpoint with {@code image}. */
+  WriteAheadLog(EventLoop loop, Workers workers, WalSegments segments, ServerImage image) {
+    this.loop = loop;
+    this.workers = workers;
+    this.segments = segments;
+    nonce = image.walNonce();
+    sealedPosition = durablePosition = image.disk().logPosition();
+    openBatch.writeRawBytes(zeros, 0, BatchHeader.SIZE_BYTES);
+  }
+
+  /** Starts an entry in the open batch, and returns the writer for its fields. */
+  ByteWriter beginEntry(WalEntryType type) {
+    if (openBatch.getSize() > MAX_BATCH_BYTES) {
+      throw new NodeFailureException(
+          "unwritten bytes=%d of the write-ahead log exceed the limit of %d"
+              .formatted(openBatch.getSize(), MAX_BATCH_BYTES));
+    }
+    return openBatch.writeEnum(type);
+  }
+
+  int getOpenBatchBytes() {
+    return openBatch.getSize();
+  }
+
+  boolean isWriting() {
+    return sealedPosition > durablePosition;
+  }
+
+  long getSealedPosition() {
+    return sealedPosition;
+  }
+
+  long getDurablePosition() {
+    return durablePosition;
+  }
+
+  long getStallNanos() {
+    return isWriting() ? loop.getNanoTime() - writeStartNanos : 0;
+  }
+
+  long getSyncLatencyNanos() {
+    return syncLatencyNanos;
+  }
+
+  /** Seals, writes and syncs the open batch. No other batch may be in progress. */
+  void writeBatch(Runnable onDurable) {
+    ByteWriter batch = openBatch;
+    int payloadLength = batch.getSize() - BatchHeader.SIZE_BYTES;
+    batch.writeRawBytes(zeros, 0, (int) BatchHeader.getPaddedSize(payloadLength) - batch.getSize());
+    openBatch = sealedBatch;
+    openBatch.writeRawBytes(zeros, 0, BatchHeader.SIZE_BYTES);
+    sealedBatch = batch;
+
+    long position = sealedPosition;
+    sealedPosition += batch.getSize();
+    writeStartNanos = loop.getNanoTime();
+    WalSegments.Location location = segments.allocateBatch(position, batch.getSize());
+    workers.submitTask(
+        workers.wal,
+        "writing the write-ahead log",
+        () -> writeAndSync(batch, position, payloadLength, location),
+        latencyNanos -> {
+          completeBatch(latencyNanos);
+          onDurable.run();
+        });
+  }
+
+  /** Runs on the worker, and returns the time that it took. */
+  private long writeAndSync(
+      ByteWriter batch, long position, int payloadLength, WalSegments.Location location)
+      throws IOException {
+    long startNanos = writeStartNanos;
+    byte[] array = batch.getArray();
+    int checksum = Extent.computeChecksum(array, BatchHeader.SIZE_BYTES, payloadLength);
+    new BatchHeader(position, payloadLength, checksum).writeTo(array, nonce);
+    location.file().write(location.offset(), ByteBuffer.wrap(array, 0, batch.getSize()));
+    location.file().sync();
+    return loop.getNanoTime() - startNanos;
+  }
+
+  private void completeBatch(long latencyNanos) {
+    durablePosition = sealedPosition;
+    syncLatencyNanos +=
+        (latencyNanos - syncLatencyNanos) / (syncLatencyNanos == 0 ? 1 : LATENCY_SMOOTHING);
+    if (sealedBatch.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
+      sealedBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
+    }
+    sealedBatch.truncate(0);
+  }
+}
