@@ -164,6 +164,17 @@ public final class LocalCluster {
     }
   }
 
+  /** Returns whether the cluster has never been formed and has no running node. */
+  public boolean isUnused() {
+    return !file.bootstrapped() && getNodes().stream().noneMatch(LocalNode::isRunning);
+  }
+
+  /** Replaces the layout of an unused cluster, as after a start that found a port in use. */
+  public void replaceLayout(ClusterLayout layout) throws IOException {
+    checkArgument(isUnused(), "the cluster in directory=%s is in use", directory);
+    updateFile(new ClusterFile(getClusterId(), layout, false));
+  }
+
   /** Adds servers to the layout. They run after the next {@link #start}. */
   public void addServers(int count) throws IOException {
     checkArgument(count >= 0, "count=%d of added servers is negative", count);

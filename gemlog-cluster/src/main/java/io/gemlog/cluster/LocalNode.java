@@ -20,6 +20,9 @@ import java.util.TreeMap;
  * control a node that another one started. The node writes its pid file once it listens.
  */
 public final class LocalNode {
+  /** The JVM option that identifies a node's process. Its value is the node's directory. */
+  static final String MARKER_OPTION = "-Dgemlog.node=";
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_QUOTED_LOG_LINES = 5;
@@ -161,7 +164,7 @@ public final class LocalNode {
   }
 
   private String getMarker() {
-    return "-Dgemlog.node=" + directory;
+    return MARKER_OPTION + directory;
   }
 
   private Optional<Long> readPid() {

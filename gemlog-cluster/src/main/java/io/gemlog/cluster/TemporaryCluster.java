@@ -1,5 +1,6 @@
 package io.gemlog.cluster;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -54,12 +55,23 @@ public final class TemporaryCluster implements AutoCloseable {
     }
   }
 
+  /** A node that is still starting has no pid file, but it is a child of this process. */
+  private void killStartingNodes() {
+    String prefix = LocalNode.MARKER_OPTION + cluster.getDirectory() + File.separator;
+    ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains(prefix))
+        .filter(ProcessHandle::destroyForcibly)
+        .forEach(child -> child.onExit().join());
+  }
+
   private synchronized void removeCluster() {
     if (!Files.exists(cluster.getDirectory())) {
       return;
     }
     try {
       cluster.kill();
+      killStartingNodes();
       try (Stream<Path> paths = Files.walk(cluster.getDirectory())) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(path);

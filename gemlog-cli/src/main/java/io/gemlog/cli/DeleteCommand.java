@@ -1,0 +1,18 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.GemlogClient;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(description = "Delete a log. A later append continues from its last entry number.")
+final class DeleteCommand extends LogCommand {
+  @Mixin private final ConditionOption ifLast = new ConditionOption();
+
+  @Override
+  void run(StandardStreams streams) throws IOException {
+    try (GemlogClient client = clientOptions.connect()) {
+      client.deleteIf(log, ifLast.getCondition()).join();
+    }
+  }
+}

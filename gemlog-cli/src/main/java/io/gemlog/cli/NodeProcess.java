@@ -1,0 +1,114 @@
+package io.gemlog.cli;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.cluster.NodeId;
+import io.gemlog.runtime.LocalDisk;
+import io.gemlog.runtime.Node;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.NettyRuntime;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as this process: startup, clean shutdown on SIGTERM, and halting on failure. */
+final class NodeProcess {
+  static final Setting<Path> DATA_DIRECTORY =
+      new Setting<>(
+          "data-directory",
+          null,
+          "Directory of this node's files. An absent or empty one is formatted as a new disk.",
+          NodeProcess::parseDirectory);
+  static final Setting<String> PID_FILE =
+      Setting.ofText("pid-file", "", "File to which the node writes its pid once it listens.");
+  static final List<Setting<?>> SETTINGS = List.of(DATA_DIRECTORY, PID_FILE);
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
+
+  private final Logger logger = LoggerFactory.getLogger(NodeProcess.class);
+  private final NodeId id;
+
+  private NodeProcess(NodeId id) {
+    this.id = id;
+  }
+
+  /** Throws if the node cannot start, and otherwise never returns. */
+  static void runNode(NodeId id, Settings settings, Node.Factory factory)
+      throws IOException, InterruptedException {
+    NodeProcess process = new NodeProcess(id);
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> process.haltProcess(cause));
+    LocalDisk disk = LocalDisk.open(settings.get(DATA_DIRECTORY), process::haltProcess);
+    NettyRuntime runtime = new NettyRuntime(id.toString(), process::haltProcess);
+    Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));
+    process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
+
+    // The hook precedes the pid file, whose reader may send SIGTERM at once.
+    Thread shutdownHook = new Thread(() -> process.stopNode(node, runtime), "gemlog-shutdown");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      if (!settings.get(PID_FILE).isEmpty()) {
+        Files.writeString(Path.of(settings.get(PID_FILE)), ProcessHandle.current().pid() + "\n");
+      }
+      Thread.currentThread().join();
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      Reference.reachabilityFence(disk); // Collecting it would release the directory's lock.
+    }
+  }
+
+  private static Node startNode(Node.Factory factory, NodeContext context) {
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    context
+        .loop()
+        .execute(
+            () -> {
+              try {
+                started.complete(factory.start(context));
+              } catch (IOException | IllegalArgumentException | NodeFailureException e) {
+                started.completeExceptionally(e);
+              }
+            });
+    return started.join();
+  }
+
+  /** Halts rather than returns, since the JVM would report a clean stop as exit status 143. */
+  private void stopNode(Node node, NettyRuntime runtime) {
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    runtime.execute(() -> node.stop(() -> stopped.complete(true)));
+    if (!stopped.completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join()) {
+      haltProcess(
+          new NodeFailureException("shutdown exceeded " + STOP_TIMEOUT.toSeconds() + " seconds"));
+    }
+    logger.info("{} stopped cleanly", id);
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** Skips the shutdown hook, which would mark possibly inconsistent state as clean. */
+  private void haltProcess(Throwable cause) {
+    try {
+      if (cause instanceof NodeFailureException) {
+        logger.error("{} halts: {}", id, cause.getMessage());
+      } else {
+        logger.error("{} halts after an internal error: {}", id, cause.toString(), cause);
+      }
+    } finally {
+      Runtime.getRuntime().halt(ErrorReporter.EXIT_FAILURE);
+    }
+  }
+
+  private static Path parseDirectory(String text) {
+    checkArgument(!text.isEmpty(), "expected a path");
+    return Path.of(text);
+  }
+}

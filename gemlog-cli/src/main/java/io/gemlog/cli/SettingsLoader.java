@@ -1,0 +1,94 @@
+package io.gemlog.cli;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a node's flags, environment and configuration file, and validates the result. */
+final class SettingsLoader {
+  private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private final List<Setting<?>> settings;
+
+  SettingsLoader(List<Setting<?>> settings) {
+    this.settings = settings;
+  }
+
+  /**
+   * Returns the settings. Flags override the environment, which overrides the file. An empty
+   * environment variable counts as unset.
+   *
+   * @throws IllegalArgumentException naming every setting that is unknown, missing or invalid
+   */
+  Settings loadSettings(
+      Map<String, String> flags, Map<String, String> environment, @Nullable Path file)
+      throws IOException {
+    Map<String, String> values = new TreeMap<>();
+    String fileVariable = environment.getOrDefault(CONFIG_VARIABLE, "");
+    if (file != null || !fileVariable.isEmpty()) {
+      values.putAll(readFile(file != null ? file : Path.of(fileVariable)));
+    }
+    for (Setting<?> setting : settings) {
+      String value = environment.getOrDefault(setting.getEnvironmentVariable(), "");
+      if (!value.isEmpty()) {
+        values.put(setting.name(), value);
+      }
+    }
+    values.putAll(flags);
+    return validateValues(new Settings(values));
+  }
+
+  private Map<String, String> readFile(Path file) throws IOException {
+    String text;
+    try {
+      text = Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("configuration file " + file + " is not UTF-8", e);
+    }
+    Properties properties = new Properties();
+    properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+    Map<String, String> values = new TreeMap<>();
+    for (String key : properties.stringPropertyNames()) {
+      String name = key.toLowerCase(Locale.ROOT).replace('_', '-');
+      checkArgument(
+          values.put(name, properties.getProperty(key)) == null,
+          "configuration file %s has two spellings of key %s",
+          file,
+          name);
+    }
+    Set<String> unknownKeys = new TreeSet<>(values.keySet());
+    settings.forEach(setting -> unknownKeys.remove(setting.name()));
+    checkArgument(
+        unknownKeys.isEmpty(), "configuration file %s has unknown keys %s", file, unknownKeys);
+    return values;
+  }
+
+  private Settings validateValues(Settings values) {
+    List<String> errors = new ArrayList<>();
+    for (Setting<?> setting : settings) {
+      try {
+        values.get(setting);
+      } catch (IllegalArgumentException e) {
+        errors.add(String.valueOf(e.getMessage()));
+      }
+    }
+    checkArgument(errors.isEmpty(), "%s", String.join("; ", errors));
+    return values;
+  }
+}

@@ -1,0 +1,43 @@
+package io.gemlog.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A command that either succeeds or throws; {@link ErrorReporter} chooses the exit status. */
+abstract class Subcommand implements Callable<Integer> {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  abstract void run(StandardStreams streams) throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    StandardStreams streams = ((GemlogCommand) spec.root().userObject()).getStreams();
+    try {
+      run(streams);
+    } finally {
+      streams.output().flush();
+    }
+    return ExitCode.OK;
+  }
+
+  final CommandSpec getSpec() {
+    return spec;
+  }
+
+  final ParameterException createUsageError(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+
+  /** Throws a usage error if {@code value} is below {@code minimum}. */
+  final void checkMinimum(String parameter, long value, long minimum) {
+    if (value < minimum) {
+      throw createUsageError("%s=%d is less than %d".formatted(parameter, value, minimum));
+    }
+  }
+}

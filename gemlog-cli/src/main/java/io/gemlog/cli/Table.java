@@ -1,0 +1,41 @@
+package io.gemlog.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Rows of text, printed in aligned columns. */
+final class Table {
+  private static final int COLUMN_GAP = 2;
+
+  private final List<List<String>> rows = new ArrayList<>();
+  private final int[] widths;
+
+  Table(String... headings) {
+    widths = new int[headings.length];
+    addRow((Object[]) headings);
+  }
+
+  void addRow(Object... cells) {
+    List<String> row = Arrays.stream(cells).map(Object::toString).toList();
+    rows.add(row);
+    Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
+  }
+
+  /** Returns whether the table has only its headings. */
+  boolean isEmpty() {
+    return rows.size() == 1;
+  }
+
+  void printTo(StandardStreams streams) throws IOException {
+    for (List<String> row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        String cell = row.get(column);
+        line.append(cell).repeat(' ', widths[column] - cell.length() + COLUMN_GAP);
+      }
+      streams.printLine(line.toString().stripTrailing());
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.GemlogClient;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Remove the entries of a log before entry number N.")
+final class TrimCommand extends LogCommand {
+  @Parameters(index = "1", paramLabel = "N", description = "The first entry number to keep.")
+  private long beforeEntryNumber;
+
+  @Mixin private final ConditionOption ifLast = new ConditionOption();
+
+  @Override
+  void run(StandardStreams streams) throws IOException {
+    checkMinimum("N", beforeEntryNumber, 1);
+    try (GemlogClient client = clientOptions.connect()) {
+      client.trimIf(log, ifLast.getCondition(), beforeEntryNumber).join();
+    }
+  }
+}

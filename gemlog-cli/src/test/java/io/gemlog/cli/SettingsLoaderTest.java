@@ -1,0 +1,61 @@
+package io.gemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SettingsLoaderTest {
+  private static final Setting<Integer> QUEUE_SIZE = Setting.ofCount("queue-size", null, "");
+  private static final Setting<String> ZONE = Setting.ofText("zone", "default", "");
+  private static final SettingsLoader LOADER = new SettingsLoader(List.of(QUEUE_SIZE, ZONE));
+
+  @TempDir Path directory;
+
+  @Test
+  void flagsOverrideTheEnvironmentWhichOverridesTheFile() throws IOException {
+    Path file = writeFile("queue-size=1");
+    Map<String, String> environment = Map.of("GEMLOG_QUEUE_SIZE", "2");
+    Map<String, String> flags = Map.of("queue-size", "3");
+
+    assertThat(LOADER.loadSettings(Map.of(), Map.of(), file).get(QUEUE_SIZE)).isEqualTo(1);
+    assertThat(LOADER.loadSettings(Map.of(), environment, file).get(QUEUE_SIZE)).isEqualTo(2);
+    assertThat(LOADER.loadSettings(flags, environment, file).get(QUEUE_SIZE)).isEqualTo(3);
+  }
+
+  @Test
+  void fileMayHaveByteOrderMarkCrlfBlankLinesAndAnyCase() throws IOException {
+    Path file = writeFile("\uFEFFQueue_Size = 5 \r\n\r\n# comment\r\n  ZONE: Zürich\r\n");
+    Map<String, String> environment = Map.of("GEMLOG_CONFIG", file.toString(), "GEMLOG_ZONE", "");
+
+    Settings settings = LOADER.loadSettings(Map.of(), environment, null);
+
+    assertThat(settings.get(QUEUE_SIZE)).isEqualTo(5);
+    assertThat(settings.get(ZONE)).isEqualTo("Zürich");
+  }
+
+  @Test
+  void errorsNameTheKeys() {
+    assertThatThrownBy(() -> loadFile("queue-size=1\nzoen=a\nport=1"))
+        .hasMessageContaining("unknown keys [port, zoen]");
+    assertThatThrownBy(() -> loadFile("zone=a\nZone=b")).hasMessageContaining("key zone");
+    assertThatThrownBy(() -> loadFile("zone=a")).hasMessageContaining("queue-size is required");
+    assertThatThrownBy(() -> loadFile("queue-size=-1")).hasMessageContaining("queue-size=\"-1\"");
+  }
+
+  private Settings loadFile(String text) throws IOException {
+    return LOADER.loadSettings(Map.of(), Map.of(), writeFile(text));
+  }
+
+  private Path writeFile(String text) throws IOException {
+    return Files.writeString(directory.resolve("node.properties"), text);
+  }
+}
