@@ -27,5 +27,10 @@
       <artifactId>gemlog-simulation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

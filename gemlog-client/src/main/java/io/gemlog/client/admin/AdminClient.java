@@ -291,7 +291,7 @@ public final class AdminClient implements AutoCloseable {
       exchangeMessages(
           nodes,
           new FetchView(Long.MAX_VALUE, false),
-          reply -> false,
+          reply -> reply instanceof ViewUpdate update && !update.delta().controllers().isEmpty(),
           result -> {
             result
                 .getReplies(ViewUpdate.class)

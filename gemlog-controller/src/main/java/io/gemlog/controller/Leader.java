@@ -1,0 +1,221 @@
+package io.gemlog.controller;
+
+import io.gemlog.controller.placement.Planner;
+import io.gemlog.controller.raft.RaftGroup;
+import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.Command.Assignment;
+import io.gemlog.controller.state.Command.Barrier;
+import io.gemlog.controller.state.Command.Request;
+import io.gemlog.controller.state.Command.SetControllers;
+import io.gemlog.controller.state.Command.SetTargets;
+import io.gemlog.controller.state.ServerRules;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.DeclareLost;
+import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
+import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.AdminMessage.StatusResult;
+import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The work of a controller during one term as leader, once it has applied all committed entries.
+ */
+final class Leader {
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final EventLoop loop;
+  private final RaftGroup<?> group;
+  private final ClusterState state;
+  private final CommandQueue commands;
+  private final Liveness liveness;
+  private final Planner planner;
+  private final Leadership leadership;
+
+  /** The reports that only raise a position, which share one entry per round. */
+  private final SortedMap<Integer, Report> routineReports = new TreeMap<>();
+
+  private boolean planInFlight;
+
+  Leader(NodeContext context, RaftGroup<?> group, ClusterState state, CommandQueue commands) {
+    this.loop = context.loop();
+    this.group = group;
+    this.state = state;
+    this.commands = commands;
+    liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    planner =
+        new Planner(
+            state.getShardCount(),
+            context.settings().get(ControllerSettings.MAX_LEARNERS),
+            loop.getRandom());
+    leadership = new Leadership(group.getLeaderTerm());
+    loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  boolean isRolledBack() {
+    return commands.isRolledBack();
+  }
+
+  void handleDisconnect(int serverId, Connection connection) {
+    liveness.recordDisconnect(serverId, connection);
+  }
+
+  /** Handles a server's command. One that can no longer take effect does not reach the log. */
+  void handleCommand(ControlMessage message, Connection connection) {
+    switch (message) {
+      case Report report -> handleReport(report, connection);
+      case Register register when ServerRules.isAcceptable(state, register) ->
+          commands.submitCommand(new Request(register));
+      case Propose propose -> {
+        List<Proposal> undecided = propose.proposals().stream().filter(this::isUndecided).toList();
+        if (!undecided.isEmpty()) {
+          commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));
+        }
+      }
+      case RaiseFloors request -> submitRequest(request, connection);
+      default -> {}
+    }
+  }
+
+  void handleAdminRequest(AdminMessage request, Connection connection) {
+    switch (request) {
+      case Bootstrap bootstrap ->
+          answerAfterBarrier(
+              connection,
+              () ->
+                  bootstrap.shardCount() == state.getShardCount()
+                      ? AdminResult.ofDone(
+                          "the cluster is bootstrapped with shardCount=" + state.getShardCount())
+                      : AdminResult.ofRefusal(
+                          "shardCount=%d does not match shardCount=%d of the existing cluster"
+                              .formatted(bootstrap.shardCount(), state.getShardCount())));
+      case ForceRecovery _ ->
+          answerAfterBarrier(
+              connection,
+              () ->
+                  AdminResult.ofDone(
+                      "the controllers have a leader at viewIndex=" + state.getView().getIndex()));
+      case GetStatus _, DeclareLost _ when !liveness.isWarm() ->
+          connection.send(
+              AdminResult.ofRetry("the new leader is waiting for the servers' reports"));
+      case GetStatus _ ->
+          answerAfterBarrier(
+              connection,
+              () ->
+                  new StatusResult(
+                      new StatusBuilder(state, liveness).buildStatus(group.getMemberStatuses())));
+      case DeclareLost lost when liveness.isRunning(lost.server()) ->
+          connection.send(
+              AdminResult.ofRefusal(lost.server() + " is running: stop it first, or drain it"));
+      case DeclareLost _, SetDrainState _, Salvage _ -> submitRequest(request, connection);
+      case AdminResult _, StatusResult _ ->
+          connection.send(AdminResult.ofRefusal("expected a request, not a result"));
+    }
+  }
+
+  private void submitRequest(Message request, Connection connection) {
+    commands.submitCommand(new Request(request), reply -> reply.ifPresent(connection::send));
+  }
+
+  private void answerAfterBarrier(Connection connection, Supplier<Message> answer) {
+    commands.submitCommand(new Barrier(), _ -> connection.send(answer.get()));
+  }
+
+  private boolean isUndecided(Proposal proposal) {
+    ShardConfiguration current = state.findShard(proposal.shard());
+    return current != null && current.version() <= proposal.expectedVersion();
+  }
+
+  private void handleReport(Report report, Connection connection) {
+    connection.send(leadership);
+    if (!state.isCurrent(report.sender())) {
+      return;
+    }
+    int serverId = report.sender().serverId();
+    liveness.recordReport(report, connection);
+    planner.recordLoads(serverId, report.loads());
+    if (ServerRules.isUrgent(state, report)) {
+      routineReports.remove(serverId);
+      commands.submitCommand(
+          new Request(
+              new Report(
+                  report.sender(),
+                  report.logPosition(),
+                  report.quarantined(),
+                  report.settledShards(),
+                  List.of())),
+          _ -> placeShards());
+    } else if (ServerRules.raisesPosition(state, report)) {
+      routineReports.put(
+          serverId,
+          new Report(
+              report.sender(), report.logPosition(), report.quarantined(), List.of(), List.of()));
+    }
+  }
+
+  private void runRound() {
+    if (group.getLeaderTerm() != leadership.term()) {
+      return;
+    }
+    loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
+    routineReports.values().forEach(report -> commands.submitCommand(new Request(report)));
+    routineReports.clear();
+    publishControllers();
+    placeShards();
+    if (state.getView().getShardCount() > 0 && !planInFlight && liveness.isWarm()) {
+      submitPlan(
+          planner.planChanges(state.getView(), liveness::getAvailability, liveness::isRunning));
+    }
+  }
+
+  private void placeShards() {
+    ClusterView view = state.getView();
+    if (view.getShardCount() == 0 && !planInFlight) {
+      submitPlan(
+          planner.planInitialTargets(
+              view, state.getExpectedServerCount(), liveness::getAvailability));
+    }
+  }
+
+  private void submitPlan(List<Assignment> plan) {
+    planInFlight =
+        !plan.isEmpty() && commands.submitCommand(new SetTargets(plan), _ -> planInFlight = false);
+  }
+
+  /** Publishes the members' addresses if all are known, and differ from the published ones. */
+  private void publishControllers() {
+    List<ControllerStatus> members = group.getMemberStatuses();
+    List<Address> addresses =
+        members.stream().map(ControllerStatus::address).filter(Objects::nonNull).toList();
+    List<Address> distinct = addresses.stream().distinct().toList();
+    if (addresses.size() == members.size() && !distinct.equals(state.getView().getControllers())) {
+      commands.submitCommand(new SetControllers(distinct));
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.gemlog.controller.placement;
+
+/** Whether placement may use a server. */
+public enum Availability {
+  /** It may receive replicas and primaries. */
+  AVAILABLE,
+  /** It has not reported to a new leader yet, and keeps its replicas. */
+  UNKNOWN,
+  /** It is absent or quarantined, and keeps its replicas unless a shard is down to one member. */
+  SUSPECT,
+  /** Its replicas must move: it is draining, lost, or suspect for longer than the repair delay. */
+  EVICTED
+}

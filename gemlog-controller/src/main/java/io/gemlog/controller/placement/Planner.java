@@ -1,0 +1,102 @@
+package io.gemlog.controller.placement;
+
+import io.gemlog.controller.state.Command.Assignment;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.ShardLoad;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides the targets of shards, on the leader's event loop. It never changes members: primaries
+ * move their shards towards the targets. What it remembers is advisory, and ends with the term.
+ */
+public final class Planner {
+  private final int shardCount;
+  private final int maxLearners;
+  private final RandomGenerator random;
+  private final PrimaryBalancer primaries;
+  private final Map<Integer, ReplicaPlanner.Replacement> replacements = new HashMap<>();
+  private final Map<Integer, List<ShardLoad>> loadsByServer = new HashMap<>();
+
+  /** Creates a planner that starts no copy to a server that has {@code maxLearners} learners. */
+  public Planner(int shardCount, int maxLearners, RandomGenerator random) {
+    this.shardCount = shardCount;
+    this.maxLearners = maxLearners;
+    this.random = random;
+    this.primaries = new PrimaryBalancer(shardCount);
+  }
+
+  /** Replaces the loads that a server last reported. */
+  public void recordLoads(int serverId, List<ShardLoad> loads) {
+    List<ShardLoad> valid = loads.stream().filter(load -> load.shard() < shardCount).toList();
+    loadsByServer
+        .getOrDefault(serverId, List.of())
+        .forEach(load -> primaries.recordLoad(load.shard(), 0));
+    loadsByServer.put(serverId, valid);
+    valid.forEach(load -> primaries.recordLoad(load.shard(), load.recordsPerSecond()));
+  }
+
+  /** Returns the targets of every shard, or nothing while too few servers are available. */
+  public List<Assignment> planInitialTargets(
+      ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
+    Layout layout = new Layout(view, shardCount, availability);
+    if (layout.getAvailableServers().size() >= Math.max(1, minServerCount)) {
+      InitialPlacement.placeShards(layout, shardCount);
+    }
+    return layout.getChanges();
+  }
+
+  /**
+   * Returns one round of changes. A shard without a running primary stays as it is, since nothing
+   * could be copied from it.
+   *
+   * @param isRunning whether a member is a live process
+   */
+  public List<Assignment> planChanges(
+      ClusterView view,
+      Function<ServerInfo, Availability> availability,
+      Predicate<Member> isRunning) {
+    Layout layout = new Layout(view, shardCount, availability);
+    List<ShardConfiguration> serving = new ArrayList<>();
+    List<ShardConfiguration> settled = new ArrayList<>();
+    // A random start keeps shards that cannot improve from using up every round's work limit.
+    int start = random.nextInt(shardCount);
+    for (int offset = 0; offset < shardCount; offset++) {
+      ShardConfiguration shard = view.getShard((start + offset) % shardCount);
+      if (isRunning.test(shard.getPrimary())) {
+        serving.add(shard);
+        if (isSettled(shard, layout)) {
+          settled.add(shard);
+        }
+      }
+    }
+    List<Server> receivers = new ArrayList<>(layout.getAvailableServers());
+    Collections.shuffle(receivers, random);
+
+    ReplicaPlanner replicas = new ReplicaPlanner(layout, maxLearners, replacements);
+    replicas.repairShards(serving);
+    replicas.separateDomains(settled);
+    replicas.balanceReplicas(settled, receivers);
+    primaries.balancePrimaries(layout, serving);
+    return layout.getChanges();
+  }
+
+  /** Returns whether the members are the targets, and all of them are available. */
+  private static boolean isSettled(ShardConfiguration shard, Layout layout) {
+    for (Server target : layout.getTargets(shard.shard())) {
+      if (!target.isAvailable() || shard.findMember(target.id) == null) {
+        return false;
+      }
+    }
+    return shard.members().size() == shard.targets().size();
+  }
+}

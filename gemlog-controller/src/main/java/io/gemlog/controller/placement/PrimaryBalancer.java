@@ -1,0 +1,78 @@
+package io.gemlog.controller.placement;
+
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** Chooses preferred primaries, by their number and by the smoothed write rates of their shards. */
+final class PrimaryBalancer {
+  private static final double SMOOTHING_FACTOR = 0.05;
+  private static final int MAX_MOVES_PER_ROUND = 64;
+
+  /** Below this mean rate of records per second and server, load is not worth a handoff. */
+  private static final double MIN_SIGNIFICANT_LOAD = 500;
+
+  /** The share of the mean weight that a move must gain, without and with significant load. */
+  private static final double COUNT_HYSTERESIS = 0.05;
+
+  private static final double LOAD_HYSTERESIS = 0.25;
+
+  private final long[] reportedLoads;
+  private final double[] smoothedLoads;
+
+  PrimaryBalancer(int shardCount) {
+    reportedLoads = new long[shardCount];
+    smoothedLoads = new double[shardCount];
+  }
+
+  void recordLoad(int shard, long recordsPerSecond) {
+    reportedLoads[shard] = recordsPerSecond;
+  }
+
+  /** Reorders the targets of some of {@code shards}. Each call also advances the smoothing. */
+  void balancePrimaries(Layout layout, List<ShardConfiguration> shards) {
+    double[] weights = new double[smoothedLoads.length];
+    int serverCount = Math.max(1, layout.getAvailableServers().size());
+    double totalLoad = 0;
+    for (int shard = 0; shard < weights.length; shard++) {
+      smoothedLoads[shard] += SMOOTHING_FACTOR * (reportedLoads[shard] - smoothedLoads[shard]);
+      totalLoad += smoothedLoads[shard];
+    }
+    boolean loaded = totalLoad >= MIN_SIGNIFICANT_LOAD * serverCount;
+    Map<Integer, Double> serverWeights = new HashMap<>();
+    for (int shard = 0; shard < weights.length; shard++) {
+      weights[shard] = loaded ? 0.5 + 0.5 * smoothedLoads[shard] * weights.length / totalLoad : 1;
+      serverWeights.merge(layout.getTargets(shard).getFirst().id, weights[shard], Double::sum);
+    }
+    double minGain = (loaded ? LOAD_HYSTERESIS : COUNT_HYSTERESIS) * weights.length / serverCount;
+    ToDoubleFunction<Server> weightOf = server -> serverWeights.getOrDefault(server.id, 0.0);
+    int moveCount = 0;
+    for (ShardConfiguration configuration : shards) {
+      int shard = configuration.shard();
+      List<Server> targets = layout.getTargets(shard);
+      Server primary = targets.getFirst();
+      Server lightest = primary;
+      for (Server target : targets) {
+        if (target.isAvailable()
+            && (!lightest.isAvailable()
+                || weightOf.applyAsDouble(target) < weightOf.applyAsDouble(lightest))) {
+          lightest = target;
+        }
+      }
+      double gain =
+          weightOf.applyAsDouble(primary) - weightOf.applyAsDouble(lightest) - weights[shard];
+      boolean moves =
+          primary.isAvailable() ? gain > minGain : primary.availability == Availability.EVICTED;
+      if (moves
+          && lightest.isAvailable()
+          && !layout.isChanged(shard)
+          && moveCount++ < MAX_MOVES_PER_ROUND) {
+        serverWeights.merge(primary.id, -weights[shard], Double::sum);
+        serverWeights.merge(lightest.id, weights[shard], Double::sum);
+        layout.promoteTarget(shard, targets.indexOf(lightest));
+      }
+    }
+  }
+}

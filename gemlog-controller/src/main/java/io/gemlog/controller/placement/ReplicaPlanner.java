@@ -1,0 +1,202 @@
+package io.gemlog.controller.placement;
+
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One round of replica moves: repairs first, then failure domains, then balance. */
+final class ReplicaPlanner {
+  /** Bounds the time for which a round occupies the event loop. Later rounds do the rest. */
+  private static final int MAX_EVALUATIONS = 300_000;
+
+  /** The share of the mean by which a replica count may differ before anything moves. */
+  private static final double BALANCE_TOLERANCE = 0.05;
+
+  /** A repair that gave the replica of one server to another. */
+  record Replacement(int absentServerId, int learnerId) {}
+
+  private final Layout layout;
+  private final int maxLearners;
+  private final Map<Integer, Replacement> replacements;
+  private int evaluationCount;
+
+  /** Creates a round that keeps {@code replacements}, the unfinished repairs by shard, current. */
+  ReplicaPlanner(Layout layout, int maxLearners, Map<Integer, Replacement> replacements) {
+    this.layout = layout;
+    this.maxLearners = maxLearners;
+    this.replacements = replacements;
+  }
+
+  /** Replaces or adds one target of each of {@code shards} that needs it, fewest copies first. */
+  void repairShards(List<ShardConfiguration> shards) {
+    for (int memberCount = 1; memberCount <= Layout.REPLICATION_FACTOR; memberCount++) {
+      for (ShardConfiguration shard : shards) {
+        if (Math.min(shard.members().size(), Layout.REPLICATION_FACTOR) == memberCount
+            && !restoreReturnedServer(shard)) {
+          repairShard(shard);
+        }
+      }
+    }
+  }
+
+  /** Gives a replica back to a server that has returned before its replacement joined. */
+  private boolean restoreReturnedServer(ShardConfiguration shard) {
+    Replacement replacement = replacements.get(shard.shard());
+    if (replacement == null) {
+      return false;
+    }
+    int index = shard.targets().indexOf(replacement.learnerId());
+    Server returned = layout.getServer(replacement.absentServerId());
+    if (index < 0
+        || shard.findMember(replacement.learnerId()) != null
+        || shard.targets().contains(returned.id)) {
+      replacements.remove(shard.shard());
+    } else if (returned.isAvailable()) {
+      replacements.remove(shard.shard());
+      layout.setTarget(shard.shard(), index, returned);
+      return true;
+    }
+    return false;
+  }
+
+  private void repairShard(ShardConfiguration shard) {
+    List<Server> targets = layout.getTargets(shard.shard());
+    int index = findTargetToReplace(shard, targets);
+    Server server = index < Layout.REPLICATION_FACTOR ? chooseServer(shard.shard(), index) : null;
+    if (server != null) {
+      if (index < targets.size()) {
+        replacements.putIfAbsent(shard.shard(), new Replacement(targets.get(index).id, server.id));
+      }
+      layout.setTarget(shard.shard(), index, server);
+    }
+  }
+
+  /** Returns the index of the target to replace, or the number of targets. */
+  private static int findTargetToReplace(ShardConfiguration shard, List<Server> targets) {
+    boolean urgent =
+        shard.members().size() == 1
+            && targets.stream()
+                .noneMatch(target -> target.isAvailable() && shard.findMember(target.id) == null);
+    int evictedMemberIndex = targets.size();
+    for (int index = 0; index < targets.size(); index++) {
+      Server target = targets.get(index);
+      boolean evicted = target.availability == Availability.EVICTED;
+      if (shard.findMember(target.id) != null) {
+        evictedMemberIndex = evicted ? index : evictedMemberIndex;
+      } else if (evicted || (urgent && target.availability == Availability.SUSPECT)) {
+        return index;
+      }
+    }
+    return evictedMemberIndex;
+  }
+
+  /** Moves one replica of each of {@code shards} that shares a failure domain without need. */
+  void separateDomains(List<ShardConfiguration> shards) {
+    for (ShardConfiguration configuration : shards) {
+      int shard = configuration.shard();
+      List<Server> targets = layout.getTargets(shard);
+      for (int index = targets.size() - 1;
+          index >= 0 && layout.hasAvoidableConflict(targets) && !layout.isChanged(shard);
+          index--) {
+        List<Server> others = layout.getOtherTargets(shard, index);
+        Server server = chooseServer(shard, index);
+        if (server != null
+            && server.getConflictCost(others) < targets.get(index).getConflictCost(others)) {
+          layout.setTarget(shard, index, server);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the best new target at {@code index}, or null if there is none, or if the best ones
+   * have too many learners for now.
+   */
+  private @Nullable Server chooseServer(int shard, int index) {
+    if (evaluationCount > MAX_EVALUATIONS) {
+      return null;
+    }
+    evaluationCount += layout.getAvailableServers().size();
+    List<Server> targets = layout.getTargets(shard);
+    List<Server> others = layout.getOtherTargets(shard, index);
+    Server best = null;
+    long bestScore = Long.MAX_VALUE;
+    for (Server server : layout.getAvailableServers()) {
+      if (!targets.contains(server)) {
+        long score =
+            combineRanks(
+                server.getConflictCost(others),
+                server.countExcessPeers(others),
+                server.learnerCount < maxLearners ? 0 : 1,
+                server.replicaCount);
+        if (score < bestScore) {
+          best = server;
+          bestScore = score;
+        }
+      }
+    }
+    return best != null && best.learnerCount < maxLearners ? best : null;
+  }
+
+  /** Moves replicas of {@code shards} from servers with many to the {@code receivers} with few. */
+  void balanceReplicas(List<ShardConfiguration> shards, List<Server> receivers) {
+    double mean = receivers.stream().mapToInt(server -> server.replicaCount).average().orElse(0);
+    double tolerance = Math.max(1, mean * BALANCE_TOLERANCE);
+    int maxCount = receivers.stream().mapToInt(server -> server.replicaCount).max().orElse(0);
+    for (Server receiver : receivers) {
+      boolean moved = true;
+      while (moved && receiver.learnerCount < maxLearners && evaluationCount <= MAX_EVALUATIONS) {
+        // A server far below the mean may take from any that stays within the tolerance.
+        double donorThreshold =
+            receiver.replicaCount < mean - tolerance ? mean - tolerance + 1 : mean + tolerance;
+        donorThreshold = Math.max(donorThreshold, receiver.replicaCount + 1);
+        moved =
+            receiver.replicaCount < mean
+                && maxCount > donorThreshold
+                && moveReplica(shards, receiver, donorThreshold, mean);
+      }
+    }
+  }
+
+  private boolean moveReplica(
+      List<ShardConfiguration> shards, Server receiver, double donorThreshold, double mean) {
+    int bestShard = -1;
+    int bestIndex = -1;
+    long bestScore = Long.MAX_VALUE;
+    for (ShardConfiguration configuration : shards) {
+      int shard = configuration.shard();
+      List<Server> targets = layout.getTargets(shard);
+      for (int index = 0; index < targets.size(); index++) {
+        evaluationCount++;
+        Server donor = targets.get(index);
+        if (donor.replicaCount <= donorThreshold || targets.contains(receiver)) {
+          continue;
+        }
+        List<Server> others = layout.getOtherTargets(shard, index);
+        long score =
+            combineRanks(
+                receiver.countExcessPeers(others),
+                donor.replicaCount > mean ? 0 : 1,
+                receiver.countNewPeers(others),
+                -donor.replicaCount);
+        if (score < bestScore
+            && receiver.getConflictCost(others) <= donor.getConflictCost(others)
+            && !layout.isChanged(shard)) {
+          bestShard = shard;
+          bestIndex = index;
+          bestScore = score;
+        }
+      }
+    }
+    if (bestShard >= 0) {
+      layout.setTarget(bestShard, bestIndex, receiver);
+    }
+    return bestShard >= 0;
+  }
+
+  /** Returns a number that orders by each rank in turn. All but the last are below 256. */
+  private static long combineRanks(int first, int second, int third, int last) {
+    return ((long) ((first << 16) + (second << 8) + third) << Integer.SIZE) + last;
+  }
+}

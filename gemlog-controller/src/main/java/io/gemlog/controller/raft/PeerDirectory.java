@@ -1,0 +1,182 @@
+package io.gemlog.controller.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ControllerId;
+import io.gemlog.protocol.message.ControllerMessage.Probe;
+import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeSettings;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This controller's connections to the others, and what each last said about itself. It knows the
+ * configured addresses and those that have probed it, so a Raft identity is tied to no address.
+ * Every result answers a probe that this process sent. Owned by the event loop.
+ */
+final class PeerDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerDirectory.class);
+  private static final long RESULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final int MAX_PEER_COUNT = 64;
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Address ownAddress;
+  private final List<Address> configured;
+  private final Hello hello;
+  private final Consumer<ProbeResult> listener;
+  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+  PeerDirectory(NodeContext context, Hello hello, Consumer<ProbeResult> listener) {
+    this.loop = context.loop();
+    this.network = context.network();
+    this.ownAddress = context.settings().get(NodeSettings.ADDRESS);
+    this.configured = context.settings().get(NodeSettings.CONTROLLERS);
+    this.hello = hello;
+    this.listener = listener;
+    configured.forEach(this::addAddress);
+  }
+
+  void addAddress(Address address) {
+    if (!address.equals(ownAddress) && peers.size() < MAX_PEER_COUNT) {
+      peers.computeIfAbsent(address, Peer::new);
+    }
+  }
+
+  void probePeers() {
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (loop.getNanoTime() - peer.resultNanos > RETENTION_NANOS
+          && !configured.contains(peer.address)) {
+        peer.disconnect();
+        peers.remove(peer.address);
+      } else {
+        peer.sendProbe();
+      }
+    }
+  }
+
+  /** Returns the latest result of each controller that is answering. */
+  List<ProbeResult> getResults() {
+    Map<ControllerId, ProbeResult> results = new LinkedHashMap<>();
+    for (Peer peer : peers.values()) {
+      ProbeResult result = peer.findRecentResult();
+      if (result != null) {
+        results.putIfAbsent(result.sender(), result);
+      }
+    }
+    return List.copyOf(results.values());
+  }
+
+  /** Returns the latest result of {@code controller}, or null if it is not answering. */
+  @Nullable ProbeResult findResult(ControllerId controller) {
+    Peer peer = findPeer(controller);
+    return peer == null ? null : peer.findRecentResult();
+  }
+
+  /** Returns the address that {@code controller} last announced, or null. */
+  @Nullable Address findAddress(ControllerId controller) {
+    Peer peer = findPeer(controller);
+    return peer == null ? null : requireNonNull(peer.result).address();
+  }
+
+  /** Returns the configured addresses that are not answering. */
+  List<Address> getSilentAddresses() {
+    return configured.stream()
+        .filter(
+            address -> peers.containsKey(address) && peers.get(address).findRecentResult() == null)
+        .toList();
+  }
+
+  /** Sends {@code message}, or drops it if the connection is down or congested. */
+  void sendMessage(ControllerId recipient, Message message) {
+    Peer peer = findPeer(recipient);
+    if (peer != null
+        && peer.connection != null
+        && peer.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      peer.connection.send(message);
+    }
+  }
+
+  private @Nullable Peer findPeer(ControllerId controller) {
+    return peers.values().stream()
+        .filter(peer -> peer.result != null && peer.result.sender().equals(controller))
+        .max(Comparator.comparingLong(peer -> peer.resultNanos))
+        .orElse(null);
+  }
+
+  private final class Peer implements ConnectionHandler {
+    private final Address address;
+    private @Nullable Connection connection;
+    private @Nullable ProbeResult result;
+    private long resultNanos = loop.getNanoTime();
+    private long connectNanos;
+    private String refusal = "";
+
+    Peer(Address address) {
+      this.address = address;
+    }
+
+    @Nullable ProbeResult findRecentResult() {
+      boolean recent =
+          connection != null
+              && resultNanos >= connectNanos
+              && loop.getNanoTime() - resultNanos < RESULT_TIMEOUT_NANOS;
+      return recent ? result : null;
+    }
+
+    void sendProbe() {
+      if (loop.getNanoTime() - Math.max(connectNanos, resultNanos) > RECONNECT_TIMEOUT_NANOS) {
+        disconnect();
+      }
+      if (connection == null) {
+        connectNanos = loop.getNanoTime();
+        connection = network.connect(address, this);
+        connection.send(hello);
+      }
+      connection.send(new Probe(ownAddress, false));
+    }
+
+    void disconnect() {
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (message instanceof ProbeResult answer) {
+        result = answer;
+        resultNanos = loop.getNanoTime();
+        listener.accept(answer);
+      } else if (message instanceof Goodbye goodbye && !goodbye.reason().equals(refusal)) {
+        refusal = goodbye.reason();
+        LOG.error("The controller at address={} refuses this one: {}", address, refusal);
+      }
+    }
+
+    @Override
+    public void onClose(boolean refused, String reason) {
+      connection = null;
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.gemlog.controller.raft;
+
+import io.gemlog.protocol.cluster.ControllerId;
+import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides when a starting controller may take part in Raft.
+ *
+ * <p>It cannot tell whether its disk is old, so it first hears from a majority plus one of the
+ * voters, itself included. Any quorum shares two controllers with that set, so the highest term and
+ * log in it cover everything decided even if one disk is old. A controller that has returned with
+ * an empty disk may count as that one.
+ */
+final class RecoveryRule {
+  sealed interface Decision {}
+
+  /** Nothing is safe yet, for a {@code reason} that operators see. */
+  record Wait(String reason) implements Decision {}
+
+  /** Start with {@code term} and the log of {@code source}, or a later one. */
+  record Adopt(ProbeResult source, int term) implements Decision {}
+
+  /** The group has removed this identity. */
+  record Reformat() implements Decision {}
+
+  private RecoveryRule() {}
+
+  /** Decides from {@code results}, which are those of the answering controllers, its own first. */
+  static Decision decideRecovery(List<ProbeResult> results) {
+    ProbeResult self = results.getFirst();
+    ProbeResult best = Collections.max(results, Comparator.comparing(ProbeResult::logEnd));
+    if (!best.hasLog()) {
+      return new Wait("the cluster is not bootstrapped: run `gemlog admin bootstrap`");
+    }
+    if (!best.hasMember(self.sender())) {
+      boolean removed =
+          self.hasLog()
+              && results.stream()
+                  .anyMatch(
+                      result ->
+                          result.sender().equals(result.leader())
+                              && !result.hasMember(self.sender())
+                              && result.logEnd().compareTo(self.logEnd()) >= 0);
+      return removed ? new Reformat() : new Wait("waiting for a leader to add " + self.sender());
+    }
+    List<ControllerId> answering = results.stream().map(ProbeResult::sender).toList();
+    List<ControllerId> missing =
+        best.voters().stream().filter(voter -> !answering.contains(voter)).toList();
+    boolean hasReplacement =
+        missing.stream()
+            .anyMatch(voter -> answering.stream().anyMatch(other -> other.id() == voter.id()));
+    int voterCount = best.voters().size();
+    int answerCount = voterCount - missing.size() + (hasReplacement ? 1 : 0);
+    int requiredCount = Math.min(voterCount, voterCount / 2 + 2);
+    if (answerCount < requiredCount) {
+      return new Wait(
+          ("recovery needs %d of %d controllers, and is missing %s: start them, or run"
+                  + " `gemlog admin force-recovery`")
+              .formatted(requiredCount, voterCount, missing));
+    }
+    for (ProbeResult result : results) {
+      // A leader may still count on entries that this controller acknowledged before it restarted.
+      if (result.leader() != null && !answering.contains(result.leader())) {
+        return new Wait("waiting for an answer from leader=" + result.leader());
+      }
+    }
+    return new Adopt(best, results.stream().mapToInt(ProbeResult::term).max().orElseThrow());
+  }
+}

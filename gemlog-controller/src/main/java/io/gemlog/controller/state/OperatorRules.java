@@ -1,0 +1,137 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
+import io.gemlog.protocol.shard.Position;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for an operator's commands, and for when a shard needs one. */
+public final class OperatorRules {
+  private OperatorRules() {}
+
+  static AdminResult setDrainState(ClusterState state, SetDrainState request) {
+    String name = ServerInfo.formatId(request.serverId());
+    ClusterView view = state.getView();
+    if (view.findServer(request.serverId()) == null) {
+      return AdminResult.ofRefusal(name + " has never registered");
+    }
+    ServerDetails details = state.getServerDetails(request.serverId());
+    long shardCount =
+        IntStream.range(0, view.getShardCount())
+            .mapToObj(view::getShard)
+            .filter(
+                shard ->
+                    shard.findMember(request.serverId()) != null
+                        || shard.targets().contains(request.serverId()))
+            .count();
+    if (request.drainState() == DrainState.DECOMMISSIONED && shardCount > 0) {
+      details.drainState = DrainState.DRAINING;
+      return AdminResult.ofRetry(
+          "%s is draining, and still has replicaCount=%d; each needs another server to move to"
+              .formatted(name, shardCount));
+    }
+    details.drainState = request.drainState();
+    return AdminResult.ofDone(
+        name
+            + switch (request.drainState()) {
+              case ACTIVE -> " is active";
+              case DRAINING -> " is draining, with replicaCount=" + shardCount;
+              case DECOMMISSIONED -> " is decommissioned, and may be stopped";
+            });
+  }
+
+  static AdminResult declareLost(ClusterState state, Member member) {
+    String name = ServerInfo.formatId(member.serverId());
+    ServerInfo server = state.getView().findServer(member.serverId());
+    if (server == null || server.incarnation() != member.incarnation()) {
+      return AdminResult.ofRefusal(member + " is not the latest incarnation of " + name);
+    }
+    if (server.hasDiskOf(member)) {
+      state.publishServer(
+          new ServerInfo(
+              server.id(),
+              server.location(),
+              server.incarnation(),
+              server.processId(),
+              false,
+              server.incarnation() + 1));
+    }
+    return AdminResult.ofDone("the disk of " + name + " is declared lost");
+  }
+
+  /** Returns why no member's disk can ever recover the shard, or null if one may. */
+  public static @Nullable String findSalvageReason(ClusterState state, ShardConfiguration current) {
+    List<Member> trusted = current.members().stream().filter(state::hasDiskOf).toList();
+    if (trusted.isEmpty()) {
+      return "the disks of all members=" + current.members() + " are lost";
+    }
+    Member survivor = trusted.getFirst();
+    if (trusted.size() > 1 || state.isCurrent(survivor)) {
+      return null;
+    }
+    if (current.members().size() > 1) {
+      return ShardRules.findSoleRecoveryObstacle(state, current, survivor);
+    }
+    String refusal = state.getShardDetails(current.shard()).refusal;
+    return refusal.isEmpty() ? null : refusal;
+  }
+
+  /** Returns whether a restarted {@code member} can recover the shard without another member. */
+  public static boolean canRecoverAlone(
+      ClusterState state, ShardConfiguration current, Member member) {
+    return ShardRules.findSoleRecoveryObstacle(state, current, member) == null;
+  }
+
+  static AdminResult salvageShard(ClusterState state, Salvage request) {
+    ShardConfiguration current = state.findShard(request.shard());
+    if (current == null || current.version() != request.expectedVersion()) {
+      return AdminResult.ofRefusal(
+          "shard=%d is no longer at version=%d: check its status"
+              .formatted(request.shard(), request.expectedVersion()));
+    }
+    if (findSalvageReason(state, current) == null) {
+      return AdminResult.ofRefusal(
+          ("shard=%d needs no salvage while one of members=%s may recover it: start them, or"
+                  + " declare their disks lost")
+              .formatted(current.shard(), current.members()));
+    }
+    List<ReplicaStatus> replicas =
+        request.replicas().stream().filter(replica -> state.isReady(replica.server())).toList();
+    if (replicas.isEmpty()) {
+      return AdminResult.ofRefusal(
+          "no ready server described its replica of shard=" + current.shard());
+    }
+    ShardDetails details = state.getShardDetails(current.shard());
+    ReplicaStatus longest =
+        Collections.max(replicas, Comparator.comparing(ReplicaStatus::durablePosition));
+    boolean reopens =
+        current.members().size() == 1
+            && !current.sealed()
+            && details.floorExact
+            && longest.durablePosition().compareTo(details.floor) >= 0;
+    ReplicaStatus chosen =
+        reopens
+            ? longest
+            : Collections.max(
+                replicas,
+                Comparator.comparing(ReplicaStatus::commitPosition)
+                    .thenComparing(ReplicaStatus::durablePosition));
+    Position floor = reopens ? chosen.durablePosition() : chosen.commitPosition();
+    String outcome =
+        "%s from %s at sequence=%d"
+            .formatted(reopens ? "reopened" : "sealed", chosen.server(), floor.sequence());
+    state.publishMembers(current, List.of(chosen.server()), floor, !reopens, "salvage: " + outcome);
+    return AdminResult.ofDone("shard=" + current.shard() + " is " + outcome);
+  }
+}

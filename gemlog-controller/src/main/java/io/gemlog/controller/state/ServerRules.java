@@ -1,0 +1,123 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardVersion;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rules for incarnations, readiness and the trust in a server's disk. */
+public final class ServerRules {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerRules.class);
+
+  private ServerRules() {}
+
+  /** Returns whether {@code request} would take effect. */
+  public static boolean isAcceptable(ClusterState state, Register request) {
+    ServerInfo previous = state.getView().findServer(request.serverId());
+    if (previous == null
+        && request.disk().incarnation() > 0
+        && state.getView().getShardCount() == 0) {
+      LOG.error(
+          "Refusing {}: its disk has incarnation={} from before this bootstrap",
+          ServerInfo.formatId(request.serverId()),
+          request.disk().incarnation());
+      return false;
+    }
+    return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation());
+  }
+
+  static void applyRegistration(ClusterState state, Register request) {
+    if (!isAcceptable(state, request)) {
+      return;
+    }
+    int serverId = request.serverId();
+    DiskState disk = request.disk();
+    ServerInfo previous = state.getView().findServer(serverId);
+    // After a forced recovery, the disk may know an incarnation that the log has lost.
+    long incarnation = Math.max(request.expectedIncarnation(), disk.incarnation()) + 1;
+    long trustedSince =
+        previous != null && isTrusted(previous, state.getServerDetails(serverId), disk)
+            ? previous.trustedSinceIncarnation()
+            : incarnation;
+    state.publishServer(
+        new ServerInfo(
+            serverId, request.location(), incarnation, request.processId(), false, trustedSince));
+
+    ServerDetails details = state.getServerDetails(serverId);
+    details.diskId = disk.diskId();
+    details.cleanIncarnation = 0;
+    if (trustedSince == incarnation) {
+      details.clearDiskHistory();
+    } else if (disk.cleanShutdown()) {
+      // The shutdown vouches for the disk only as long as it is not rolled back behind it.
+      details.reportedIncarnation = disk.incarnation();
+      details.reportedPosition = disk.logPosition();
+      details.cleanIncarnation = disk.incarnation();
+    }
+  }
+
+  private static boolean isTrusted(ServerInfo previous, ServerDetails details, DiskState disk) {
+    return (details.diskId == null ? disk.incarnation() > 0 : details.diskId == disk.diskId())
+        && !disk.damaged()
+        && previous.hasDiskOf(previous.toMember())
+        && disk.incarnation() >= details.reportedIncarnation
+        && disk.logPosition() >= details.reportedPosition;
+  }
+
+  /** Returns whether {@code report}, from a current incarnation, changes more than its position. */
+  public static boolean isUrgent(ClusterState state, Report report) {
+    return !state.isReady(report.sender())
+        || report.quarantined() != state.getServerDetails(report.sender().serverId()).quarantined
+        || report.settledShards().stream()
+            .anyMatch(settled -> isNewlySettled(state, report.sender(), settled));
+  }
+
+  /** Returns whether {@code report}, from a current incarnation, raises its position. */
+  public static boolean raisesPosition(ClusterState state, Report report) {
+    return report.logPosition()
+        > state.getServerDetails(report.sender().serverId()).reportedPosition;
+  }
+
+  static void applyReport(ClusterState state, Report report) {
+    Member sender = report.sender();
+    if (!state.isCurrent(sender)) {
+      return;
+    }
+    ServerInfo server = state.getView().getServer(sender.serverId());
+    if (!server.ready()) {
+      state.publishServer(
+          new ServerInfo(
+              server.id(),
+              server.location(),
+              server.incarnation(),
+              server.processId(),
+              true,
+              server.trustedSinceIncarnation()));
+    }
+    ServerDetails details = state.getServerDetails(sender.serverId());
+    details.reportedIncarnation = sender.incarnation();
+    details.reportedPosition = Math.max(details.reportedPosition, report.logPosition());
+    details.quarantined = report.quarantined();
+    for (ShardVersion settled : report.settledShards()) {
+      if (isNewlySettled(state, sender, settled)) {
+        state.getShardDetails(settled.shard()).settledServerIds.add(sender.serverId());
+      }
+    }
+  }
+
+  private static boolean isNewlySettled(ClusterState state, Member sender, ShardVersion settled) {
+    ShardConfiguration configuration = state.findShard(settled.shard());
+    if (configuration == null || !configuration.members().contains(sender)) {
+      return false;
+    }
+    ShardDetails details = state.getShardDetails(settled.shard());
+    return settled.version() >= details.firstVersion
+        && settled.version() <= configuration.version()
+        && !details.settledServerIds.contains(sender.serverId());
+  }
+}
