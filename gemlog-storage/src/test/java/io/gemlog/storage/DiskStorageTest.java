@@ -10,7 +10,10 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.protocol.shard.StoredChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +147,21 @@ class DiskStorageTest {
     fixture.runBackgroundWork();
     assertThat(fixture.storage.getStallNanos()).isZero();
     assertThat(fixture.storage.isOverloaded()).isFalse();
+  }
+
+  @Test
+  void commitBeforeATransferPageIsReplayedBeforeIt() {
+    ShardStorage shard = fixture.storage.openShard(0);
+    shard.appendRecord(StorageFixture.createAppend(shard, NAME, new byte[] {1}));
+    shard.beginTransfer(new ShardSnapshot(new Position(1, 2), new ClientSessions().encode()));
+    shard.commitNextRecord();
+    LogChange second =
+        (LogChange) StorageFixture.createAppend(shard, NAME, new byte[] {2}).change();
+    shard.addTransferPage(new ChangePage(List.of(new StoredChange(2, second)), true));
+    fixture.sync();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.storage.openShard(0).getLogState(NAME))
+        .isEqualTo(new LogState(true, 1, 2, LogProperties.EMPTY));
   }
 
   private void commitReset(LogName name, LogState state) {

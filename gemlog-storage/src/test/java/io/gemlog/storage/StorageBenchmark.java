@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.slf4j.LoggerFactory;
 
 /**
  * Measures one storage on a local disk: appends, memory, a restart and reads. The arguments are an
@@ -37,15 +36,9 @@ public final class StorageBenchmark {
   private static final Settings SETTINGS =
       Settings.DEFAULTS.with(NodeSettings.CLUSTER_ID, "benchmark").with(NodeSettings.ID, 1);
 
-  private final NettyRuntime runtime =
-      new NettyRuntime(
-          "loop",
-          failure -> {
-            LoggerFactory.getLogger(StorageBenchmark.class).error("The storage failed", failure);
-            Runtime.getRuntime().halt(1);
-          });
   private final EntryBatch payload = EntryBatch.of(List.of(new byte[256]));
   private final Path directory;
+  private NettyRuntime runtime;
   private LocalDisk disk;
   private Storage storage;
   private long recordCount;
@@ -55,7 +48,7 @@ public final class StorageBenchmark {
     this.directory = directory;
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     StorageBenchmark benchmark = new StorageBenchmark(Path.of(arguments[0]));
     benchmark.openStorage();
     benchmark.measureAppends(Long.parseLong(arguments[1]));
@@ -64,11 +57,19 @@ public final class StorageBenchmark {
     for (int repetition = 0; repetition < 3; repetition++) {
       benchmark.measureDocumentRead();
     }
+    benchmark.evictPageCache();
+    benchmark.measureDocumentRead();
     benchmark.closeStorage();
-    benchmark.runtime.close();
   }
 
   private void openStorage() throws IOException {
+    runtime =
+        new NettyRuntime(
+            "loop",
+            failure -> {
+              System.err.println("The storage failed: " + failure);
+              Runtime.getRuntime().halt(1);
+            });
     disk = LocalDisk.open(directory);
     NodeContext context = new NodeContext(runtime, runtime, disk, SETTINGS);
     long startNanos = System.nanoTime();
@@ -90,6 +91,7 @@ public final class StorageBenchmark {
   private void closeStorage() throws IOException {
     runOnLoop(storage::close);
     disk.close();
+    runtime.close();
   }
 
   private void measureAppends(long totalCount) {
@@ -146,6 +148,15 @@ public final class StorageBenchmark {
                             })));
     System.out.printf(
         "read: %d entries in %d ms%n", entryCount, (System.nanoTime() - startNanos) / 1_000_000);
+  }
+
+  /** Needs GNU dd. */
+  private void evictPageCache() throws IOException, InterruptedException {
+    for (String name : disk.listFiles()) {
+      String input = "if=" + directory.resolve(name);
+      new ProcessBuilder("dd", input, "iflag=nocache", "count=0").start().waitFor();
+    }
+    System.out.println("page cache evicted");
   }
 
   private void runOnLoop(Consumer<Runnable> operation) {
