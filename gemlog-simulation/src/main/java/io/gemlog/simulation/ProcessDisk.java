@@ -128,7 +128,7 @@ final class ProcessDisk implements Disk {
       beginChange();
       long growthBytes = offset + source.remaining() - getSize();
       if (growthBytes > 0 && growthBytes > disk.getFreeBytes()) {
-        throw new IOException("No space left on device (simulated)");
+        throw new SimulatedDisk.InjectedIOException("No space left on device (simulated)");
       }
       file.write(Math.toIntExact(offset), source);
     }

@@ -17,6 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The data directory of one machine, which outlives its processes, and the faults on it. */
 public final class SimulatedDisk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
+  /** The error of a failed sync or a full disk. */
+  public static final class InjectedIOException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    InjectedIOException(String message) {
+      super(message);
+    }
+  }
+
   /** What happens to the writes that a failed sync abandons. */
   public enum SyncFailure {
     /** Reads return the old contents at once. */
@@ -39,7 +50,7 @@ public final class SimulatedDisk {
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedOperations = new ArrayList<>();
   private Delay latency = Delay.ofMicros(100, 1_000);
   private long stalledUntilNanos;
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private @Nullable SyncFailure nextSyncFailure;
   private @Nullable Runnable scheduledFault;
   private int operationsUntilFault;
@@ -204,7 +215,7 @@ public final class SimulatedDisk {
       file.dropCache();
     }
     if (failure != null) {
-      throw new IOException("Input/output error (simulated)");
+      throw new InjectedIOException("Input/output error (simulated)");
     }
   }
 
