@@ -11,6 +11,7 @@ import io.gemlog.runtime.ConnectionHandler;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -124,10 +125,12 @@ final class SimulatedConnection implements Connection {
     return machine.equals(local) && peer.machine.equals(remote);
   }
 
-  /** Loses a suffix of the frames on their way to this end, and then reports the close to it. */
+  /** Loses a suffix of the frames on their way to each end, and then reports the close to it. */
   void reset() {
-    dropRandomSuffix();
-    enqueueFrame(FrameType.CLOSE, NO_BYTES);
+    for (SimulatedConnection end : List.of(this, peer)) {
+      end.dropRandomSuffix();
+      end.enqueueFrame(FrameType.CLOSE, NO_BYTES);
+    }
   }
 
   /** Closes this end if its process ran on {@code failed}. Without power, the peer is not told. */

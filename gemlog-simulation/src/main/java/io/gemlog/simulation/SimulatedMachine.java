@@ -81,11 +81,14 @@ public final class SimulatedMachine {
     return started;
   }
 
-  /** Asks the running node to shut down cleanly. The process ends when the node has done so. */
+  /** Asks the node, at most once, to shut down cleanly. The process ends when it has done so. */
   public void stopNode() {
-    Node stoppingNode = requireNonNull(node, "no node has been started");
-    SimulatedProcess stoppingProcess = getProcess();
-    stoppingProcess.execute(() -> stoppingNode.stop(stoppingProcess::exit));
+    Node stoppingNode = node;
+    node = null;
+    if (stoppingNode != null) {
+      SimulatedProcess stoppingProcess = getProcess();
+      stoppingProcess.execute(() -> stoppingNode.stop(stoppingProcess::exit));
+    }
   }
 
   /** Kills the process, if any. Its connections close, and unsynced writes stay in the cache. */
