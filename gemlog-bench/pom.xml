@@ -19,6 +19,10 @@
       <artifactId>gemlog-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-cluster</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

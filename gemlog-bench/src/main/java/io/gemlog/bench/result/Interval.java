@@ -1,5 +1,6 @@
 package io.gemlog.bench.result;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public record Interval(
   }
 
   /** Returns the operations that failed. A conflict is an answer, not a failure. */
+  @JsonIgnore
   public long getErrorCount() {
     return getCount(Counter.REJECTED_APPENDS)
         + getCount(Counter.UNKNOWN_OUTCOMES)

@@ -20,6 +20,7 @@ import org.HdrHistogram.SingleWriterRecorder;
  * Records completions from any number of threads without contention: each thread has its own
  * histograms. One thread at a time collects intervals. Times are {@link System#nanoTime} values.
  */
+@SuppressWarnings("EnumOrdinal") // Ordinals index arrays on the hot path, and are never stored.
 public final class Metrics {
   private static final int FULL_COPY_COUNT = 3;
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -49,6 +50,7 @@ public final class Metrics {
   /** Takes a counter from a running total. An interval in which the total falls counts 0. */
   public synchronized void setSource(Counter counter, LongSupplier total) {
     sources.put(counter, total);
+    previousTotals[counter.ordinal()] = total.getAsLong();
   }
 
   public static long sumCpuNanos(List<ProcessHandle> processes) {

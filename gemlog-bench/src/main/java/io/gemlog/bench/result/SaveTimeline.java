@@ -27,7 +27,7 @@ final class SaveTimeline {
     for (long bucket = getBucket(fromNanos); bucket <= getBucket(toNanos); bucket++) {
       long value = slots.get((int) bucket & (SLOT_COUNT - 1));
       if (value >>> Integer.SIZE == bucket) {
-        longestMicros = Math.max(longestMicros, (int) value);
+        longestMicros = Math.max(longestMicros, value & Integer.MAX_VALUE);
       }
     }
     return Duration.ofNanos(longestMicros * 1000);

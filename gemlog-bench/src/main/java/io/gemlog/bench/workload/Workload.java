@@ -45,6 +45,18 @@ public record Workload(
         Cluster.readFrom(file));
   }
 
+  public static boolean isBuiltIn(String name) {
+    return WorkloadFile.BUILT_IN_NAMES.contains(name);
+  }
+
+  /** Returns whether unconditional appends of single entries are the only operation. */
+  public boolean isAppendOnly() {
+    return appends.conditionalShare == 0
+        && reads.subscribersPerLog + reads.tailPerAppend + reads.historyPerAppend == 0
+        && logs.initialEntries + logs.initialActiveEntries == 0
+        && logs.retainedEntries == 0;
+  }
+
   /** Which logs exist, and which of them get the traffic. */
   public record Logs(
       int count,

@@ -1,0 +1,238 @@
+package io.gemlog.bench;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+import static io.gemlog.protocol.Checks.checkState;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gemlog.bench.driver.GemlogDriver;
+import io.gemlog.bench.load.LoadGenerator;
+import io.gemlog.bench.load.RateSearch;
+import io.gemlog.bench.result.HostFacts;
+import io.gemlog.bench.result.LoadPoint;
+import io.gemlog.bench.result.Measurement;
+import io.gemlog.bench.result.Report;
+import io.gemlog.bench.result.RunResult;
+import io.gemlog.bench.result.Summary;
+import io.gemlog.bench.trace.EditingTrace;
+import io.gemlog.bench.trace.TraceReplay;
+import io.gemlog.bench.workload.Partition;
+import io.gemlog.bench.workload.Workload;
+import io.gemlog.client.ClientBuilder;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.cluster.ClientOptions;
+import io.gemlog.cluster.LocalCluster;
+import io.gemlog.cluster.LocalNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code gemlog bench}. It exits with status 1 if any answer was wrong. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = {
+      "Runs an open-loop benchmark and checks every answer.",
+      "Unless a cluster is given or the default one is running, it starts a temporary cluster."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  private static final Duration MAX_REPLAY_DURATION = Duration.ofDays(1);
+
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec command;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "WORKLOAD",
+      description =
+          "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation, a"
+              + " workload file, or editing traces (.json, .json.gz or a directory of them).")
+  private List<String> arguments = new ArrayList<>();
+
+  @Mixin private BenchOptions options = new BenchOptions();
+  @Mixin private ClientOptions clientOptions = new ClientOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try {
+      Path output = options.outputFile;
+      checkArgument(
+          output == null || Files.isDirectory(output.toAbsolutePath().resolveSibling("")),
+          "the directory of --output=%s does not exist",
+          String.valueOf(output));
+      if (options.merge) {
+        return mergeResults();
+      }
+      List<Path> paths = arguments.stream().map(Path::of).toList();
+      if (paths.stream().allMatch(BenchCommand::holdsTraces)) {
+        return replayTraces(paths);
+      }
+      checkArgument(arguments.size() == 1, "expected one workload, not %s", arguments);
+      return runWorkload(Workload.load(arguments.getFirst(), options.getWorkloadOverrides()));
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  private static boolean holdsTraces(Path path) {
+    return EditingTrace.isTraceFile(path)
+        || (Files.isDirectory(path) && !Workload.isBuiltIn(path.toString()));
+  }
+
+  private int mergeResults() throws IOException {
+    List<Report> reports = new ArrayList<>();
+    for (String file : arguments) {
+      reports.add(Report.readFrom(Path.of(file)));
+    }
+    return printReport(Report.merge(reports), null);
+  }
+
+  private int replayTraces(List<Path> paths) throws IOException, InterruptedException {
+    Workload defaults = Workload.load("append-only", options.getWorkloadOverrides());
+    TraceReplay.Options replayOptions =
+        new TraceReplay.Options(
+            options.traceLogCount,
+            options.traceSubscriberCount,
+            options.rate == null ? 0 : defaults.rate());
+    checkArgument(
+        options.duration == null && options.warmup == null && !options.search,
+        "--duration, --warmup and --search do not apply to traces, which run to their end");
+    List<EditingTrace> traces = new ArrayList<>();
+    for (Path path : paths) {
+      traces.addAll(
+          Files.isDirectory(path)
+              ? EditingTrace.readDirectory(path)
+              : List.of(EditingTrace.read(path)));
+    }
+    checkArgument(!traces.isEmpty(), "%s holds no .json or .json.gz file", paths);
+    try (BenchCluster cluster = openCluster(defaults.cluster())) {
+      HostFacts host = cluster.probeHost();
+      try (TraceReplay replay =
+          TraceReplay.start(configureClient(cluster), traces, replayOptions)) {
+        cluster.measureServerCpu(replay.getMetrics());
+        printProgress("measuring");
+        RunResult result = replay.awaitResult(MAX_REPLAY_DURATION);
+        return printReport(new Report(String.join(" ", arguments), host, result), null);
+      }
+    }
+  }
+
+  private int runWorkload(Workload workload) throws IOException, InterruptedException {
+    Partition partition = Partition.parse(options.partition);
+    checkArgument(
+        !options.search || partition.count() == 1, "--search cannot be used with --partition");
+    checkArgument(
+        options.p99LimitMillis > 0, "--p99-limit=%s is not positive", options.p99LimitMillis);
+    Workload.Generator resources = workload.generator();
+    try (BenchCluster cluster = openCluster(workload.cluster());
+        GemlogDriver driver =
+            new GemlogDriver(
+                configureClient(cluster), resources.clients(), resources.eventLoops())) {
+      HostFacts host = cluster.probeHost();
+      printProgress("preparing " + partition.countMembers(workload.logs().count()) + " logs");
+      try (LoadGenerator generator =
+          LoadGenerator.prepare(driver, workload, partition, options.seed)) {
+        if (partition.index() == 0) {
+          cluster.measureServerCpu(generator.getMetrics());
+        }
+        waitUntilStartTime();
+        printProgress("warming up");
+        generator.warmUp(workload.rate(), workload.warmup());
+        printProgress("measuring");
+        RateSearch.Result search = options.search ? searchRates(generator, workload) : null;
+        Measurement measurement = generator.measure(workload.duration());
+        printProgress("verifying");
+        RunResult result = generator.verify(measurement, clientOptions.getTimeout());
+        return printReport(new Report(workload.name(), host, result), search);
+      }
+    }
+  }
+
+  /** Leaves the load running at the rate that it found, which the summary then describes. */
+  private RateSearch.Result searchRates(LoadGenerator generator, Workload workload)
+      throws InterruptedException {
+    RateSearch.Result result =
+        RateSearch.findRates(
+            rate -> {
+              LoadPoint point = generator.measureRate(rate, workload.duration());
+              printProgress(point.toString());
+              return point;
+            },
+            workload.rate(),
+            options.p99LimitMillis);
+    double rate = result.rateWithinLimit() > 0 ? result.rateWithinLimit() : workload.rate();
+    generator.warmUp(rate, LoadGenerator.STEP_WARMUP);
+    return result;
+  }
+
+  private void waitUntilStartTime() throws InterruptedException {
+    if (options.startAtSeconds != 0) {
+      Duration delay =
+          Duration.between(Instant.now(), Instant.ofEpochSecond(options.startAtSeconds));
+      checkState(
+          delay.isPositive(),
+          "--start-at=%d passed %d s before the logs were prepared",
+          options.startAtSeconds,
+          delay.negated().toSeconds());
+      Thread.sleep(delay);
+    }
+  }
+
+  private BenchCluster openCluster(Workload.Cluster shape) throws IOException {
+    if (clientOptions.hasExplicitCluster()) {
+      Path directory = clientOptions.getDirectory();
+      return BenchCluster.attach(
+          clientOptions.getBootstrapAddresses(),
+          directory == null ? null : LocalCluster.open(directory));
+    }
+    if (LocalCluster.existsIn(LocalCluster.getDefaultDirectory())) {
+      LocalCluster cluster = LocalCluster.open(LocalCluster.getDefaultDirectory());
+      if (cluster.getNodes().stream().anyMatch(LocalNode::isRunning)) {
+        printProgress("using the cluster in " + cluster.getDirectory());
+        return BenchCluster.attach(cluster.getBootstrapAddresses(), cluster);
+      }
+    }
+    printProgress("starting a temporary cluster of " + shape.servers() + " servers");
+    return BenchCluster.startTemporary(shape, options.temporaryDirectory, options.serverCores);
+  }
+
+  private ClientBuilder configureClient(BenchCluster cluster) {
+    return GemlogClient.builder(cluster.getBootstrapAddresses())
+        .timeout(clientOptions.getTimeout());
+  }
+
+  private int printReport(Report report, RateSearch.@Nullable Result search) throws IOException {
+    Summary summary = new Summary(report);
+    if (search != null) {
+      ObjectNode fields = new ObjectMapper().valueToTree(search);
+      summary.getJson().setAll(fields);
+    }
+    PrintWriter output = command.commandLine().getOut();
+    output.println(options.json ? summary.getJson() : summary.toText().stripTrailing());
+    output.flush();
+    if (options.outputFile != null) {
+      report.writeTo(options.outputFile);
+    }
+    return report.result().violationCount() == 0 ? 0 : 1;
+  }
+
+  private void printProgress(String message) {
+    PrintWriter diagnostics = command.commandLine().getErr();
+    diagnostics.println(message);
+    diagnostics.flush();
+  }
+}

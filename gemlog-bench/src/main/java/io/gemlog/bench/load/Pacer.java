@@ -1,0 +1,134 @@
+package io.gemlog.bench.load;
+
+import io.gemlog.bench.result.Latency;
+import io.gemlog.bench.workload.Workload;
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/**
+ * The open loop of one thread. Bursts, reads and churn arrive as Poisson processes whose due times
+ * never depend on an answer: a pacer that falls behind issues late, and the delay counts.
+ */
+final class Pacer implements Runnable {
+  /** A parked thread wakes 50 to 100 microseconds late, so the pacer spins for the last stretch. */
+  private static final long SPIN_NANOS = 120_000;
+
+  private static final long MAX_PARK_NANOS = 5_000_000;
+  private static final long LIMIT_PARK_NANOS = 100_000;
+  private static final double INITIAL_RAMP_SHARE = 0.02;
+  private static final long NEVER_NANOS = Duration.ofDays(365).toNanos();
+
+  /** The next append of a burst. */
+  private record Continuation(long dueNanos, DrivenLog log) implements Comparable<Continuation> {
+    @Override
+    public int compareTo(Continuation other) {
+      return Long.signum(dueNanos - other.dueNanos);
+    }
+  }
+
+  private final LoadContext context;
+  private final LogPopulation population;
+  private final Operations operations;
+  private final RandomGenerator random;
+  private final Workload.Appends appends;
+  private final Workload.Reads reads;
+  private final double appendRate;
+  private final long rampNanos;
+  private final long startNanos = System.nanoTime();
+  private final PriorityQueue<Continuation> continuations = new PriorityQueue<>();
+  private volatile boolean stopped;
+
+  /** Runs its population's share of {@code rate}, which it reaches linearly over {@code ramp}. */
+  Pacer(
+      LoadContext context,
+      LogPopulation population,
+      Operations operations,
+      RandomGenerator random,
+      double rate,
+      Duration ramp) {
+    this.context = context;
+    this.population = population;
+    this.operations = operations;
+    this.random = random;
+    appends = context.workload().appends();
+    reads = context.workload().reads();
+    appendRate = rate * population.getShare();
+    rampNanos = ramp.toNanos();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public void run() {
+    double burstsPerAppend = 1 / appends.burstLength();
+    double arrivalsPerAppend = burstsPerAppend + reads.tailPerAppend() + reads.historyPerAppend();
+    double arrivalRate = appendRate * arrivalsPerAppend;
+    long arrivalNanos = startNanos + sampleGapNanos(arrivalRate * getRampShare(startNanos));
+    long churnNanos = startNanos + sampleGapNanos(population.getChurnRate());
+    while (!stopped) {
+      Continuation continuation = continuations.peek();
+      if (churnNanos - arrivalNanos < 0 && churnNanos - System.nanoTime() <= 0) {
+        population.replaceActiveLog();
+        churnNanos += sampleGapNanos(population.getChurnRate());
+      } else if (continuation != null && continuation.dueNanos - arrivalNanos <= 0) {
+        if (waitUntilDue(continuation.dueNanos)) {
+          appendInBurst(continuations.remove().log, continuation.dueNanos);
+        }
+      } else if (waitUntilDue(arrivalNanos)) {
+        double point = random.nextDouble(arrivalsPerAppend);
+        if (point < burstsPerAppend) {
+          appendInBurst(population.selectLog(), arrivalNanos);
+        } else if (point < burstsPerAppend + reads.tailPerAppend()) {
+          operations.readTail(population.selectLog(), arrivalNanos);
+        } else {
+          operations.readHistory(population.selectLog(), arrivalNanos);
+        }
+        arrivalNanos += sampleGapNanos(arrivalRate * getRampShare(arrivalNanos));
+      }
+    }
+  }
+
+  /** Burst lengths are geometric, and the gaps within a burst exponential. */
+  private void appendInBurst(DrivenLog log, long dueNanos) {
+    operations.append(log, dueNanos);
+    if (random.nextDouble(appends.burstLength()) >= 1) {
+      long gapNanos = (long) (random.nextExponential() * appends.burstGapMillis() * 1e6);
+      continuations.add(new Continuation(dueNanos + gapNanos, log));
+    }
+  }
+
+  /** Returns false if the wait must go on, which lets the caller notice a stop. */
+  private boolean waitUntilDue(long dueNanos) {
+    long remainingNanos = dueNanos - System.nanoTime();
+    if (remainingNanos > SPIN_NANOS) {
+      LockSupport.parkNanos(Math.min(remainingNanos - SPIN_NANOS, MAX_PARK_NANOS));
+      return false;
+    }
+    if (operations.isAtLimit()) {
+      LockSupport.parkNanos(LIMIT_PARK_NANOS);
+      return false;
+    }
+    for (; remainingNanos > 0; remainingNanos = dueNanos - System.nanoTime()) {
+      Thread.onSpinWait();
+    }
+    context.metrics().recordLatency(Latency.PACER_LAG, dueNanos);
+    return true;
+  }
+
+  private double getRampShare(long nanos) {
+    long elapsedNanos = nanos - startNanos;
+    return elapsedNanos >= rampNanos
+        ? 1
+        : Math.max(INITIAL_RAMP_SHARE, (double) elapsedNanos / rampNanos);
+  }
+
+  private long sampleGapNanos(double ratePerSecond) {
+    return ratePerSecond == 0
+        ? NEVER_NANOS
+        : Math.min(NEVER_NANOS, Math.round(random.nextExponential() * 1e9 / ratePerSecond));
+  }
+}
