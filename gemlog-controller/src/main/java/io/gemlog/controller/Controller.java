@@ -61,6 +61,7 @@ public final class Controller implements Node {
   private final ViewPublisher publisher;
   private final RaftGroup<List<Optional<Message>>> group;
   private final GroupFormation formation;
+private final Executor placementWorker;
   private final Set<Connection> servers = new LinkedHashSet<>();
   private long leaderTerm;
   private @Nullable Leader leader;
@@ -80,6 +81,7 @@ public final class Controller implements Node {
     group =
         new RaftGroup<>(context, createHello(context), log, electionTimeoutNanos, this::updateRole);
     formation = new GroupFormation(context.loop(), group, this::sendToServers);
+placementWorker = context.disk().createWorker("placement", 1);
   }
 
   /** Starts a controller; see {@link Node.Factory#start}. */
@@ -144,7 +146,7 @@ public final class Controller implements Node {
             CommandQueue commands =
                 new CommandQueue(
                     context.loop(), group, () -> serverViewIndex > getView().getIndex());
-            leader = new Leader(context, group, log.getState(), commands);
+            leader = new Leader(context, placementWorker, group, log.getState(), commands);
             sendToServers(leader.getLeadership());
           });
     }

@@ -47,21 +47,24 @@ final class Leader {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final EventLoop loop;
+private final Executor worker;
   private final RaftGroup<?> group;
   private final ClusterState state;
   private final CommandQueue commands;
   private final Liveness liveness;
   private final Planner planner;
   private final Leadership leadership;
+private final DeferredTask placementTask;
 
   /** The reports that only raise a position, which share one entry per round. */
   private final SortedMap<Integer, Report> routineReports = new TreeMap<>();
 
   private boolean planInFlight;
 
-  Leader(NodeContext context, RaftGroup<?> group, ClusterState state, CommandQueue commands) {
+  Leader(NodeContext context, Executor worker, RaftGroup<?> group, ClusterState state, CommandQueue commands) {
     this.loop = context.loop();
-    this.group = group;
+    this.worker = worker;
+this.group = group;
     this.state = state;
     this.commands = commands;
     liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
@@ -71,6 +74,7 @@ final class Leader {
             context.settings().get(ControllerSettings.MAX_LEARNERS),
             loop.getRandom());
     leadership = new Leadership(group.getLeaderTerm());
+placementTask = new DeferredTask(loop, this::placeShards);
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
   }
 
@@ -170,7 +174,7 @@ final class Leader {
                   report.quarantined(),
                   report.settledShards(),
                   List.of())),
-          _ -> placeShards());
+          _ -> placementTask.request());
     } else if (ServerRules.raisesPosition(state, report)) {
       routineReports.put(
           serverId,
@@ -196,10 +200,14 @@ final class Leader {
 
   private void placeShards() {
     ClusterView view = state.getView();
-    if (view.getShardCount() == 0 && !planInFlight) {
-      submitPlan(
-          planner.planInitialTargets(
-              view, state.getExpectedServerCount(), liveness::getAvailability));
+    Supplier<List<Assignment>> placement = view.getShardCount() > 0 || planInFlight ? null
+      : planner.prepareInitialPlacement(view, state.getExpectedServerCount(), liveness::getAvailability);
+    if (placement != null) {
+      planInFlight = true;
+      worker.execute(() -> {
+        List<Assignment> plan = placement.get();
+        loop.execute(() -> submitPlan(plan));
+      });
     }
   }
 

@@ -45,14 +45,19 @@ public final class Planner {
     valid.forEach(load -> primaries.recordLoad(load.shard(), load.recordsPerSecond()));
   }
 
-  /** Returns the targets of every shard, or nothing while too few servers are available. */
-  public List<Assignment> planInitialTargets(
-      ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
+  /**
+   * Returns a task that computes the targets of every shard, or null while too few servers are
+   * available. The task may outlast an election timeout, and shares no state, so a worker runs it.
+   */
+  public @Nullable Supplier<List<Assignment>> prepareInitialPlacement(ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
     Layout layout = new Layout(view, shardCount, availability);
-    if (layout.getAvailableServers().size() >= Math.max(1, minServerCount)) {
-      InitialPlacement.placeShards(layout, shardCount);
+    if (layout.getAvailableServers().size() < Math.max(1, minServerCount)) {
+      return null;
     }
-    return layout.getChanges();
+    return () -> {
+      InitialPlacement.placeShards(layout, shardCount);
+      return layout.getChanges();
+    };
   }
 
   /**
