@@ -20,6 +20,10 @@ Making a group's first log a snapshot then let bootstrap, a joining learner, a r
 
 One empty disk counts as an answer. Otherwise a power loss that corrupts one of three controllers would always need an operator, although it is the same single fault as an old disk.
 
+## A failure
+
+Two of the first 500 fault seeds left a learner outside the group for good. The leader had added it, removed it while it was cut off, and added the same identity again; each replay of that removal terminated its node. A node that applies its own removal now takes a new identity.
+
 ## What remains
 
 With five controllers, the four that answer may exclude a candidate that holds a forgotten vote. Closing that needs vectors of process ids on every message, and is not built. With three, the candidate is always among those that answer.

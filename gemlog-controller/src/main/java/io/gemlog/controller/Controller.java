@@ -33,6 +33,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +62,7 @@ public final class Controller implements Node {
   private final ViewPublisher publisher;
   private final RaftGroup<List<Optional<Message>>> group;
   private final GroupFormation formation;
-private final Executor placementWorker;
+  private final Executor placementWorker;
   private final Set<Connection> servers = new LinkedHashSet<>();
   private long leaderTerm;
   private @Nullable Leader leader;
@@ -81,7 +82,7 @@ private final Executor placementWorker;
     group =
         new RaftGroup<>(context, createHello(context), log, electionTimeoutNanos, this::updateRole);
     formation = new GroupFormation(context.loop(), group, this::sendToServers);
-placementWorker = context.disk().createWorker("placement", 1);
+    placementWorker = context.disk().createWorker("placement", 1);
   }
 
   /** Starts a controller; see {@link Node.Factory#start}. */

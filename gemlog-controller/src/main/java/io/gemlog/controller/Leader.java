@@ -31,12 +31,14 @@ import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -47,24 +49,29 @@ final class Leader {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final EventLoop loop;
-private final Executor worker;
+  private final Executor worker;
   private final RaftGroup<?> group;
   private final ClusterState state;
   private final CommandQueue commands;
   private final Liveness liveness;
   private final Planner planner;
   private final Leadership leadership;
-private final DeferredTask placementTask;
+  private final DeferredTask placementTask;
 
   /** The reports that only raise a position, which share one entry per round. */
   private final SortedMap<Integer, Report> routineReports = new TreeMap<>();
 
   private boolean planInFlight;
 
-  Leader(NodeContext context, Executor worker, RaftGroup<?> group, ClusterState state, CommandQueue commands) {
+  Leader(
+      NodeContext context,
+      Executor worker,
+      RaftGroup<?> group,
+      ClusterState state,
+      CommandQueue commands) {
     this.loop = context.loop();
     this.worker = worker;
-this.group = group;
+    this.group = group;
     this.state = state;
     this.commands = commands;
     liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
@@ -74,7 +81,7 @@ this.group = group;
             context.settings().get(ControllerSettings.MAX_LEARNERS),
             loop.getRandom());
     leadership = new Leadership(group.getLeaderTerm());
-placementTask = new DeferredTask(loop, this::placeShards);
+    placementTask = new DeferredTask(loop, this::placeShards);
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
   }
 
@@ -200,14 +207,18 @@ placementTask = new DeferredTask(loop, this::placeShards);
 
   private void placeShards() {
     ClusterView view = state.getView();
-    Supplier<List<Assignment>> placement = view.getShardCount() > 0 || planInFlight ? null
-      : planner.prepareInitialPlacement(view, state.getExpectedServerCount(), liveness::getAvailability);
+    Supplier<List<Assignment>> placement =
+        view.getShardCount() > 0 || planInFlight
+            ? null
+            : planner.prepareInitialPlacement(
+                view, state.getExpectedServerCount(), liveness::getAvailability);
     if (placement != null) {
       planInFlight = true;
-      worker.execute(() -> {
-        List<Assignment> plan = placement.get();
-        loop.execute(() -> submitPlan(plan));
-      });
+      worker.execute(
+          () -> {
+            List<Assignment> plan = placement.get();
+            loop.execute(() -> submitPlan(plan));
+          });
     }
   }
 

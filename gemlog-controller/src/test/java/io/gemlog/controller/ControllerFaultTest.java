@@ -1,18 +1,20 @@
 package io.gemlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.random.RandomGenerator;
+
 import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Random faults on the Raft group. {@code -Dgemlog.seeds=N} runs more seeds. */
 class ControllerFaultTest {
   private static final int FAULT_COUNT = 25;
@@ -37,7 +39,8 @@ class ControllerFaultTest {
     Map<Long, String> reasonsByVersion = new HashMap<>();
     RandomGenerator random = group.simulation.getRandom();
     group.awaitFullGroup();
-    List<SimulatedDisk.Snapshot> oldDisks = group.machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    List<SimulatedDisk.Snapshot> oldDisks =
+        group.machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
     for (int fault = 0; fault < FAULT_COUNT; fault++) {
       int index = random.nextInt(group.machines.size());
       SimulatedMachine machine = group.machines.get(index);
@@ -47,7 +50,11 @@ class ControllerFaultTest {
         case 2 -> group.machines.forEach(SimulatedMachine::losePower);
         case 3 -> group.simulation.getNetwork().partition(List.of(machine));
         case 4 -> machine.getDisk().stall(Duration.ofMillis(random.nextInt(2000)));
-        case 5 -> group.simulation.getNetwork().cutLink(machine, group.machines.get((index + 1) % group.machines.size()));
+        case 5 ->
+            group
+                .simulation
+                .getNetwork()
+                .cutLink(machine, group.machines.get((index + 1) % group.machines.size()));
         default -> {
           // The guarantee covers one old or empty disk at a time.
           repairAndCheck(group, reasonsByVersion);
@@ -85,7 +92,8 @@ class ControllerFaultTest {
     group.awaitFullGroup();
     group.checkProgress();
     for (Reconfiguration change : group.awaitResult(group.admin.getStatus()).reconfigurations()) {
-      assertThat(change.reason()).isEqualTo(reasonsByVersion.computeIfAbsent(change.version(), _ -> change.reason()));
+      assertThat(change.reason())
+          .isEqualTo(reasonsByVersion.computeIfAbsent(change.version(), _ -> change.reason()));
     }
   }
 }

@@ -2,22 +2,22 @@ package io.gemlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.gemlog.protocol.Address;
-import java.util.ArrayList;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
-import java.util.Collections;
-import io.gemlog.simulation.Delay;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.gemlog.runtime.NodeSettings;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 class ControllerTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 5})
@@ -25,7 +25,8 @@ class ControllerTest {
     SimulatedGroup group = new SimulatedGroup(1, controllerCount).bootstrapCluster(12);
     assertThat(group.awaitResult(group.admin.getStatus()).isAtFullStrength()).isTrue();
     assertThat(group.awaitResult(group.admin.bootstrap(12, 3))).contains("shardCount=12");
-    assertThatThrownBy(() -> group.awaitResult(group.admin.bootstrap(13, 3))).hasMessageContaining("does not match shardCount=12");
+    assertThatThrownBy(() -> group.awaitResult(group.admin.bootstrap(13, 3)))
+        .hasMessageContaining("does not match shardCount=12");
     group.checkProgress();
 
     group.machines.forEach(SimulatedMachine::losePower);
@@ -39,7 +40,8 @@ class ControllerTest {
   void bootstrapNamesTheMissingController() {
     SimulatedGroup group = new SimulatedGroup(1, 3);
     group.machines.get(2).crash();
-    assertThatThrownBy(() -> group.awaitResult(group.admin.bootstrap(4, 3))).hasMessageContaining("is missing [controller3:1]");
+    assertThatThrownBy(() -> group.awaitResult(group.admin.bootstrap(4, 3)))
+        .hasMessageContaining("is missing [controller3:1]");
   }
 
   @Test
@@ -75,14 +77,23 @@ class ControllerTest {
     ScriptedServer server = group.servers.getFirst();
     for (int round = 0; round < 8; round++) {
       long version = server.view.getShard(0).version();
-      server.sendCommand(new Propose(server.getMember(),
-          IntStream.range(0, 15_000).mapToObj(shard -> SimulatedGroup.createProposal(server.view.getShard(shard), "x".repeat(100))).toList()));
-      group.simulation.runUntil(() -> server.view.getShard(14_999).version() > version, Duration.ofSeconds(1));
+      server.sendCommand(
+          new Propose(
+              server.getMember(),
+              IntStream.range(0, 15_000)
+                  .mapToObj(
+                      shard ->
+                          SimulatedGroup.createProposal(
+                              server.view.getShard(shard), "x".repeat(100)))
+                  .toList()));
+      group.simulation.runUntil(
+          () -> server.view.getShard(14_999).version() > version, Duration.ofSeconds(1));
     }
     group.simulation.runFor(Duration.ofSeconds(5));
     group.simulation.getNetwork().healAllLinks();
     group.awaitFullGroup();
-    assertThat(group.machines).allSatisfy(machine -> assertThat(machine.getDisk().getUsedBytes()).isLessThan(8 << 20));
+    assertThat(group.machines)
+        .allSatisfy(machine -> assertThat(machine.getDisk().getUsedBytes()).isLessThan(8 << 20));
 
     group.machines.get((group.machines.indexOf(lagging) + 1) % 3).crash();
     group.checkProgress();
@@ -101,7 +112,9 @@ class ControllerTest {
     group.startController(1);
     group.startController(2);
 
-    assertThatThrownBy(() -> group.awaitResult(group.admin.getStatus())).hasMessageContaining("recovery needs 3 of 3").hasMessageContaining("force-recovery");
+    assertThatThrownBy(() -> group.awaitResult(group.admin.getStatus()))
+        .hasMessageContaining("recovery needs 3 of 3")
+        .hasMessageContaining("force-recovery");
     group.startController(0);
     group.checkProgress();
   }
@@ -131,7 +144,8 @@ class ControllerTest {
   void refusesToServeALogBehindTheServers() {
     SimulatedGroup group = new SimulatedGroup(6, 3).bootstrapCluster(4);
     group.awaitFullGroup();
-    List<SimulatedDisk.Snapshot> oldDisks = group.machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
+    List<SimulatedDisk.Snapshot> oldDisks =
+        group.machines.stream().map(machine -> machine.getDisk().takeSnapshot()).toList();
     group.checkProgress();
     group.machines.forEach(SimulatedMachine::crash);
     for (int index = 0; index < 3; index++) {
@@ -140,7 +154,8 @@ class ControllerTest {
     }
 
     assertThat(group.tryDecide(Duration.ofSeconds(5))).isFalse();
-    assertThatThrownBy(() -> group.awaitResult(group.admin.getStatus())).hasMessageContaining("is behind a server");
+    assertThatThrownBy(() -> group.awaitResult(group.admin.getStatus()))
+        .hasMessageContaining("is behind a server");
     group.awaitResult(group.admin.forceRecovery());
     group.checkProgress();
   }
@@ -151,7 +166,9 @@ class ControllerTest {
     group.awaitFullGroup();
     SimulatedMachine machine = group.machines.getFirst();
     machine.crash();
-    machine.getDisk().flipBit("raft.log", machine.getDisk().getFileSize("raft.log") * Byte.SIZE / 2);
+    machine
+        .getDisk()
+        .flipBit("raft.log", machine.getDisk().getFileSize("raft.log") * Byte.SIZE / 2);
     group.startController(0);
     group.awaitFullGroup();
 
@@ -170,7 +187,8 @@ class ControllerTest {
     group.startController(0);
     group.awaitFullGroup();
 
-    assertThat(group.awaitResult(group.admin.getView()).getControllers()).isEqualTo(group.addresses);
+    assertThat(group.awaitResult(group.admin.getView()).getControllers())
+        .isEqualTo(group.addresses);
     group.machines.get(1).crash();
     group.checkProgress();
   }
@@ -179,21 +197,32 @@ class ControllerTest {
   void refusesTheDiskOfAnotherCluster() {
     SimulatedGroup group = new SimulatedGroup(9, 1).bootstrapCluster(4);
     group.machines.getFirst().crash();
-    SimulatedProcess process = group.machines.getFirst().startNode(Controller::start, group.createSettings(0).with(NodeSettings.CLUSTER_ID, "other"));
+    SimulatedProcess process =
+        group
+            .machines
+            .getFirst()
+            .startNode(
+                Controller::start, group.createSettings(0).with(NodeSettings.CLUSTER_ID, "other"));
     assertThat(process.getFailure()).hasMessageContaining("clusterId=test: expected other");
   }
 
   @Test
   void reportsBlockedShardsUntilTheirDisksAreDeclaredLost() {
     SimulatedGroup group = new SimulatedGroup(10, 3).bootstrapCluster(2);
-    assertThatThrownBy(() -> group.awaitResult(group.admin.declareLost(1))).hasMessageContaining("is running");
-    group.simulation.getMachines().stream().filter(machine -> machine.getName().startsWith("server")).forEach(SimulatedMachine::crash);
+    assertThatThrownBy(() -> group.awaitResult(group.admin.declareLost(1)))
+        .hasMessageContaining("is running");
+    group.simulation.getMachines().stream()
+        .filter(machine -> machine.getName().startsWith("server"))
+        .forEach(SimulatedMachine::crash);
     group.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(group.awaitResult(group.admin.getStatus()).blockedShards().getFirst().command()).isEqualTo("gemlog admin declare-lost server-1");
-    assertThatThrownBy(() -> group.awaitResult(group.admin.salvage(0))).hasMessageContaining("needs no salvage");
+    assertThat(group.awaitResult(group.admin.getStatus()).blockedShards().getFirst().command())
+        .isEqualTo("gemlog admin declare-lost server-1");
+    assertThatThrownBy(() -> group.awaitResult(group.admin.salvage(0)))
+        .hasMessageContaining("needs no salvage");
 
     group.servers.forEach(server -> group.awaitResult(group.admin.declareLost(server.id)));
-    assertThat(group.awaitResult(group.admin.getStatus()).blockedShards()).extracting(BlockedShard::command)
+    assertThat(group.awaitResult(group.admin.getStatus()).blockedShards())
+        .extracting(BlockedShard::command)
         .containsExactly("gemlog admin salvage 0", "gemlog admin salvage 1");
   }
 }

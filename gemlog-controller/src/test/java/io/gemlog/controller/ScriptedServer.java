@@ -2,28 +2,29 @@ package io.gemlog.controller;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.runtime.Connection;
-import io.gemlog.runtime.ConnectionHandler;
-import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerLocation;
+import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Hello;
-import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.simulation.SimulatedProcess;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
-import io.gemlog.protocol.message.ControlMessage.Register;
-import io.gemlog.protocol.message.ControlMessage.Report;
-import io.gemlog.protocol.message.SessionMessage.Role;
-import io.gemlog.protocol.cluster.ServerLocation;
-import io.gemlog.protocol.message.SessionMessage;
-import io.gemlog.simulation.SimulatedMachine;
-import io.gemlog.simulation.SimulatedProcess;
 import java.util.concurrent.TimeUnit;
-import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import org.jspecify.annotations.Nullable;
+
 /** The control connection of a data server: it registers, reports and follows the view. */
 final class ScriptedServer {
   final ClusterView view = new ClusterView();
@@ -40,7 +41,10 @@ final class ScriptedServer {
     this.id = id;
     this.process = machine.startProcess();
     this.controllers = controllers;
-    process.runNow(() -> process.scheduleRepeatedly(TimeUnit.MILLISECONDS.toNanos(250), this::sendPeriodicMessages));
+    process.runNow(
+        () ->
+            process.scheduleRepeatedly(
+                TimeUnit.MILLISECONDS.toNanos(250), this::sendPeriodicMessages));
   }
 
   Member getMember() {
@@ -52,11 +56,12 @@ final class ScriptedServer {
   }
 
   void sendCommand(ControlMessage command) {
-    process.execute(() -> {
-      if (leader != null) {
-        leader.send(command);
-      }
-    });
+    process.execute(
+        () -> {
+          if (leader != null) {
+            leader.send(command);
+          }
+        });
   }
 
   private void sendPeriodicMessages() {
@@ -67,26 +72,33 @@ final class ScriptedServer {
       leader = null;
     }
     controllers.forEach(address -> connections.computeIfAbsent(address, this::connect));
-    ServerLocation location = new ServerLocation(new Address("server" + id, 1), "zone", "host" + id);
-    sendCommand(view.findServer(id) == null
-        ? new Register(id, 0, id, location, new DiskState(id, 0, 0, false, false))
-        : new Report(getMember(), ++logPosition, false, List.of(), List.of()));
+    ServerLocation location =
+        new ServerLocation(new Address("server" + id, 1), "zone", "host" + id);
+    sendCommand(
+        view.findServer(id) == null
+            ? new Register(id, 0, id, location, new DiskState(id, 0, 0, false, false))
+            : new Report(getMember(), ++logPosition, false, List.of(), List.of()));
   }
 
   private Connection connect(Address address) {
-    Connection connection = process.getNetwork().connect(address, new ConnectionHandler() {
-      @Override
-      public void onMessage(Message message) {
-        handleMessage(connections.get(address), message);
-      }
+    Connection connection =
+        process
+            .getNetwork()
+            .connect(
+                address,
+                new ConnectionHandler() {
+                  @Override
+                  public void onMessage(Message message) {
+                    handleMessage(connections.get(address), message);
+                  }
 
-      @Override
-      public void onClose(boolean refused, String reason) {
-        if (connections.remove(address).equals(leader)) {
-          leader = null;
-        }
-      }
-    });
+                  @Override
+                  public void onClose(boolean refused, String reason) {
+                    if (connections.remove(address).equals(leader)) {
+                      leader = null;
+                    }
+                  }
+                });
     connection.send(new Hello(SessionMessage.PROTOCOL_VERSION, "test", Role.SERVER, id, 0, 0, ""));
     return connection;
   }
@@ -102,7 +114,8 @@ final class ScriptedServer {
         }
       }
       case ViewUpdate update -> view.applyDelta(update.delta());
-      case FetchView fetch -> connection.send(new ViewUpdate(view.getDeltaAfter(fetch.afterIndex())));
+      case FetchView fetch ->
+          connection.send(new ViewUpdate(view.getDeltaAfter(fetch.afterIndex())));
       default -> {}
     }
   }

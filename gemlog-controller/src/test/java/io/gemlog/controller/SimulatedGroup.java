@@ -1,25 +1,27 @@
 package io.gemlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.gemlog.protocol.Address;
+
 import io.gemlog.client.admin.AdminClient;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.gemlog.runtime.NodeSettings;
-import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.cluster.Proposal;
-import io.gemlog.protocol.message.ControlMessage.Propose;
-import io.gemlog.runtime.Settings;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Controllers, three scripted servers and an administration client in a simulation. */
 final class SimulatedGroup {
   static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -47,14 +49,19 @@ final class SimulatedGroup {
 
   SimulatedGroup bootstrapCluster(int shardCount) {
     awaitResult(admin.bootstrap(shardCount, servers.size()));
-    simulation.runUntil(() -> servers.stream().allMatch(server -> server.view.getShardCount() > 0), TIMEOUT);
+    simulation.runUntil(
+        () -> servers.stream().allMatch(server -> server.view.getShardCount() > 0), TIMEOUT);
     return this;
   }
 
   Settings createSettings(int index) {
-    return Settings.DEFAULTS.with(NodeSettings.CLUSTER_ID, "test").with(NodeSettings.ID, index + 1)
+    return Settings.DEFAULTS
+        .with(NodeSettings.CLUSTER_ID, "test")
+        .with(NodeSettings.ID, index + 1)
         .with(NodeSettings.ADDRESS, addresses.get(index))
-        .with(NodeSettings.CONTROLLERS, addresses.stream().map(Address::toString).collect(Collectors.joining(",")));
+        .with(
+            NodeSettings.CONTROLLERS,
+            addresses.stream().map(Address::toString).collect(Collectors.joining(",")));
   }
 
   void startController(int index) {
@@ -66,7 +73,12 @@ final class SimulatedGroup {
   }
 
   int getLeaderIndex() {
-    return awaitResult(admin.getStatus()).controllers().stream().filter(controller -> controller.role() == ControllerRole.LEADER).findFirst().orElseThrow().id() - 1;
+    return awaitResult(admin.getStatus()).controllers().stream()
+            .filter(controller -> controller.role() == ControllerRole.LEADER)
+            .findFirst()
+            .orElseThrow()
+            .id()
+        - 1;
   }
 
   /** Waits until every controller is a voter that follows the leader. */
@@ -74,10 +86,14 @@ final class SimulatedGroup {
     List<ControllerStatus> controllers = List.of();
     for (int attempt = 0; attempt < 13; attempt++) {
       // Longer than a dead controller's last answer counts.
-simulation.runFor(Duration.ofMillis(1500));
+      simulation.runFor(Duration.ofMillis(1500));
       controllers = awaitResult(admin.getStatus()).controllers();
       if (controllers.size() == machines.size()
-          && controllers.stream().allMatch(controller -> controller.role() == ControllerRole.LEADER || controller.role() == ControllerRole.FOLLOWER)) {
+          && controllers.stream()
+              .allMatch(
+                  controller ->
+                      controller.role() == ControllerRole.LEADER
+                          || controller.role() == ControllerRole.FOLLOWER)) {
         return;
       }
     }
@@ -86,17 +102,21 @@ simulation.runFor(Duration.ofMillis(1500));
 
   /** Returns a proposal that raises the version of {@code shard} and keeps its members. */
   static Proposal createProposal(ShardConfiguration shard, String reason) {
-    return new Proposal(shard.shard(), shard.version(), shard.members(), Position.ZERO, false, null, reason);
+    return new Proposal(
+        shard.shard(), shard.version(), shard.members(), Position.ZERO, false, null, reason);
   }
 
   /** Repeats a proposal on shard 0, and returns whether it was decided within {@code timeout}. */
   boolean tryDecide(Duration timeout) {
     ScriptedServer primary = servers.getFirst();
     ShardConfiguration shard = primary.view.getShard(0);
-    Propose request = new Propose(primary.getMember(), List.of(createProposal(shard, "decision " + ++decisionCount)));
+    Propose request =
+        new Propose(
+            primary.getMember(), List.of(createProposal(shard, "decision " + ++decisionCount)));
     for (long elapsedMillis = 0; elapsedMillis < timeout.toMillis(); elapsedMillis += 20) {
       primary.sendCommand(request);
-      if (simulation.tryRunUntil(() -> primary.view.getShard(0).version() > shard.version(), Duration.ofMillis(20))) {
+      if (simulation.tryRunUntil(
+          () -> primary.view.getShard(0).version() > shard.version(), Duration.ofMillis(20))) {
         return true;
       }
     }
@@ -106,6 +126,7 @@ simulation.runFor(Duration.ofMillis(1500));
   /** Verifies that the log decides, and holds every decision that the servers have seen. */
   void checkProgress() {
     assertThat(tryDecide(TIMEOUT)).as("a proposal is decided").isTrue();
-    assertThat(awaitResult(admin.getStatus()).reconfigurations().getLast().version()).isGreaterThanOrEqualTo(servers.getFirst().view.getShard(0).version());
+    assertThat(awaitResult(admin.getStatus()).reconfigurations().getLast().version())
+        .isGreaterThanOrEqualTo(servers.getFirst().view.getShard(0).version());
   }
 }

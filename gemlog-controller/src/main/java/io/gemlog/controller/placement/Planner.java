@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the targets of shards, on the leader's event loop. It never changes members: primaries
@@ -49,7 +51,8 @@ public final class Planner {
    * Returns a task that computes the targets of every shard, or null while too few servers are
    * available. The task may outlast an election timeout, and shares no state, so a worker runs it.
    */
-  public @Nullable Supplier<List<Assignment>> prepareInitialPlacement(ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
+  public @Nullable Supplier<List<Assignment>> prepareInitialPlacement(
+      ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
     Layout layout = new Layout(view, shardCount, availability);
     if (layout.getAvailableServers().size() < Math.max(1, minServerCount)) {
       return null;

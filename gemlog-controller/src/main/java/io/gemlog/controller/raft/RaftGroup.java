@@ -201,7 +201,11 @@ public final class RaftGroup<R> {
     }
     if (replica == null) {
       continueRecovery();
-    } else if (replica.isTerminated() || results.stream().anyMatch(this::supersedesReplica)) {
+    } else if (replica.isTerminated()) {
+      // Even if the leader has added this identity again, replaying its removal would stop the node.
+      stopReplica();
+      discardIdentity();
+    } else if (results.stream().anyMatch(this::supersedesReplica)) {
       stopReplica();
     } else if (getLeaderTerm() > 0) {
       MembershipRule.Change change = MembershipRule.findChange(results.getFirst(), results);
@@ -246,12 +250,14 @@ public final class RaftGroup<R> {
           LOG.info("{}: {}", store.getSelf(), waitReason);
         }
       }
-      case RecoveryRule.Reformat _ -> {
-        LOG.warn("The group has removed {}; rejoining under a new identity", store.getSelf());
-        store.reformatDisk();
-      }
+      case RecoveryRule.Reformat _ -> discardIdentity();
       case RecoveryRule.Adopt adoption -> adoptLog(adoption);
     }
+  }
+
+  private void discardIdentity() {
+    LOG.warn("The group has removed {}; rejoining under a new identity", store.getSelf());
+    store.reformatDisk();
   }
 
   private void adoptLog(RecoveryRule.Adopt adoption) {

@@ -103,7 +103,7 @@ final class RaftReplica<R> {
 
   @Nullable ControllerId findLeader() {
     RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
-    return leader == null ? null : Endpoint.toController(leader);
+    return leader == null || isTerminated() ? null : Endpoint.toController(leader);
   }
 
   void handleEnvelope(RaftEnvelope envelope) {

@@ -1,29 +1,31 @@
 package io.gemlog.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.gemlog.protocol.Address;
+
 import io.gemlog.controller.state.Command.Assignment;
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.gemlog.protocol.cluster.Member;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
-import java.util.Set;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Plans against a view in which primaries reach their targets between rounds. */
 class PlannerTest {
   private static final int MAX_LEARNERS = 16;
@@ -34,15 +36,25 @@ class PlannerTest {
   private int zoneCount;
 
   @ParameterizedTest
-  @CsvSource({"1, 8, 1", "2, 8, 1", "5, 64, 1", "12, 256, 3", "400, 16384, 1", "400, 16384, 3", "1000, 16384, 4"})
+  @CsvSource({
+    "1, 8, 1",
+    "2, 8, 1",
+    "5, 64, 1",
+    "12, 256, 3",
+    "400, 16384, 1",
+    "400, 16384, 3",
+    "1000, 16384, 4"
+  })
   void initialPlacementIsBalancedSeparatedAndStable(int serverCount, int shardCount, int zones) {
     placeShards(serverCount, shardCount, zones);
 
     int replicaCount = Math.min(3, serverCount);
-    assertThat(getShards()).allSatisfy(shard -> {
-      assertThat(shard.targets()).hasSize(replicaCount).doesNotHaveDuplicates();
-      assertThat(countZones(shard)).isEqualTo(Math.min(zones, replicaCount));
-    });
+    assertThat(getShards())
+        .allSatisfy(
+            shard -> {
+              assertThat(shard.targets()).hasSize(replicaCount).doesNotHaveDuplicates();
+              assertThat(countZones(shard)).isEqualTo(Math.min(zones, replicaCount));
+            });
     checkBalance();
     assertThat(getMaxPeerCount()).isLessThanOrEqualTo(32);
     assertThat(converge()).isLessThanOrEqualTo(shardCount / 100);
@@ -72,8 +84,14 @@ class PlannerTest {
     converge();
     assertThat(getShards()).allMatch(shard -> countZones(shard) == 3);
     checkBalance();
-    assertThat(getShards().stream().collect(Collectors.groupingBy(shard -> shard.targets().getFirst(), Collectors.counting())).values())
-        .hasSize(6).allMatch(count -> Math.abs(count - 20) <= 3);
+    assertThat(
+            getShards().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> shard.targets().getFirst(), Collectors.counting()))
+                .values())
+        .hasSize(6)
+        .allMatch(count -> Math.abs(count - 20) <= 3);
   }
 
   @Test
@@ -108,17 +126,25 @@ class PlannerTest {
     addServers(4, 4);
     availabilities.put(1, Availability.EVICTED);
     assertThat(planner.planChanges(view, this::getAvailability, _ -> false)).isEmpty();
-    assertThat(planRound().stream().filter(assignment -> assignment.targets().contains(4))).hasSize(MAX_LEARNERS);
+    assertThat(planRound().stream().filter(assignment -> assignment.targets().contains(4)))
+        .hasSize(MAX_LEARNERS);
   }
 
   @Test
   void spreadsBusyShardsAndThenStops() {
     placeShards(3, 30, 1);
-    planner.recordLoads(1, List.of(new ShardLoad(0, 9000), new ShardLoad(3, 9000), new ShardLoad(6, 9000)));
+    planner.recordLoads(
+        1, List.of(new ShardLoad(0, 9000), new ShardLoad(3, 9000), new ShardLoad(6, 9000)));
     for (int round = 0; round < 100; round++) {
       converge();
     }
-    long busiestCount = Collections.max(Stream.of(0, 3, 6).collect(Collectors.groupingBy(shard -> view.getShard(shard).targets().getFirst(), Collectors.counting())).values());
+    long busiestCount =
+        Collections.max(
+            Stream.of(0, 3, 6)
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> view.getShard(shard).targets().getFirst(), Collectors.counting()))
+                .values());
     assertThat(busiestCount).isLessThan(3);
     assertThat(planRound()).isEmpty();
   }
@@ -127,22 +153,47 @@ class PlannerTest {
     zoneCount = zones;
     planner = new Planner(shardCount, MAX_LEARNERS, new Random(1));
     addServers(1, serverCount);
-    assertThat(planner.prepareInitialPlacement(view, serverCount + 1, this::getAvailability)).isNull();
-    applyDelta(shardCount, List.of(), planner.prepareInitialPlacement(view, serverCount, this::getAvailability).get().stream()
-        .map(assignment -> createShard(assignment.shard(), assignment.targets(), assignment.targets())).toList());
+    assertThat(planner.prepareInitialPlacement(view, serverCount + 1, this::getAvailability))
+        .isNull();
+    applyDelta(
+        shardCount,
+        List.of(),
+        planner.prepareInitialPlacement(view, serverCount, this::getAvailability).get().stream()
+            .map(
+                assignment ->
+                    createShard(assignment.shard(), assignment.targets(), assignment.targets()))
+            .toList());
   }
 
   private void addServers(int firstId, int lastId) {
-    applyDelta(view.getShardCount(), IntStream.rangeClosed(firstId, lastId)
-        .mapToObj(id -> new ServerInfo(id, new ServerLocation(new Address("host", id), "zone" + id % zoneCount, "host" + id), 1, 0, true, 1)).toList(), List.of());
+    applyDelta(
+        view.getShardCount(),
+        IntStream.rangeClosed(firstId, lastId)
+            .mapToObj(
+                id ->
+                    new ServerInfo(
+                        id,
+                        new ServerLocation(
+                            new Address("host", id), "zone" + id % zoneCount, "host" + id),
+                        1,
+                        0,
+                        true,
+                        1))
+            .toList(),
+        List.of());
   }
 
-  private void applyDelta(int shardCount, List<ServerInfo> servers, List<ShardConfiguration> shards) {
-    view.applyDelta(new ClusterDelta(view.getIndex(), view.getIndex() + 1, shardCount, List.of(), servers, shards));
+  private void applyDelta(
+      int shardCount, List<ServerInfo> servers, List<ShardConfiguration> shards) {
+    view.applyDelta(
+        new ClusterDelta(
+            view.getIndex(), view.getIndex() + 1, shardCount, List.of(), servers, shards));
   }
 
-  private static ShardConfiguration createShard(int shard, List<Integer> members, List<Integer> targets) {
-    return new ShardConfiguration(shard, 1, 1, members.stream().map(id -> new Member(id, 1)).toList(), targets, false);
+  private static ShardConfiguration createShard(
+      int shard, List<Integer> members, List<Integer> targets) {
+    return new ShardConfiguration(
+        shard, 1, 1, members.stream().map(id -> new Member(id, 1)).toList(), targets, false);
   }
 
   private void setShard(int shard, List<Integer> members, List<Integer> targets) {
@@ -166,7 +217,11 @@ class PlannerTest {
         return copyCount;
       }
       for (Assignment assignment : plan) {
-        copyCount += (int) assignment.targets().stream().filter(id -> view.getShard(assignment.shard()).findMember(id) == null).count();
+        copyCount +=
+            (int)
+                assignment.targets().stream()
+                    .filter(id -> view.getShard(assignment.shard()).findMember(id) == null)
+                    .count();
         setShard(assignment.shard(), assignment.targets(), assignment.targets());
       }
     }
@@ -182,19 +237,26 @@ class PlannerTest {
   }
 
   private Map<Integer, Long> getReplicaCounts() {
-    return getShards().stream().flatMap(shard -> shard.targets().stream()).collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    return getShards().stream()
+        .flatMap(shard -> shard.targets().stream())
+        .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
   }
 
   private void checkBalance() {
     Collection<Long> counts = getReplicaCounts().values();
     double mean = counts.stream().mapToLong(count -> count).average().orElseThrow();
-    assertThat(counts).hasSameSizeAs(view.getServers()).allMatch(count -> Math.abs(count - mean) <= Math.max(2, mean / 10), "within 10% of " + mean);
+    assertThat(counts)
+        .hasSameSizeAs(view.getServers())
+        .allMatch(
+            count -> Math.abs(count - mean) <= Math.max(2, mean / 10), "within 10% of " + mean);
   }
 
   private int getMaxPeerCount() {
     Map<Integer, Set<Integer>> groups = new HashMap<>();
     for (ShardConfiguration shard : getShards()) {
-      shard.targets().forEach(id -> groups.computeIfAbsent(id, _ -> new HashSet<>()).addAll(shard.targets()));
+      shard
+          .targets()
+          .forEach(id -> groups.computeIfAbsent(id, _ -> new HashSet<>()).addAll(shard.targets()));
     }
     return groups.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
   }

@@ -1,38 +1,40 @@
 package io.gemlog.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.message.AdminMessage.AdminResult;
-import org.junit.jupiter.api.BeforeEach;
-import io.gemlog.protocol.message.AdminMessage.Bootstrap;
-import io.gemlog.protocol.codec.ByteWriter;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.gemlog.protocol.message.AdminMessage.DeclareLost;
-import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ServerLocation;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.DeclareLost;
+import io.gemlog.protocol.message.AdminMessage.Outcome;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Floor;
 import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.message.Message;
-import java.util.Optional;
-import io.gemlog.protocol.message.AdminMessage.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.gemlog.protocol.shard.Position;
-import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.Register;
-import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Report;
-import io.gemlog.protocol.message.AdminMessage.Salvage;
-import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.cluster.ServerLocation;
-import io.gemlog.protocol.message.AdminMessage.SetDrainState;
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.ShardVersion;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.shard.Position;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** One shard on servers 1, 2 and 3, with server 4 spare. Every step passes through a snapshot. */
 class RulesTest {
   private static final Position TAIL = new Position(1, 10);
@@ -45,14 +47,24 @@ class RulesTest {
 
   @BeforeEach
   void placeShard() {
-    log.restoreSnapshot(ByteWriter.encode(ClusterState.createInitial(new Bootstrap(1, 3), List.of())::writeTo));
-    IntStream.rangeClosed(1, 4).forEach(id -> startServer(id, new DiskState(id, 0, 0, false, false)));
+    log.restoreSnapshot(
+        ByteWriter.encode(ClusterState.createInitial(new Bootstrap(1, 3), List.of())::writeTo));
+    IntStream.rangeClosed(1, 4)
+        .forEach(id -> startServer(id, new DiskState(id, 0, 0, false, false)));
     setTargets(1, 2, 3);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 100, false, true", "1, 1, 101, false, true", "9, 1, 100, false, false", "1, 0, 100, false, false", "1, 1, 99, false, false", "1, 1, 100, true, false"})
-  void trustsOnlyTheSameCompleteDisk(long diskId, long incarnation, long position, boolean damaged, boolean trusted) {
+  @CsvSource({
+    "1, 1, 100, false, true",
+    "1, 1, 101, false, true",
+    "9, 1, 100, false, false",
+    "1, 0, 100, false, false",
+    "1, 1, 99, false, false",
+    "1, 1, 100, true, false"
+  })
+  void trustsOnlyTheSameCompleteDisk(
+      long diskId, long incarnation, long position, boolean damaged, boolean trusted) {
     startServer(1, new DiskState(diskId, incarnation, position, false, damaged));
     assertThat(getServer(1).hasDiskOf(FIRST)).isEqualTo(trusted);
   }
@@ -79,9 +91,13 @@ class RulesTest {
   @Test
   void epochRisesOnlyWithANewPrimary() {
     propose(FIRST, FIRST, SECOND);
-    assertThat(getShard()).extracting(ShardConfiguration::version, ShardConfiguration::epoch).containsExactly(2L, 1L);
+    assertThat(getShard())
+        .extracting(ShardConfiguration::version, ShardConfiguration::epoch)
+        .containsExactly(2L, 1L);
     propose(SECOND, SECOND, FIRST);
-    assertThat(getShard()).extracting(ShardConfiguration::version, ShardConfiguration::epoch).containsExactly(3L, 2L);
+    assertThat(getShard())
+        .extracting(ShardConfiguration::version, ShardConfiguration::epoch)
+        .containsExactly(3L, 2L);
     assertThat(raiseFloor(FIRST, 1, TAIL)).isEmpty();
   }
 
@@ -108,7 +124,12 @@ class RulesTest {
 
   @Test
   void ignoresStaleProposalsAndNonMembers() {
-    applyRequest(new Propose(FIRST, List.of(new Proposal(0, 0, List.of(FIRST), TAIL, false, null, ""), new Proposal(7, 1, List.of(FIRST), TAIL, false, null, ""))));
+    applyRequest(
+        new Propose(
+            FIRST,
+            List.of(
+                new Proposal(0, 0, List.of(FIRST), TAIL, false, null, ""),
+                new Proposal(7, 1, List.of(FIRST), TAIL, false, null, ""))));
     propose(SPARE, SPARE);
     restartServer(1, false);
     propose(FIRST, FIRST);
@@ -142,7 +163,8 @@ class RulesTest {
     propose(FIRST, FIRST);
     Member first = restartServer(1, false);
     assertThat(tryRecover(first, null, new Position(1, 19))).isFalse();
-    assertThat(OperatorRules.findSalvageReason(log.getState(), getShard())).contains("below the floor");
+    assertThat(OperatorRules.findSalvageReason(log.getState(), getShard()))
+        .contains("below the floor");
     assertThat(tryRecover(first, null, new Position(1, 20))).isTrue();
   }
 
@@ -150,7 +172,8 @@ class RulesTest {
   @CsvSource({"1, false", "2, true"})
   void lastDiskOfTwoMustHaveSettled(long settledVersion, boolean recovers) {
     propose(FIRST, FIRST, SECOND);
-    applyRequest(new Report(SECOND, 100, false, List.of(new ShardVersion(0, settledVersion)), List.of()));
+    applyRequest(
+        new Report(SECOND, 100, false, List.of(new ShardVersion(0, settledVersion)), List.of()));
     applyRequest(new DeclareLost(FIRST));
     assertThat(tryRecover(restartServer(2, false), null, TAIL)).isEqualTo(recovers);
   }
@@ -165,9 +188,12 @@ class RulesTest {
   @CsvSource({"10, false", "9, true"})
   void salvageReopensOnlyAtTheFloor(long sequence, boolean sealed) {
     propose(FIRST, FIRST);
-    List<ReplicaStatus> replicas = List.of(new ReplicaStatus(1, THIRD, new Position(1, 3), new Position(1, 4)),
-        new ReplicaStatus(1, SECOND, new Position(1, 5), new Position(1, sequence)));
-    assertThat(((AdminResult) applyRequest(new Salvage(0, 2, replicas))).outcome()).isEqualTo(Outcome.REFUSED);
+    List<ReplicaStatus> replicas =
+        List.of(
+            new ReplicaStatus(1, THIRD, new Position(1, 3), new Position(1, 4)),
+            new ReplicaStatus(1, SECOND, new Position(1, 5), new Position(1, sequence)));
+    assertThat(((AdminResult) applyRequest(new Salvage(0, 2, replicas))).outcome())
+        .isEqualTo(Outcome.REFUSED);
     applyRequest(new DeclareLost(FIRST));
     applyRequest(new Salvage(0, 2, replicas));
 
@@ -187,7 +213,8 @@ class RulesTest {
   }
 
   private Message applyCommand(Command command) {
-    List<Optional<Message>> replies = log.applyEntry(ByteWriter.encode(writer -> command.writeTo(writer.writeLong(0))));
+    List<Optional<Message>> replies =
+        log.applyEntry(ByteWriter.encode(writer -> command.writeTo(writer.writeLong(0))));
     log.restoreSnapshot(log.encodeSnapshot());
     return replies.getFirst().orElse(null);
   }
@@ -201,7 +228,9 @@ class RulesTest {
   }
 
   private void register(int id, long expectedIncarnation, DiskState disk) {
-    applyRequest(new Register(id, expectedIncarnation, 0, new ServerLocation(new Address("host", id), "", ""), disk));
+    applyRequest(
+        new Register(
+            id, expectedIncarnation, 0, new ServerLocation(new Address("host", id), "", ""), disk));
   }
 
   private Member startServer(int id, DiskState disk) {
@@ -219,16 +248,28 @@ class RulesTest {
   }
 
   private void propose(Member proposer, Member... members) {
-    applyRequest(new Propose(proposer, List.of(new Proposal(0, getShard().version(), List.of(members), TAIL, false, null, "test"))));
+    applyRequest(
+        new Propose(
+            proposer,
+            List.of(
+                new Proposal(
+                    0, getShard().version(), List.of(members), TAIL, false, null, "test"))));
   }
 
   private boolean tryRecover(Member proposer, Member witness, Position tail) {
-    applyRequest(new Propose(proposer, List.of(new Proposal(0, getShard().version(), List.of(proposer), tail, true, witness, "test"))));
+    applyRequest(
+        new Propose(
+            proposer,
+            List.of(
+                new Proposal(
+                    0, getShard().version(), List.of(proposer), tail, true, witness, "test"))));
     return getShard().members().equals(List.of(proposer));
   }
 
   private List<Integer> raiseFloor(Member sender, long epoch, Position position) {
-    return ((FloorsRaised) applyRequest(new RaiseFloors(sender, 1, List.of(new Floor(0, epoch, position))))).shards();
+    return ((FloorsRaised)
+            applyRequest(new RaiseFloors(sender, 1, List.of(new Floor(0, epoch, position)))))
+        .shards();
   }
 
   private ServerInfo getServer(int id) {
