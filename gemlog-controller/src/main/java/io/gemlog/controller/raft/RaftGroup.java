@@ -202,7 +202,8 @@ public final class RaftGroup<R> {
     if (replica == null) {
       continueRecovery();
     } else if (replica.isTerminated()) {
-      // Even if the leader has added this identity again, replaying its removal would stop the node.
+      // Even if the leader has added this identity again, replaying its removal would stop the
+      // node.
       stopReplica();
       discardIdentity();
     } else if (results.stream().anyMatch(this::supersedesReplica)) {
