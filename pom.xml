@@ -199,6 +199,13 @@
   </build>
 
   <profiles>
+    <!-- The comparison with BookKeeper and Kafka, whose dependencies nothing else needs. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>gemlog-peers</module>
+      </modules>
+    </profile>
     <!-- When Maven runs on an older JDK, compiles and tests with an installed JDK 25. -->
     <profile>
       <id>find-jdk</id>
