@@ -93,6 +93,13 @@ public final class OperatorRules {
     return ShardRules.findSoleRecoveryObstacle(state, current, member) == null;
   }
 
+  /** A tail at or above that of a member with a trusted disk holds every committed record. */
+  private static boolean isTrustedMember(
+      ClusterState state, ShardConfiguration current, ReplicaStatus replica) {
+    Member member = current.findMember(replica.server().serverId());
+    return member != null && state.hasDiskOf(member);
+  }
+
   static AdminResult salvageShard(ClusterState state, Salvage request) {
     ShardConfiguration current = state.findShard(request.shard());
     if (current == null || current.version() != request.expectedVersion()) {
@@ -115,11 +122,11 @@ public final class OperatorRules {
     ShardDetails details = state.getShardDetails(current.shard());
     ReplicaStatus longest =
         Collections.max(replicas, Comparator.comparing(ReplicaStatus::durablePosition));
-    boolean reopens =
+    boolean complete =
         current.members().size() == 1
-            && !current.sealed()
-            && details.floorExact
-            && longest.durablePosition().compareTo(details.floor) >= 0;
+            ? details.floorExact && longest.durablePosition().compareTo(details.floor) >= 0
+            : replicas.stream().anyMatch(replica -> isTrustedMember(state, current, replica));
+    boolean reopens = complete && !current.sealed();
     ReplicaStatus chosen =
         reopens
             ? longest
