@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicas of a shard.
  *
- * @param version the operand of compare-and-set; a change of {@code targets} leaves it unchanged
+ * @param version the operand of compare-and-set, which rises with every change, of targets too
  * @param epoch rises whenever the primary changes, by server or by incarnation
  * @param members the primary, then the backups
  * @param targets the ids of the servers on which placement wants the shard, preferred primary first
@@ -38,6 +38,11 @@ public record ShardConfiguration(
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code serverId} is a target, or a member by any incarnation. */
+  public boolean involvesServer(int serverId) {
+    return findMember(serverId) != null || targets.contains(serverId);
   }
 
   /** Returns the ids of the targets that are not members. */

@@ -10,6 +10,10 @@ import java.util.List;
  * @param last whether the range has no further change; otherwise {@code changes} is not empty
  */
 public record ChangePage(List<StoredChange> changes, boolean last) {
+  public long estimateBytes() {
+    return changes.stream().mapToLong(stored -> stored.change().estimateBytes()).sum();
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeList(changes, StoredChange::writeTo).writeBoolean(last);
   }

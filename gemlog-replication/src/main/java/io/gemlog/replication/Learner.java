@@ -1,0 +1,171 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.message.PeerMessage.StartStream;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.storage.ShardStorage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A target that is not a member. It copies what it lacks in rounds, each up to a source's commit
+ * point at the start of the round. After a short round it asks the primary for a stream, and closes
+ * the remaining gap in one more. It serves nothing.
+ */
+final class Learner implements ReplicaRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Learner.class);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** After a round of at most this many pages, the next is short enough to buffer the stream. */
+  private static final int SHORT_ROUND_PAGES = 8;
+
+  private static final int MAX_ROUNDS = 8;
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final ShardStorage storage;
+  private final Follower follower;
+  private boolean copying;
+  private boolean lastAttemptFailed;
+  private boolean closed;
+  private long nextAttemptNanos;
+
+  Learner(ReplicationContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    this.storage = replica.getStorage();
+    this.follower = replica.getFollower();
+  }
+
+  @Override
+  public void evaluate() {
+    boolean due = context.loop().getNanoTime() >= nextAttemptNanos;
+    if (due && !copying && !context.detector().isQuarantined()) {
+      copying = true;
+      boolean urgent = follower.hasGap() || replica.getConfiguration().members().size() == 1;
+      context.transferQueue().addJob(onFinished -> new Attempt(onFinished).startRound(), urgent);
+    }
+  }
+
+  @Override
+  public void onMessage(Peer sender, ShardMessage message) {
+    follower.onMessage(sender, message);
+    if (message instanceof StartStream && follower.hasGap()) {
+      nextAttemptNanos = 0;
+      evaluate();
+    }
+  }
+
+  @Override
+  public void onConnected(Peer peer) {
+    follower.onConnected(peer);
+  }
+
+  @Override
+  public void onDurable() {
+    follower.acknowledge();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (follower.hasGap()) {
+      follower.abandonStream();
+    }
+  }
+
+  private @Nullable Peer findPrimary() {
+    return context.peers().findPeer(replica.getConfiguration().getPrimary());
+  }
+
+  /** Consecutive rounds that occupy one slot of the transfer queue. */
+  private final class Attempt {
+    private final Runnable onFinished;
+    private int roundCount;
+    private int pageCount;
+
+    Attempt(Runnable onFinished) {
+      this.onFinished = onFinished;
+    }
+
+    void startRound() {
+      // Only the primary's commit point is certain to have reached the start of its stream.
+      Peer source = follower.hasGap() ? findPrimary() : replica.selectSource(lastAttemptFailed);
+      roundCount++;
+      pageCount = 0;
+      if (closed || source == null) {
+        finish(false);
+      } else if (storage.getTransfer() != null) {
+        LOGGER.debug("Resuming the transfer of shard={} from {}", replica.getShard(), source);
+        fetchNextPage(source);
+      } else {
+        context
+            .transfers()
+            .fetchSnapshot(source, replica.getShard(), snapshot -> onSnapshot(source, snapshot));
+      }
+    }
+
+    private void onSnapshot(Peer source, @Nullable ShardSnapshot snapshot) {
+      if (closed || snapshot == null) {
+        finish(false);
+        return;
+      }
+      if (snapshot.position().sequence() > storage.getCommitSequence()) {
+        storage.beginTransfer(snapshot);
+      }
+      fetchNextPage(source);
+    }
+
+    private void fetchNextPage(Peer source) {
+      ShardStorage.Transfer transfer = storage.getTransfer();
+      if (transfer == null) {
+        endRound();
+      } else {
+        context
+            .transfers()
+            .fetchChanges(
+                source, replica.getShard(), transfer.remaining(), page -> onPage(source, page));
+      }
+    }
+
+    private void onPage(Peer source, @Nullable ChangePage page) {
+      if (closed || page == null) {
+        finish(false);
+        return;
+      }
+      // A stream may have carried the commit point past the snapshot meanwhile.
+      if (storage.getTransfer() != null) {
+        storage.addTransferPage(page);
+      }
+      pageCount++;
+      fetchNextPage(source);
+    }
+
+    private void endRound() {
+      boolean hadGap = follower.hasGap();
+      follower.tryMatch();
+      if (roundCount < MAX_ROUNDS
+          && (follower.hasGap() || (!hadGap && pageCount > SHORT_ROUND_PAGES))) {
+        startRound();
+        return;
+      }
+      Peer primary = findPrimary();
+      if (primary != null && !hadGap) {
+        primary.send(new RequestStream(replica.getShard()));
+      }
+      finish(true);
+    }
+
+    private void finish(boolean succeeded) {
+      copying = false;
+      lastAttemptFailed = !succeeded;
+      nextAttemptNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
+      onFinished.run();
+    }
+  }
+}

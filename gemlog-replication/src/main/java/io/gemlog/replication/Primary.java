@@ -1,0 +1,212 @@
+package io.gemlog.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.runtime.Connection;
+import io.gemlog.storage.ShardStorage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The member that orders a shard's writes, commits them and answers its reads, for one epoch. */
+public final class Primary implements ReplicaRole {
+  /**
+   * After a cold recovery, the other restarted members get this long to join before writes resume.
+   */
+  private static final long REJOIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final ShardStorage storage;
+  private final long epoch;
+  private final long epochStartSequence;
+  private final long soleWritesAllowedNanos;
+  private final ReplicaSet replicaSet;
+  private final MembershipPolicy policy;
+  private final ReadQueue reads;
+
+  /** Null until the first record of the epoch has committed, and with it every inherited record. */
+  private @Nullable WriteQueue writes;
+
+  private long reportedSequence;
+
+  Primary(ReplicationContext context, Replica replica, boolean afterColdRecovery) {
+    this.context = context;
+    this.replica = replica;
+    this.storage = replica.getStorage();
+    this.epoch = replica.getConfiguration().epoch();
+    this.soleWritesAllowedNanos =
+        afterColdRecovery ? context.loop().getNanoTime() + REJOIN_WAIT_NANOS : 0;
+    if (isSealed()) {
+      this.epochStartSequence = storage.getCommitSequence();
+    } else {
+      this.epochStartSequence = storage.getLastSequence() + 1;
+      storage.appendRecord(new ShardRecord(epoch, epochStartSequence, null, Change.NONE));
+    }
+    this.reportedSequence = epochStartSequence;
+    this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
+    this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
+    this.reads = new ReadQueue(context.reads(), replicaSet);
+    advanceCommit();
+  }
+
+  /** Returns whether this is still the primary, and its storage shows everything ever committed. */
+  public boolean isServing() {
+    return writes != null;
+  }
+
+  /** Returns the committed state, which may be read while {@link #isServing}. */
+  public ShardStorage getStorage() {
+    return storage;
+  }
+
+  /**
+   * Processes a valid {@code write} while {@link #isServing}, and answers on {@code connection}.
+   */
+  public void submitWrite(long clientId, Write write, Connection connection) {
+    Refusal refusal = findRefusal(write.requestId());
+    if (refusal == null) {
+      requireNonNull(writes).submitWrite(clientId, write, connection);
+    } else {
+      connection.send(refusal);
+    }
+  }
+
+  private @Nullable Refusal findRefusal(long requestId) {
+    if (isSealed()) {
+      return new Refusal(
+          requestId,
+          RefusalCode.SEALED,
+          0,
+          "shard=" + replica.getShard() + " was salvaged and is closed to writes");
+    }
+    int memberCount = replica.getConfiguration().members().size();
+    int minReplicas = context.settings().minReplicas();
+    if (memberCount < minReplicas) {
+      return new Refusal(
+          requestId,
+          RefusalCode.UNAVAILABLE,
+          0,
+          "memberCount=" + memberCount + " is below min-replicas=" + minReplicas);
+    }
+    if (memberCount == 1 && context.loop().getNanoTime() < soleWritesAllowedNanos) {
+      return new Refusal(
+          requestId,
+          RefusalCode.UNAVAILABLE,
+          0,
+          "shard=" + replica.getShard() + " is waiting for restarted replicas");
+    }
+    return null;
+  }
+
+  /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
+  public void confirmRead(ReadCallback read) {
+    reads.addRead(read);
+  }
+
+  /** Returns the number of records committed since the last call. */
+  long takeRecordCount() {
+    long count = Math.max(0, storage.getCommitSequence() - reportedSequence);
+    reportedSequence += count;
+    return count;
+  }
+
+  private boolean isSealed() {
+    return replica.getConfiguration().sealed();
+  }
+
+  private ShardRecord replicateRecord(@Nullable Receipt receipt, Change change) {
+    ShardRecord record = new ShardRecord(epoch, storage.getLastSequence() + 1, receipt, change);
+    storage.appendRecord(record);
+    replicaSet.sendRecord(record);
+    return record;
+  }
+
+  private void onProgress() {
+    advanceCommit();
+    reads.requestProgress();
+  }
+
+  private void advanceCommit() {
+    long target = isSealed() ? epochStartSequence : replicaSet.getReplicatedSequence();
+    // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
+    if (target < epochStartSequence) {
+      return;
+    }
+    while (storage.getCommitSequence() < target) {
+      if (storage.commitNextRecord().change() instanceof LogChange change) {
+        context.listener().onCommit(replica.getShard(), change);
+      }
+    }
+    if (writes == null) {
+      writes = new WriteQueue(context, replica, this::replicateRecord);
+    }
+    writes.answerCommittedWrites();
+  }
+
+  @Override
+  public void evaluate() {
+    policy.evaluate();
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    replicaSet.onTick();
+    if (writes != null && !isSealed()) {
+      writes.expireSessions(nowNanos);
+    }
+  }
+
+  @Override
+  public void onMessage(Peer sender, ShardMessage message) {
+    switch (message) {
+      case Acknowledge acknowledge -> {
+        replicaSet.onAcknowledge(sender, acknowledge);
+        advanceCommit();
+        if (replicaSet.hasLearners()) {
+          policy.evaluate();
+        }
+      }
+      case RequestStream _ -> policy.onStreamRequested(sender);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onConnected(Peer peer) {
+    replicaSet.onConnected(peer);
+  }
+
+  @Override
+  public void onDurable() {
+    replicaSet.onDurable();
+    advanceCommit();
+  }
+
+  @Override
+  public void onReconfigured() {
+    replicaSet.onReconfigured();
+    onProgress();
+  }
+
+  @Override
+  public void close() {
+    replicaSet.close();
+    if (writes != null) {
+      writes.interruptWrites();
+      writes = null;
+    }
+    reads.abortReads();
+    context.listener().onPrimaryStopped(replica.getShard());
+  }
+}

@@ -1,0 +1,39 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.replication.peer.Peer;
+
+/**
+ * What a server does for one shard. {@link Replica} derives the role from each configuration.
+ *
+ * <pre>
+ * Learner         -> Backup    the primary adds it
+ * Backup          -> Primary   takeover or handoff
+ * Primary         -> Backup    handoff
+ * Primary, Backup -> Learner   removed, but still a target
+ * RestartedMember -> Primary   cold recovery
+ * RestartedMember -> Learner   removed, but still a target
+ * any             -> Retired   neither a member nor a target; later a Learner if it is a target again
+ * any             -> Primary   salvage
+ * </pre>
+ */
+interface ReplicaRole {
+  /** Decides whether to propose a change. It runs after every event that could call for one. */
+  default void evaluate() {}
+
+  /** Does periodic work, once per heartbeat interval. */
+  default void onTick(long nowNanos) {}
+
+  default void onMessage(Peer sender, ShardMessage message) {}
+
+  /** Repeats what may have been lost on the way to {@code peer}. */
+  default void onConnected(Peer peer) {}
+
+  /** The shard's durable sequence has risen. */
+  default void onDurable() {}
+
+  /** The version has risen, which decides any proposal, and the role remains. */
+  default void onReconfigured() {}
+
+  default void close() {}
+}

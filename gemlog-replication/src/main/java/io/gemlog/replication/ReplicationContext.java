@@ -1,0 +1,29 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.FloorRecorder;
+import io.gemlog.replication.control.ProposalSender;
+import io.gemlog.replication.peer.FailureDetector;
+import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.TransferClient;
+import io.gemlog.replication.transfer.TransferQueue;
+import io.gemlog.runtime.EventLoop;
+
+/** What the replicas of one server share. All of it belongs to the server's event loop. */
+record ReplicationContext(
+    EventLoop loop,
+    ReplicationSettings settings,
+    Member self,
+    ClusterView view,
+    ControllerLink controllers,
+    Peers peers,
+    FailureDetector detector,
+    ProposalSender proposals,
+    FloorRecorder floors,
+    ReadConfirmer reads,
+    WriteAdmission admission,
+    TransferClient transfers,
+    TransferQueue transferQueue,
+    CommitListener listener) {}

@@ -1,0 +1,112 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The settings of replication and failure detection, parsed once. */
+public record ReplicationSettings(
+    long failureTimeoutNanos,
+    long soleFailureTimeoutNanos,
+    long stallTimeoutNanos,
+    long soleStallTimeoutNanos,
+    long quarantineNanos,
+    long handoffDelayNanos,
+    long deduplicationHorizonMillis,
+    int minReplicas,
+    long maxPendingBytes,
+    long transferBytesPerSecond,
+    int transferPageBytes) {
+
+  public static final Setting<String> ZONE =
+      Setting.ofText(
+          "zone", "", "Failure domain above the host, such as a rack or an availability zone.");
+  public static final Setting<String> HOST =
+      Setting.ofText(
+          "host", "", "Name of the machine, for placement. Empty means the host of the address.");
+  public static final Setting<Long> FAILURE_TIMEOUT =
+      Setting.ofNanos("failure-timeout", "400ms", "Silence after which a member is removed.");
+  public static final Setting<Long> SOLE_FAILURE_TIMEOUT =
+      Setting.ofNanos(
+          "sole-failure-timeout",
+          "1500ms",
+          "The same, if one member would remain or most peers are silent.");
+  public static final Setting<Long> STALL_TIMEOUT =
+      Setting.ofNanos(
+          "stall-timeout",
+          "300ms",
+          "Time for which a disk may stall alone before its server is quarantined.");
+  public static final Setting<Long> SOLE_STALL_TIMEOUT =
+      Setting.ofNanos(
+          "sole-stall-timeout",
+          "5s",
+          "Stall after which a member is removed even if one member would remain.");
+  public static final Setting<Long> QUARANTINE_TIME =
+      Setting.ofNanos(
+          "quarantine-time",
+          "10s",
+          "Time of healthy probe writes that ends a quarantine. It doubles with each relapse.");
+  public static final Setting<Long> HANDOFF_DELAY =
+      Setting.ofNanos(
+          "handoff-delay",
+          "3s",
+          "Time for which a configuration must be stable before a planned change of primary.");
+  public static final Setting<Long> DEDUPLICATION_HORIZON =
+      Setting.ofNanos(
+          "deduplication-horizon",
+          "2m",
+          "Age up to which a retried write learns its original outcome.");
+  public static final Setting<Integer> MIN_REPLICAS =
+      Setting.ofCount("min-replicas", "1", "Writes to a shard with fewer members are rejected.");
+  public static final Setting<Long> MAX_PENDING_BYTES =
+      Setting.ofBytes(
+          "max-pending-bytes",
+          "64MiB",
+          "Uncommitted writes that a server accepts as primary; a quarter of it per shard.");
+  public static final Setting<Long> TRANSFER_RATE =
+      Setting.ofBytes(
+          "transfer-rate", "160MiB", "Bytes per second that a server copies while it catches up.");
+  public static final Setting<Long> TRANSFER_PAGE_SIZE =
+      Setting.ofBytes(
+          "transfer-page-size",
+          "128KiB",
+          "Size of one catch-up message, which live traffic may have to wait behind.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          ZONE,
+          HOST,
+          FAILURE_TIMEOUT,
+          SOLE_FAILURE_TIMEOUT,
+          STALL_TIMEOUT,
+          SOLE_STALL_TIMEOUT,
+          QUARANTINE_TIME,
+          HANDOFF_DELAY,
+          DEDUPLICATION_HORIZON,
+          MIN_REPLICAS,
+          MAX_PENDING_BYTES,
+          TRANSFER_RATE,
+          TRANSFER_PAGE_SIZE);
+
+  public static ReplicationSettings from(Settings settings) {
+    return new ReplicationSettings(
+        settings.get(FAILURE_TIMEOUT),
+        settings.get(SOLE_FAILURE_TIMEOUT),
+        settings.get(STALL_TIMEOUT),
+        settings.get(SOLE_STALL_TIMEOUT),
+        settings.get(QUARANTINE_TIME),
+        settings.get(HANDOFF_DELAY),
+        TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
+        settings.get(MIN_REPLICAS),
+        settings.get(MAX_PENDING_BYTES),
+        Math.max(1, settings.get(TRANSFER_RATE)),
+        Math.clamp(settings.get(TRANSFER_PAGE_SIZE), 1, Limits.MAX_ENTRY_BYTES));
+  }
+
+  /** Returns the interval of heartbeats, and of each replica's periodic work. */
+  public long getHeartbeatIntervalNanos() {
+    return failureTimeoutNanos / 4;
+  }
+}

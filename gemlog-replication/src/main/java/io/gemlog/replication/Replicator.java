@@ -1,0 +1,292 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ClientMessage.InspectReplica;
+import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardLoad;
+import io.gemlog.protocol.message.ControlMessage.ShardVersion;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.FloorRecorder;
+import io.gemlog.replication.control.ProposalSender;
+import io.gemlog.replication.control.ViewTracker;
+import io.gemlog.replication.peer.FailureDetector;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.TransferClient;
+import io.gemlog.replication.transfer.TransferQueue;
+import io.gemlog.replication.transfer.TransferSource;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.storage.ShardStorage;
+import io.gemlog.storage.Storage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of one ready server. It routes messages, disk completions, ticks and view changes to
+ * them. Only the server's event loop may call it.
+ */
+public final class Replicator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Storage storage;
+  private final ReplicationContext context;
+  private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private long lastReportNanos;
+  private boolean closed;
+
+  public Replicator(
+      NodeContext node,
+      Member self,
+      Storage storage,
+      ViewTracker views,
+      ControllerLink controllers,
+      CommitListener listener) {
+    EventLoop loop = node.loop();
+    ReplicationSettings settings = ReplicationSettings.from(node.settings());
+    Events events = new Events();
+    Peers peers = new Peers(node, settings, self, views, events);
+    ReadConfirmer reads = new ReadConfirmer(loop);
+    this.storage = storage;
+    this.context =
+        new ReplicationContext(
+            loop,
+            settings,
+            self,
+            views.getView(),
+            controllers,
+            peers,
+            new FailureDetector(node, settings, self, storage, peers),
+            new ProposalSender(loop, self, controllers, peers::sendToAnyPeer),
+            new FloorRecorder(loop, self, controllers, reads::startRound),
+            reads,
+            new WriteAdmission(storage, settings.maxPendingBytes()),
+            new TransferClient(loop, storage, settings.transferBytesPerSecond()),
+            new TransferQueue(loop),
+            listener);
+    this.lastReportNanos = loop.getNanoTime();
+    storage.setListener(events);
+    views.addListener(this::onViewChanged);
+    onViewChanged(views.getView().getDeltaAfter(0));
+    loop.scheduleRepeatedly(context.detector().getTickNanos(), this::onTick);
+  }
+
+  /** Returns the primary of {@code shard} if this server is serving as it, or null. */
+  public @Nullable Primary findPrimary(int shard) {
+    Replica replica = replicasByShard.get(shard);
+    return replica != null && replica.getRole() instanceof Primary primary && primary.isServing()
+        ? primary
+        : null;
+  }
+
+  public ReplicaStatus inspectReplica(InspectReplica request) {
+    Replica replica = replicasByShard.get(request.shard());
+    if (replica == null) {
+      return new ReplicaStatus(request.requestId(), context.self(), Position.ZERO, Position.ZERO);
+    }
+    Position commitPosition =
+        replica.getStorage().getPosition(replica.getStorage().getCommitSequence());
+    return new ReplicaStatus(
+        request.requestId(), context.self(), commitPosition, replica.getDurablePosition());
+  }
+
+  /** Adopts a connection on which another server has sent {@code hello}. */
+  public ConnectionHandler acceptLink(Connection connection, Hello hello) {
+    return context.peers().acceptLink(connection, hello);
+  }
+
+  public void onHeartbeat(Heartbeat heartbeat) {
+    context.detector().onHeartbeat(heartbeat);
+  }
+
+  /** Ends all roles. The storage is not changed afterwards. */
+  public void close() {
+    closed = true;
+    replicas.forEach(Replica::close);
+    replicas.clear();
+    replicasByShard.clear();
+    context.peers().close();
+  }
+
+  private void onViewChanged(ClusterDelta delta) {
+    if (closed) {
+      return;
+    }
+    context.peers().retireSupersededPeers(delta.servers());
+    Set<Integer> storedShards = new HashSet<>(storage.getShards());
+    int serverId = context.self().serverId();
+    for (ShardConfiguration configuration : delta.shards()) {
+      int shard = configuration.shard();
+      if (configuration.involvesServer(serverId) || storedShards.contains(shard)) {
+        replicasByShard.computeIfAbsent(shard, this::createReplica).install(configuration);
+      }
+    }
+    watchPeers();
+    evaluateReplicas();
+    context.peers().deliverHeldMessages();
+  }
+
+  private Replica createReplica(int shard) {
+    Replica replica = new Replica(context, shard, storage.openShard(shard));
+    replicas.add(replica);
+    return replica;
+  }
+
+  private void watchPeers() {
+    Set<Integer> serverIds = new TreeSet<>();
+    for (Replica replica : replicas) {
+      ShardConfiguration configuration = replica.getConfiguration();
+      if (configuration.involvesServer(context.self().serverId())) {
+        configuration.members().forEach(member -> serverIds.add(member.serverId()));
+        serverIds.addAll(configuration.targets());
+      }
+    }
+    context.peers().watchServers(serverIds);
+  }
+
+  private void evaluateReplicas() {
+    replicas.forEach(replica -> replica.getRole().evaluate());
+  }
+
+  private void onTick() {
+    long nowNanos = context.loop().getNanoTime();
+    if (closed || !context.detector().onTick(nowNanos)) {
+      return;
+    }
+    replicas.forEach(replica -> replica.onTick(nowNanos));
+    context.proposals().onTick(nowNanos);
+    context.floors().onTick(nowNanos);
+    context.transfers().onTick(nowNanos);
+    if (nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
+      sendReport(nowNanos);
+      replicas.removeIf(this::dropIfRedundant);
+    }
+  }
+
+  private void sendReport(long nowNanos) {
+    List<ShardVersion> settledShards = new ArrayList<>();
+    List<ShardLoad> loads = new ArrayList<>();
+    for (Replica replica : replicas) {
+      if (replica.isSettledPair()) {
+        settledShards.add(
+            new ShardVersion(replica.getShard(), replica.getConfiguration().version()));
+      }
+      long recordCount =
+          replica.getRole() instanceof Primary primary ? primary.takeRecordCount() : 0;
+      if (recordCount > 0) {
+        loads.add(
+            new ShardLoad(
+                replica.getShard(),
+                TimeUnit.SECONDS.toNanos(recordCount) / (nowNanos - lastReportNanos)));
+      }
+    }
+    lastReportNanos = nowNanos;
+    context
+        .controllers()
+        .broadcast(
+            new Report(
+                context.self(),
+                storage.getDurableLogPosition(),
+                context.detector().isQuarantined(),
+                settledShards,
+                loads));
+  }
+
+  private boolean dropIfRedundant(Replica replica) {
+    if (!replica.isRedundant()) {
+      return false;
+    }
+    LOGGER.debug("Dropping shard={}, which is at full strength elsewhere", replica.getShard());
+    replica.close();
+    replicasByShard.remove(replica.getShard());
+    storage.dropShard(replica.getShard());
+    return true;
+  }
+
+  private void onShardMessage(Peer sender, ShardMessage message) {
+    Replica replica = replicasByShard.get(message.shard());
+    ShardStorage shardStorage = replica == null ? null : replica.getStorage();
+    switch (message) {
+      case FetchSnapshot fetch -> TransferSource.answerFetch(sender, fetch, shardStorage);
+      case FetchChanges fetch ->
+          TransferSource.answerFetch(
+              sender, fetch, shardStorage, context.settings().transferPageBytes());
+      case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
+      case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
+      default -> {
+        if (replica != null) {
+          replica.getRole().onMessage(sender, message);
+        }
+      }
+    }
+  }
+
+  private final class Events implements Peers.Listener, Storage.Listener {
+    @Override
+    public void onMessage(Peer sender, Message message) {
+      switch (message) {
+        case ShardMessage shardMessage -> onShardMessage(sender, shardMessage);
+        case Propose relayed -> context.controllers().send(relayed);
+        default ->
+            LOGGER.warn(
+                "Ignoring unexpected {} from {}", message.getClass().getSimpleName(), sender);
+      }
+    }
+
+    @Override
+    public void onConnected(Peer peer) {
+      context.transfers().onConnected(peer);
+      replicas.forEach(replica -> replica.getRole().onConnected(peer));
+    }
+
+    @Override
+    public void onStatusChanged() {
+      evaluateReplicas();
+    }
+
+    @Override
+    public void onConfirmation() {
+      context.reads().requestProgress();
+    }
+
+    @Override
+    public void onShardDurable(int shard) {
+      Replica replica = replicasByShard.get(shard);
+      if (replica != null) {
+        replica.getRole().onDurable();
+      }
+    }
+
+    @Override
+    public void onShardDamaged(int shard) {
+      LOGGER.warn(
+          "Stored data of shard={} failed its checksum, and will be repaired from another member",
+          shard);
+    }
+  }
+}

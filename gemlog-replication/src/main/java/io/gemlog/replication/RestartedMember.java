@@ -1,0 +1,127 @@
+package io.gemlog.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.RecoveryTail;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server that the configuration names by an earlier incarnation. Normally a running member
+ * removes it. If none is left, it takes part in cold recovery.
+ *
+ * <p>An unclean restart cannot prove that its disk is complete, so two restarted members compare
+ * their tails, and the higher proposes itself. The controllers know the cases in which one
+ * suffices.
+ */
+final class RestartedMember implements ReplicaRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RestartedMember.class);
+  private static final long EXCHANGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long LONE_ATTEMPT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private long nextExchangeNanos;
+  private long nextLoneAttemptNanos;
+
+  RestartedMember(ReplicationContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    boolean expectsWitness = getOtherMembers().anyMatch(this::hasTrustedDisk);
+    this.nextLoneAttemptNanos =
+        context.loop().getNanoTime() + (expectsWitness ? LONE_ATTEMPT_INTERVAL_NANOS : 0);
+  }
+
+  @Override
+  public void evaluate() {
+    long nowNanos = context.loop().getNanoTime();
+    if (nowNanos < nextExchangeNanos || !canRecover()) {
+      return;
+    }
+    nextExchangeNanos = nowNanos + EXCHANGE_INTERVAL_NANOS;
+    getOtherMembers()
+        .forEach(member -> sendTail(context.peers().findLatestPeer(member.serverId())));
+    if (nowNanos >= nextLoneAttemptNanos) {
+      nextLoneAttemptNanos = nowNanos + LONE_ATTEMPT_INTERVAL_NANOS;
+      proposeRecovery(null);
+    }
+  }
+
+  @Override
+  public void onConnected(Peer peer) {
+    if (replica.getConfiguration().findMember(peer.getMember().serverId()) != null
+        && canRecover()) {
+      sendTail(peer);
+    }
+  }
+
+  @Override
+  public void onMessage(Peer sender, ShardMessage message) {
+    if (message instanceof RecoveryTail other
+        && other.version() == replica.getConfiguration().version()
+        && canRecover()) {
+      int order = replica.getDurablePosition().compareTo(other.tail());
+      if (order > 0 || (order == 0 && getRank(context.self()) < getRank(sender.getMember()))) {
+        proposeRecovery(sender.getMember());
+      }
+    }
+  }
+
+  private boolean canRecover() {
+    return hasTrustedDisk(
+            requireNonNull(replica.getConfiguration().findMember(context.self().serverId())))
+        && getOtherMembers()
+            .allMatch(member -> context.peers().getStatus(member) == PeerStatus.FAILED);
+  }
+
+  private Stream<Member> getOtherMembers() {
+    return replica.getConfiguration().members().stream()
+        .filter(member -> member.serverId() != context.self().serverId());
+  }
+
+  private boolean hasTrustedDisk(Member member) {
+    return context.view().getServer(member.serverId()).hasDiskOf(member);
+  }
+
+  /** Breaks ties in the order of the configuration, which keeps primaries spread. */
+  private int getRank(Member process) {
+    ShardConfiguration configuration = replica.getConfiguration();
+    return configuration.members().indexOf(configuration.findMember(process.serverId()));
+  }
+
+  private void sendTail(@Nullable Peer peer) {
+    if (peer != null) {
+      peer.send(
+          new RecoveryTail(
+              replica.getShard(),
+              replica.getConfiguration().version(),
+              replica.getDurablePosition()));
+    }
+  }
+
+  private void proposeRecovery(@Nullable Member witness) {
+    LOGGER.debug(
+        "Proposing cold recovery of shard={} with witness={}", replica.getShard(), witness);
+    context
+        .proposals()
+        .sendOnce(
+            new Proposal(
+                replica.getShard(),
+                replica.getConfiguration().version(),
+                List.of(context.self()),
+                replica.getDurablePosition(),
+                true,
+                witness,
+                witness == null ? "cold recovery" : "cold recovery, compared with " + witness));
+  }
+}

@@ -1,0 +1,4 @@
+package io.gemlog.replication;
+
+/** Neither a member nor a target. The data stays, for salvage, until it is certainly redundant. */
+final class Retired implements ReplicaRole {}

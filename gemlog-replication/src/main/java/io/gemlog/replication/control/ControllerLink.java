@@ -1,0 +1,165 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
+import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.NodeSettings;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's connections to all controllers. A new leader announces itself on them, so a controller
+ * failover needs no timeout here.
+ */
+public final class ControllerLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
+  private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A leader answers every report. After this silence, all connections are presumed broken. */
+  private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final NodeContext node;
+  private final ViewTracker views;
+  private final Handshake handshake;
+  private final List<Address> configuredAddresses;
+  private final Map<Address, Channel> channels = new LinkedHashMap<>();
+  private final List<Runnable> leaderListeners = new ArrayList<>();
+  private Consumer<FloorsRaised> floorHandler = _ -> {};
+  private @Nullable Channel leader;
+  private long leaderTerm;
+  private long lastContactNanos;
+  private boolean everAccepted;
+
+  public ControllerLink(NodeContext node, ViewTracker views) {
+    this.node = node;
+    this.views = views;
+    this.handshake = Handshake.of(node);
+    this.configuredAddresses = node.settings().get(NodeSettings.CONTROLLERS);
+    this.lastContactNanos = node.loop().getNanoTime();
+    maintainChannels();
+    node.loop().scheduleRepeatedly(RECONNECT_INTERVAL_NANOS, this::maintainChannels);
+  }
+
+  /** Adds a listener that resends its commands, since the previous leader may have lost them. */
+  public void addLeaderListener(Runnable listener) {
+    leaderListeners.add(listener);
+  }
+
+  void setFloorHandler(Consumer<FloorsRaised> handler) {
+    floorHandler = handler;
+  }
+
+  public boolean hasLeader() {
+    return leader != null;
+  }
+
+  /** Sends {@code command} to the leader, or drops it if there is none. */
+  public void send(ControlMessage command) {
+    if (leader != null) {
+      leader.connection.send(command);
+    }
+  }
+
+  /** Sends {@code report} to every controller, which also exposes the connections that are dead. */
+  public void broadcast(Report report) {
+    channels.values().forEach(channel -> channel.connection.send(report));
+  }
+
+  private void maintainChannels() {
+    long nowNanos = node.loop().getNanoTime();
+    if (nowNanos - lastContactNanos > LEADER_TIMEOUT_NANOS) {
+      LOGGER.debug("No controller leader is reachable; reconnecting");
+      lastContactNanos = nowNanos;
+      List.copyOf(channels.values()).forEach(Channel::close);
+    }
+    for (List<Address> addresses : List.of(configuredAddresses, views.getView().getControllers())) {
+      addresses.forEach(address -> channels.computeIfAbsent(address, Channel::new));
+    }
+  }
+
+  private void onLeadership(Channel channel, long term) {
+    if (leader != null && term < leaderTerm) {
+      return;
+    }
+    lastContactNanos = node.loop().getNanoTime();
+    everAccepted = true;
+    if (!channel.equals(leader) || term != leaderTerm) {
+      LOGGER.info("Following the controller at {} in term={}", channel.address, term);
+      leader = channel;
+      leaderTerm = term;
+      channel.connection.send(new FetchView(views.getView().getIndex(), true));
+      leaderListeners.forEach(Runnable::run);
+    }
+  }
+
+  private final class Channel implements ConnectionHandler {
+    private final Address address;
+    private final Connection connection;
+
+    Channel(Address address) {
+      this.address = address;
+      this.connection = node.network().connect(address, this);
+      connection.send(handshake.createHello(0));
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      switch (message) {
+        case Hello hello -> {
+          String incompatibility = handshake.findIncompatibility(hello);
+          if (incompatibility != null) {
+            onRefusal(incompatibility);
+          }
+        }
+        case Leadership leadership -> onLeadership(this, leadership.term());
+        case ViewUpdate update -> views.applyDelta(update.delta());
+        case FetchView fetch -> views.answerFetch(connection, fetch);
+        case FloorsRaised raised -> floorHandler.accept(raised);
+        case Goodbye goodbye -> onRefusal(goodbye.reason());
+        default -> onRefusal("unexpected message " + message.getClass().getSimpleName());
+      }
+    }
+
+    /** Before any controller has accepted this server, a refusal means that it is misconfigured. */
+    private void onRefusal(String reason) {
+      String description = "cannot use the controller at " + address + ": " + reason;
+      if (!everAccepted) {
+        throw new NodeFailureException(description);
+      }
+      LOGGER.warn("{}", description);
+      close();
+    }
+
+    @Override
+    public void onClose(boolean refused, String reason) {
+      close();
+    }
+
+    void close() {
+      connection.close();
+      views.removeFollower(connection);
+      channels.remove(address);
+      if (equals(leader)) {
+        leader = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A server's view of the cluster: applies changes from any source, and passes them on. */
+public final class ViewTracker {
+  /** A follower with more unsent bytes than this is skipped, and gets a larger delta later. */
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  private final ClusterView view = new ClusterView();
+  private final List<Consumer<ClusterDelta>> listeners = new ArrayList<>();
+  private final Map<Connection, Long> followerIndexes = new LinkedHashMap<>();
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  /** Adds a listener, which runs after each change and before any other event. */
+  public void addListener(Consumer<ClusterDelta> listener) {
+    listeners.add(listener);
+  }
+
+  public void applyDelta(ClusterDelta delta) {
+    if (view.applyDelta(delta)) {
+      List.copyOf(listeners).forEach(listener -> listener.accept(delta));
+      pushChanges();
+    }
+  }
+
+  public void answerFetch(Connection connection, FetchView request) {
+    connection.send(new ViewUpdate(view.getDeltaAfter(request.afterIndex())));
+    if (request.follow()) {
+      followerIndexes.put(connection, Math.max(request.afterIndex(), view.getIndex()));
+    } else {
+      removeFollower(connection);
+    }
+  }
+
+  public void removeFollower(Connection connection) {
+    followerIndexes.remove(connection);
+  }
+
+  private void pushChanges() {
+    Map<Long, ViewUpdate> updates = new HashMap<>();
+    followerIndexes.replaceAll(
+        (connection, index) -> {
+          if (index >= view.getIndex() || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            return index;
+          }
+          connection.send(
+              updates.computeIfAbsent(index, _ -> new ViewUpdate(view.getDeltaAfter(index))));
+          return view.getIndex();
+        });
+  }
+}

@@ -1,0 +1,248 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.Confirmation;
+import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
+import io.gemlog.replication.ReplicationSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One incarnation of another data server: the links to it, its health and its read confirmations.
+ */
+public final class Peer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
+  private static final long MIN_DIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_DIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long DIAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * The higher id waits this long before it dials, so that a pair normally shares one connection.
+   */
+  private static final long PASSIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final Peers peers;
+  private final Member member;
+  private final Address address;
+  private final PeerHealth health;
+  private final ReadmissionBackoff backoff;
+
+  /** Messages arrive on any of these, and leave on the first. */
+  private final List<PeerLink> links = new ArrayList<>(2);
+
+  private @Nullable PeerLink dialingLink;
+  private long nextDialNanos;
+  private long dialDelayNanos = MIN_DIAL_DELAY_NANOS;
+  private PeerStatus status = PeerStatus.HEALTHY;
+  private long viewIndex;
+  private long requestedRound;
+  private long requestNanos;
+  private long confirmedRound;
+  private long answeredRound;
+  private long lastStreamId;
+
+  Peer(Peers peers, ServerInfo info, PeerHealth health, ReadmissionBackoff backoff) {
+    this.peers = peers;
+    this.member = info.toMember();
+    this.address = info.location().address();
+    this.health = health;
+    this.backoff = backoff;
+  }
+
+  public Member getMember() {
+    return member;
+  }
+
+  public PeerStatus getStatus() {
+    return status;
+  }
+
+  /** Returns whether the peer is healthy, and has been for long enough after repeated failures. */
+  public boolean isAdmitted(long nowNanos) {
+    return status == PeerStatus.HEALTHY && backoff.isAdmitted(nowNanos);
+  }
+
+  /** Returns an index that the peer's view is known to have reached. */
+  public long getViewIndex() {
+    return viewIndex;
+  }
+
+  public boolean isConnected() {
+    return !links.isEmpty();
+  }
+
+  /**
+   * Sends {@code message}, or drops it if there is no link. See {@link Peers.Listener#onConnected}.
+   */
+  public void send(Message message) {
+    if (isConnected()) {
+      links.getFirst().send(message);
+    }
+  }
+
+  public long getQueuedBytes() {
+    return isConnected() ? links.getFirst().getQueuedBytes() : 0;
+  }
+
+  /** Returns an id above that of every earlier stream to this peer. */
+  public long createStreamId() {
+    return ++lastStreamId;
+  }
+
+  public long getConfirmedRound() {
+    return confirmedRound;
+  }
+
+  /** Asks for a confirmation of {@code round}, unless one is outstanding: reads batch meanwhile. */
+  public void requestConfirmation(long round, long nowNanos) {
+    if (confirmedRound == requestedRound) {
+      requestedRound = round;
+      requestNanos = nowNanos;
+      send(new ConfirmationRequest(round));
+    }
+  }
+
+  /** Closes all links, for example because they seem to deliver nothing. */
+  public void disconnect() {
+    links.forEach(PeerLink::close);
+    links.clear();
+    cancelDial();
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  PeerHealth getHealth() {
+    return health;
+  }
+
+  void startWatching(long nowNanos, boolean passive) {
+    health.startWatching(nowNanos);
+    requestNanos = nowNanos;
+    nextDialNanos = passive ? nowNanos + PASSIVE_DELAY_NANOS : nowNanos;
+    maintainLinks(nowNanos);
+  }
+
+  /** Recomputes the status, and returns whether it changed. */
+  boolean updateStatus(long nowNanos, ReplicationSettings settings) {
+    PeerStatus previous = status;
+    boolean linkStuck =
+        confirmedRound < requestedRound
+            && nowNanos - requestNanos >= settings.soleStallTimeoutNanos();
+    status = linkStuck ? PeerStatus.FAILED : health.getStatus(nowNanos);
+    if (status.isAtLeast(PeerStatus.SUSPECTED)) {
+      backoff.recordFailing(nowNanos);
+    }
+    if (status == previous) {
+      return false;
+    }
+    if (status.isAtLeast(PeerStatus.SUSPECTED) || previous.isAtLeast(PeerStatus.SUSPECTED)) {
+      LOGGER.info("Peer {} is now {}", member, status);
+    }
+    if (status == PeerStatus.FAILED && isConnected()) {
+      // After a long partition, TCP's retransmission backoff would delay these links for much
+      // longer.
+      disconnect();
+    }
+    return true;
+  }
+
+  /** Marks this incarnation as replaced by a later one. */
+  void retire(long nowNanos) {
+    backoff.recordFailing(nowNanos);
+    status = PeerStatus.FAILED;
+    disconnect();
+  }
+
+  void maintainLinks(long nowNanos) {
+    if (!isConnected() && nowNanos >= nextDialNanos) {
+      cancelDial();
+      dialingLink = peers.dial(this);
+      nextDialNanos = nowNanos + DIAL_TIMEOUT_NANOS;
+    }
+  }
+
+  private void cancelDial() {
+    if (dialingLink != null) {
+      dialingLink.close();
+      dialingLink = null;
+    }
+  }
+
+  void onLinkEstablished(PeerLink link) {
+    if (link.equals(dialingLink)) {
+      dialingLink = null;
+    }
+    health.setStopped(false);
+    dialDelayNanos = MIN_DIAL_DELAY_NANOS;
+    nextDialNanos = 0;
+    links.add(link);
+    if (links.size() == 1) {
+      resumeSending();
+    }
+  }
+
+  void onLinkClosed(PeerLink link, boolean stopped, long nowNanos) {
+    if (link.equals(dialingLink)) {
+      dialingLink = null;
+      nextDialNanos = nowNanos + dialDelayNanos;
+      dialDelayNanos = Math.min(2 * dialDelayNanos, MAX_DIAL_DELAY_NANOS);
+    }
+    boolean wasSending = isConnected() && links.getFirst().equals(link);
+    links.remove(link);
+    if (stopped) {
+      health.setStopped(true);
+      disconnect();
+    } else if (wasSending && isConnected()) {
+      resumeSending();
+    }
+  }
+
+  /** Repeats what an earlier link may have lost. */
+  private void resumeSending() {
+    if (confirmedRound < requestedRound) {
+      send(new ConfirmationRequest(requestedRound));
+    }
+    if (answeredRound > 0) {
+      send(new Confirmation(answeredRound));
+    }
+    peers.getListener().onConnected(this);
+  }
+
+  void onViewMarker(long index) {
+    viewIndex = Math.max(viewIndex, index);
+  }
+
+  void announceView() {
+    if (isConnected()) {
+      links.getFirst().announceView();
+    }
+  }
+
+  void onMessage(Message message) {
+    switch (message) {
+      case ConfirmationRequest request -> {
+        answeredRound = Math.max(answeredRound, request.round());
+        send(new Confirmation(answeredRound));
+      }
+      case Confirmation confirmation -> {
+        confirmedRound = Math.max(confirmedRound, confirmation.round());
+        peers.getListener().onConfirmation();
+      }
+      default -> peers.getListener().onMessage(this, message);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return member.toString();
+  }
+}

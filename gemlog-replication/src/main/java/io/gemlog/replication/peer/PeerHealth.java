@@ -1,0 +1,91 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.replication.ReplicationSettings;
+import java.util.concurrent.TimeUnit;
+
+/** The evidence about one incarnation of a peer, and the status that follows from it. */
+final class PeerHealth {
+  private final ReplicationSettings settings;
+  private long receivedCounter;
+  private long echoedCounter;
+  private long roundTripNanos;
+  private long stallNanos;
+  private long syncNanos;
+  private boolean quarantined;
+  private boolean stopped;
+
+  PeerHealth(ReplicationSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Starts the silence at {@code nowNanos}, for a peer that was not being watched. */
+  void startWatching(long nowNanos) {
+    roundTripNanos = nowNanos;
+  }
+
+  /** Discounts time during which this server was itself paused. */
+  void discountPause(long pauseNanos, long nowNanos) {
+    roundTripNanos = Math.min(nowNanos, roundTripNanos + pauseNanos);
+  }
+
+  void recordHeartbeat(Heartbeat heartbeat, long nowNanos) {
+    if (heartbeat.counter() <= receivedCounter) {
+      return;
+    }
+    receivedCounter = heartbeat.counter();
+    stallNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.stallMicros());
+    syncNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.syncMicros());
+    quarantined = heartbeat.quarantined();
+    if (heartbeat.echoedCounter() > echoedCounter) {
+      echoedCounter = heartbeat.echoedCounter();
+      roundTripNanos = nowNanos;
+    }
+  }
+
+  /** Records whether the peer's port refuses connections, or it has announced its shutdown. */
+  void setStopped(boolean stopped) {
+    this.stopped = stopped;
+  }
+
+  long getReceivedCounter() {
+    return receivedCounter;
+  }
+
+  long getStallNanos() {
+    return stallNanos;
+  }
+
+  long getSyncNanos() {
+    return syncNanos;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return nowNanos - roundTripNanos;
+  }
+
+  PeerStatus getStatus(long nowNanos) {
+    long silenceNanos = getSilenceNanos(nowNanos);
+    if (stopped
+        || silenceNanos >= settings.soleFailureTimeoutNanos()
+        || (quarantined && stallNanos >= settings.soleStallTimeoutNanos())) {
+      return PeerStatus.FAILED;
+    }
+    if (quarantined || silenceNanos >= settings.failureTimeoutNanos()) {
+      return PeerStatus.SUSPECTED;
+    }
+    return silenceNanos >= settings.failureTimeoutNanos() / 2
+        ? PeerStatus.LATE
+        : PeerStatus.HEALTHY;
+  }
+
+  /** Describes the evidence against a peer that is not healthy. */
+  String describeFailure(long nowNanos) {
+    if (stopped) {
+      return "has stopped";
+    }
+    return quarantined
+        ? "has a slow disk"
+        : "is silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos(nowNanos)) + " ms";
+  }
+}

@@ -1,0 +1,233 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.control.Handshake;
+import io.gemlog.replication.control.ViewTracker;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.NodeContext;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The other data servers, of which those that share a shard with this one are watched. */
+public final class Peers {
+  private static final long FIRST_READMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SECOND_READMISSION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Receives the events of all peers. */
+  public interface Listener {
+    void onMessage(Peer sender, Message message);
+
+    /** A new link carries messages to {@code peer}. Earlier messages may have been lost. */
+    void onConnected(Peer peer);
+
+    /** The status of some peer has changed. */
+    void onStatusChanged();
+
+    /** The confirmed round of some peer has risen. */
+    void onConfirmation();
+  }
+
+  private final NodeContext node;
+  private final ReplicationSettings settings;
+  private final Member self;
+  private final ViewTracker views;
+  private final Handshake handshake;
+  private final Listener listener;
+  private final Map<Integer, Peer> peersById = new TreeMap<>();
+  private final Map<Integer, ReadmissionBackoff> backoffsById = new HashMap<>();
+  private final Set<PeerLink> blockedLinks = new LinkedHashSet<>();
+  private Set<Peer> watchedPeers = new LinkedHashSet<>();
+  private boolean closed;
+
+  public Peers(
+      NodeContext node,
+      ReplicationSettings settings,
+      Member self,
+      ViewTracker views,
+      Listener listener) {
+    this.node = node;
+    this.settings = settings;
+    this.self = self;
+    this.views = views;
+    this.handshake = Handshake.of(node);
+    this.listener = listener;
+  }
+
+  /** Returns the peer, or null if {@code member} is this server or is certainly not running. */
+  public @Nullable Peer findPeer(Member member) {
+    ServerInfo info = views.getView().findServer(member.serverId());
+    if (closed
+        || info == null
+        || info.id() == self.serverId()
+        || !info.isCurrent(member)
+        || !info.ready()) {
+      return null;
+    }
+    return peersById.computeIfAbsent(info.id(), _ -> createPeer(info));
+  }
+
+  /** Returns the latest incarnation of {@code serverId}, or null if that is not ready. */
+  public @Nullable Peer findLatestPeer(int serverId) {
+    return findPeer(views.getView().getServer(serverId).toMember());
+  }
+
+  private Peer createPeer(ServerInfo info) {
+    ReadmissionBackoff backoff =
+        backoffsById.computeIfAbsent(
+            info.id(),
+            _ ->
+                new ReadmissionBackoff(
+                    FIRST_READMISSION_DELAY_NANOS, SECOND_READMISSION_DELAY_NANOS));
+    return new Peer(this, info, new PeerHealth(settings), backoff);
+  }
+
+  public PeerStatus getStatus(Member member) {
+    Peer peer = findPeer(member);
+    return peer == null ? PeerStatus.FAILED : peer.getStatus();
+  }
+
+  /** Describes the evidence against {@code member}, for the reason of a reconfiguration. */
+  public String describeFailure(Member member) {
+    Peer peer = findPeer(member);
+    return member
+        + " "
+        + (peer == null
+            ? "has restarted or lost its disk"
+            : peer.getHealth().describeFailure(node.loop().getNanoTime()));
+  }
+
+  /**
+   * Returns whether most peers are suspected, which suggests that this server is the one cut off.
+   */
+  public boolean isMajoritySuspected() {
+    return 2
+            * watchedPeers.stream()
+                .filter(peer -> peer.getStatus().isAtLeast(PeerStatus.SUSPECTED))
+                .count()
+        > watchedPeers.size();
+  }
+
+  /** Sends {@code message} to a random healthy peer, if there is one. */
+  public void sendToAnyPeer(Message message) {
+    List<Peer> healthy =
+        watchedPeers.stream().filter(peer -> peer.getStatus() == PeerStatus.HEALTHY).toList();
+    if (!healthy.isEmpty()) {
+      healthy.get(node.loop().getRandom().nextInt(healthy.size())).send(message);
+    }
+  }
+
+  /** Retires the incarnations that {@code servers} supersede. Call it first after a view change. */
+  public void retireSupersededPeers(List<ServerInfo> servers) {
+    for (ServerInfo info : servers) {
+      Peer peer = peersById.get(info.id());
+      if (peer != null && !info.isCurrent(peer.getMember())) {
+        peersById.remove(info.id());
+        watchedPeers.remove(peer);
+        peer.retire(node.loop().getNanoTime());
+      }
+    }
+  }
+
+  /** Exchanges heartbeats with, and keeps links to, exactly the servers in {@code serverIds}. */
+  public void watchServers(Set<Integer> serverIds) {
+    Set<Peer> previous = watchedPeers;
+    watchedPeers = new LinkedHashSet<>();
+    for (int serverId : serverIds) {
+      Peer peer = findLatestPeer(serverId);
+      if (peer != null && watchedPeers.add(peer) && !previous.remove(peer)) {
+        peer.startWatching(node.loop().getNanoTime(), self.serverId() > serverId);
+      }
+    }
+    previous.forEach(Peer::disconnect);
+  }
+
+  /** Delivers the messages that waited for the view. Call it last after a view change. */
+  public void deliverHeldMessages() {
+    blockedLinks.removeIf(link -> !link.deliverHeldMessages());
+  }
+
+  /** Adopts a connection on which another server has sent {@code hello}. */
+  public ConnectionHandler acceptLink(Connection connection, Hello hello) {
+    PeerLink link = new PeerLink(this, views, null, _ -> connection);
+    link.onMessage(hello);
+    return link;
+  }
+
+  /** Tells every peer of the shutdown, so that it reconfigures without waiting for a timeout. */
+  public void close() {
+    closed = true;
+    for (Peer peer : peersById.values()) {
+      peer.send(new Goodbye("the server is stopping"));
+      peer.disconnect();
+    }
+    watchedPeers.clear();
+  }
+
+  Collection<Peer> getWatchedPeers() {
+    return watchedPeers;
+  }
+
+  /** Updates links and statuses. A blocked link gets until now to be helped by the controllers. */
+  void onTick(long nowNanos) {
+    boolean changed = false;
+    for (Peer peer : watchedPeers) {
+      changed |= peer.updateStatus(nowNanos, settings);
+      peer.maintainLinks(nowNanos);
+    }
+    if (changed) {
+      listener.onStatusChanged();
+    }
+    deliverHeldMessages();
+    if (!blockedLinks.isEmpty()) {
+      PeerLink link = blockedLinks.iterator().next();
+      link.fetchView();
+      blockedLinks.remove(link);
+      blockedLinks.add(link);
+    }
+  }
+
+  PeerLink dial(Peer peer) {
+    return new PeerLink(this, views, peer, link -> node.network().connect(peer.getAddress(), link));
+  }
+
+  /** Redials at once: if the peer has crashed, the refusal is the quickest proof. */
+  void onLinkClosed(Peer peer, PeerLink link, boolean stopped) {
+    long nowNanos = node.loop().getNanoTime();
+    peer.onLinkClosed(link, stopped, nowNanos);
+    if (watchedPeers.contains(peer)) {
+      peer.maintainLinks(nowNanos);
+      if (stopped && peer.updateStatus(nowNanos, settings)) {
+        listener.onStatusChanged();
+      }
+    }
+  }
+
+  void addBlockedLink(PeerLink link) {
+    blockedLinks.add(link);
+  }
+
+  Listener getListener() {
+    return listener;
+  }
+
+  Hello createHello() {
+    return handshake.createHello(self.incarnation());
+  }
+
+  @Nullable String findIncompatibility(Hello hello) {
+    return handshake.findIncompatibility(hello);
+  }
+}

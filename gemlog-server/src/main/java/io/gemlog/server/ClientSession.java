@@ -1,0 +1,218 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.InspectReplica;
+import io.gemlog.protocol.message.ClientMessage.ListLogs;
+import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.replication.Primary;
+import io.gemlog.replication.Replicator;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection: validates each request and routes it to the primary of its shard. */
+final class ClientSession implements ConnectionHandler {
+  /** A client that leaves this much unread is disconnected. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private static final int MAX_SUBSCRIPTIONS = 1 << 20;
+
+  private final DataServer server;
+  private final Connection connection;
+  private final long clientId;
+  private final ClusterView view;
+  private final QueryScheduler queries;
+  private final Long2ObjectHashMap<Subscription> subscriptionsById = new Long2ObjectHashMap<>();
+
+  ClientSession(DataServer server, Connection connection, long clientId) {
+    this.server = server;
+    this.connection = connection;
+    this.clientId = clientId;
+    this.view = server.getViews().getView();
+    this.queries = new QueryScheduler(server.getLoop(), connection);
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      close();
+      return;
+    }
+    switch (message) {
+      case Write write -> onWrite(write);
+      case Read read -> onRead(read);
+      case GrantCredit grant -> onGrantCredit(grant);
+      case Subscribe subscribe -> onSubscribe(subscribe);
+      case Unsubscribe unsubscribe -> removeSubscription(unsubscribe.requestId());
+      case ListLogs list -> onListLogs(list);
+      case InspectReplica inspect -> onInspectReplica(inspect);
+      case Ping _ -> connection.send(new Pong(view.getIndex()));
+      case FetchView fetch -> server.getViews().answerFetch(connection, fetch);
+      case Goodbye _ -> close();
+      default -> {
+        connection.send(
+            new Goodbye("a data server does not accept " + message.getClass().getSimpleName()));
+        close();
+      }
+    }
+  }
+
+  private void onWrite(Write write) {
+    try {
+      write.name().validate();
+      if (write.operation() instanceof WriteOperation.Append append) {
+        append.entries().validate();
+        Limits.checkLimit(
+            "property update bytes",
+            append.propertyUpdates().estimateBytes(),
+            Limits.MAX_PROPERTIES_BYTES);
+      }
+    } catch (IllegalArgumentException e) {
+      refuse(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
+      return;
+    }
+    Primary primary = findPrimary(write.requestId(), getShard(write.name()));
+    if (primary != null) {
+      primary.submitWrite(clientId, write, connection);
+    }
+  }
+
+  private void onRead(Read read) {
+    Primary primary = findPrimary(read.requestId(), getShard(read.name()));
+    if (primary != null) {
+      new Query.ReadQuery(this, primary, read).submit();
+    }
+  }
+
+  private void onListLogs(ListLogs list) {
+    Primary primary = findPrimary(list.requestId(), list.shard());
+    if (primary != null) {
+      new Query.ListQuery(this, primary, list).submit();
+    }
+  }
+
+  private void onSubscribe(Subscribe request) {
+    long requestId = request.requestId();
+    removeSubscription(requestId);
+    if (request.fromEntryNumber() < 1) {
+      refuse(
+          requestId,
+          RefusalCode.INVALID,
+          "fromEntryNumber=" + request.fromEntryNumber() + " is below 1");
+      return;
+    }
+    if (subscriptionsById.size() >= MAX_SUBSCRIPTIONS) {
+      refuse(
+          requestId,
+          RefusalCode.INVALID,
+          "the connection has reached the limit of " + MAX_SUBSCRIPTIONS + " subscriptions");
+      return;
+    }
+    int shard = getShard(request.name());
+    Primary primary = findPrimary(requestId, shard);
+    if (primary != null) {
+      Subscription subscription = new Subscription(this, shard, primary.getStorage(), request);
+      subscriptionsById.put(requestId, subscription);
+      server.getSubscriptions().add(subscription);
+      subscription.addCredit(request.creditBytes());
+    }
+  }
+
+  private void onGrantCredit(GrantCredit grant) {
+    Subscription subscription = subscriptionsById.get(grant.requestId());
+    if (subscription != null) {
+      subscription.addCredit(grant.creditBytes());
+    }
+  }
+
+  private void onInspectReplica(InspectReplica request) {
+    Replicator replicator = server.getReplicator();
+    if (replicator == null) {
+      refuse(request.requestId(), RefusalCode.UNAVAILABLE, "the server is not ready");
+    } else {
+      connection.send(replicator.inspectReplica(request));
+    }
+  }
+
+  void removeSubscription(long requestId) {
+    Subscription subscription = subscriptionsById.remove(requestId);
+    if (subscription != null) {
+      endSubscription(subscription);
+    }
+  }
+
+  private void endSubscription(Subscription subscription) {
+    subscription.markEnded();
+    server.getSubscriptions().remove(subscription);
+  }
+
+  private int getShard(LogName name) {
+    return name.getShard(view.getShardCount());
+  }
+
+  /** Returns the serving primary of {@code shard}, or refuses the request and returns null. */
+  private @Nullable Primary findPrimary(long requestId, int shard) {
+    Replicator replicator = server.getReplicator();
+    Primary primary = replicator == null ? null : replicator.findPrimary(shard);
+    if (primary == null) {
+      redirect(requestId);
+    }
+    return primary;
+  }
+
+  /** Tells the client to find the primary in a view at least as new as this server's. */
+  void redirect(long requestId) {
+    connection.send(
+        new Refusal(
+            requestId,
+            RefusalCode.NOT_PRIMARY,
+            view.getIndex(),
+            "the server is not serving as the primary"));
+  }
+
+  void refuse(long requestId, RefusalCode code, String message) {
+    connection.send(new Refusal(requestId, code, 0, message));
+  }
+
+  void send(ClientMessage message) {
+    connection.send(message);
+  }
+
+  QueryScheduler getQueries() {
+    return queries;
+  }
+
+  @Override
+  public void onDrained() {
+    queries.runWaitingTasks();
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    close();
+  }
+
+  private void close() {
+    connection.close();
+    queries.close();
+    server.getViews().removeFollower(connection);
+    subscriptionsById.values().forEach(this::endSubscription);
+    subscriptionsById.clear();
+  }
+}

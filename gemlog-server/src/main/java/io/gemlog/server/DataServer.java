@@ -1,0 +1,106 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.Replicator;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.Handshake;
+import io.gemlog.replication.control.Registration;
+import io.gemlog.replication.control.ViewTracker;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Node;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Setting;
+import io.gemlog.storage.DiskStorage;
+import io.gemlog.storage.Storage;
+import io.gemlog.storage.StorageSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A data server: storage, replication and client sessions on one event loop. */
+public final class DataServer implements Node {
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(NodeSettings.ALL, ReplicationSettings.ALL, StorageSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
+
+  private final NodeContext node;
+  private final Storage storage;
+  private final ViewTracker views = new ViewTracker();
+  private final Subscriptions subscriptions = new Subscriptions();
+  private final Handshake handshake;
+  private final ControllerLink controllers;
+  private final Registration registration;
+
+  /** Null until the server is ready, and again once it stops. */
+  private @Nullable Replicator replicator;
+
+  private DataServer(NodeContext node, Storage storage) {
+    this.node = node;
+    this.storage = storage;
+    this.handshake = Handshake.of(node);
+    this.controllers = new ControllerLink(node, views);
+    this.registration = new Registration(node, storage, views, controllers, this::startReplication);
+  }
+
+  /** Starts a server, as a {@link Node.Factory}. */
+  public static DataServer start(NodeContext node) throws IOException {
+    SETTINGS.forEach(node.settings()::get);
+    DataServer server = new DataServer(node, DiskStorage.open(node));
+    Address address = NodeSettings.getBindAddress(node.settings());
+    node.network().listen(address, connection -> new InboundConnection(server, connection));
+    node.network().listenForDatagrams(address, server::onDatagram);
+    return server;
+  }
+
+  private void startReplication(Member self) {
+    replicator = new Replicator(node, self, storage, views, controllers, subscriptions);
+  }
+
+  private void onDatagram(Message message) {
+    if (replicator != null && message instanceof Heartbeat heartbeat) {
+      replicator.onHeartbeat(heartbeat);
+    }
+  }
+
+  @Override
+  public void stop(Runnable onStopped) {
+    registration.cancel();
+    if (replicator != null) {
+      replicator.close();
+      replicator = null;
+    }
+    storage.close(onStopped);
+  }
+
+  EventLoop getLoop() {
+    return node.loop();
+  }
+
+  ViewTracker getViews() {
+    return views;
+  }
+
+  Subscriptions getSubscriptions() {
+    return subscriptions;
+  }
+
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  Hello createHello() {
+    return handshake.createHello(registration.getSelf().incarnation());
+  }
+
+  @Nullable Replicator getReplicator() {
+    return replicator;
+  }
+}

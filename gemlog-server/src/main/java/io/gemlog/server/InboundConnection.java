@@ -1,0 +1,80 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.replication.Replicator;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the handshake of an accepted connection, then passes it to a client session or a peer
+ * link.
+ */
+final class InboundConnection implements ConnectionHandler {
+  private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final DataServer server;
+  private final Connection connection;
+  private @Nullable ConnectionHandler delegate;
+
+  InboundConnection(DataServer server, Connection connection) {
+    this.server = server;
+    this.connection = connection;
+    server.getLoop().schedule(HANDSHAKE_TIMEOUT_NANOS, this::closeIfUnidentified);
+  }
+
+  private void closeIfUnidentified() {
+    if (delegate == null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (delegate != null) {
+      delegate.onMessage(message);
+    } else if (message instanceof Hello hello) {
+      onHello(hello);
+    } else {
+      refuse("expected Hello, but got " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void onHello(Hello hello) {
+    String incompatibility = server.getHandshake().findIncompatibility(hello);
+    Replicator replicator = server.getReplicator();
+    if (incompatibility != null) {
+      refuse(incompatibility);
+    } else if (hello.role() != SessionMessage.Role.SERVER) {
+      connection.send(server.createHello());
+      delegate = new ClientSession(server, connection, hello.id());
+    } else if (replicator != null) {
+      delegate = replicator.acceptLink(connection, hello);
+    } else {
+      connection.close();
+    }
+  }
+
+  private void refuse(String reason) {
+    connection.send(new Goodbye(reason));
+    connection.close();
+  }
+
+  @Override
+  public void onDrained() {
+    if (delegate != null) {
+      delegate.onDrained();
+    }
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    if (delegate != null) {
+      delegate.onClose(refused, reason);
+    }
+  }
+}

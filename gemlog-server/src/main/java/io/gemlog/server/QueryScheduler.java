@@ -1,0 +1,94 @@
+package io.gemlog.server;
+
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Paces the storage reads of one connection, so that a client that asks for much, or reads slowly,
+ * costs a bounded amount of memory and of the disk's time.
+ */
+final class QueryScheduler {
+  /** The most that one response carries, apart from its last entry. */
+  static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  private static final int MAX_ADMITTED_QUERIES = 1 << 16;
+  private static final int MAX_RUNNING_TASKS = 8;
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final Connection connection;
+  private final Deque<Runnable> waitingTasks = new ArrayDeque<>();
+  private final DeferredTask resumeTask;
+  private int admittedCount;
+  private int runningCount;
+  private boolean polling;
+  private boolean closed;
+
+  QueryScheduler(EventLoop loop, Connection connection) {
+    this.loop = loop;
+    this.connection = connection;
+    this.resumeTask = new DeferredTask(loop, this::runWaitingTasks);
+  }
+
+  /** Counts a query until {@link #releaseQuery}, or returns false if there are too many. */
+  boolean admitQuery() {
+    if (admittedCount == MAX_ADMITTED_QUERIES) {
+      return false;
+    }
+    admittedCount++;
+    return true;
+  }
+
+  void releaseQuery() {
+    admittedCount--;
+  }
+
+  boolean isWritable() {
+    return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  /**
+   * Runs {@code task} later, in order. It must call {@link #finishTask} once it has sent its
+   * response.
+   */
+  void addTask(Runnable task) {
+    if (!closed) {
+      waitingTasks.add(task);
+      resumeTask.request();
+    }
+  }
+
+  void finishTask() {
+    runningCount--;
+    if (!waitingTasks.isEmpty()) {
+      resumeTask.request();
+    }
+  }
+
+  void runWaitingTasks() {
+    while (!waitingTasks.isEmpty() && runningCount < MAX_RUNNING_TASKS && isWritable()) {
+      runningCount++;
+      waitingTasks.removeFirst().run();
+    }
+    // No event reports a backlog that the socket accepts in one write.
+    if (!waitingTasks.isEmpty() && !isWritable() && !polling) {
+      polling = true;
+      loop.schedule(
+          POLL_INTERVAL_NANOS,
+          () -> {
+            polling = false;
+            runWaitingTasks();
+          });
+    }
+  }
+
+  void close() {
+    closed = true;
+    waitingTasks.clear();
+  }
+}

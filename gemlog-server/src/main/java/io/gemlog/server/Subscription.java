@@ -1,0 +1,137 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.storage.ShardStorage;
+import java.util.List;
+
+/**
+ * A cursor into one log, with a credit. At the tail it gets entries as they commit. Behind the tail
+ * it reads the storage, so a slow subscriber holds no entries in memory and delays nobody.
+ */
+final class Subscription implements ShardStorage.Callback<List<Entry>> {
+  private final ClientSession session;
+  private final int shard;
+  private final ShardStorage storage;
+  private final long requestId;
+  private final LogName name;
+  private long nextEntryNumber;
+  private long creditBytes;
+  private boolean reading;
+  private boolean ended;
+
+  Subscription(ClientSession session, int shard, ShardStorage storage, Subscribe request) {
+    this.session = session;
+    this.shard = shard;
+    this.storage = storage;
+    this.requestId = request.requestId();
+    this.name = request.name();
+    this.nextEntryNumber = request.fromEntryNumber();
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  LogName getName() {
+    return name;
+  }
+
+  void addCredit(int bytes) {
+    creditBytes += bytes;
+    readIfBehind();
+  }
+
+  /** Receives the entries of a committed append, which cost {@code costBytes} together. */
+  void onAppend(List<Entry> entries, long costBytes) {
+    boolean atTail = !reading && entries.getFirst().number() == nextEntryNumber;
+    if (atTail && costBytes <= creditBytes && session.getQueries().isWritable()) {
+      deliver(entries, costBytes);
+    } else {
+      readIfBehind();
+    }
+  }
+
+  private void deliver(List<Entry> entries, long costBytes) {
+    creditBytes -= costBytes;
+    nextEntryNumber += entries.size();
+    session.send(new Delivery(requestId, entries));
+  }
+
+  private void readIfBehind() {
+    if (!reading
+        && !ended
+        && creditBytes > 0
+        && nextEntryNumber <= storage.getLogState(name).lastEntryNumber()) {
+      reading = true;
+      session.getQueries().addTask(this::readStorage);
+    }
+  }
+
+  private void readStorage() {
+    if (ended) {
+      finishRead();
+      return;
+    }
+    LogState state = storage.getLogState(name);
+    if (nextEntryNumber < state.firstEntryNumber()) {
+      String message =
+          "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
+              .formatted(nextEntryNumber, name, state.firstEntryNumber());
+      endWith(new Refusal(requestId, RefusalCode.TRIMMED, state.firstEntryNumber(), message));
+    } else {
+      int maxBytes = (int) Math.min(creditBytes, QueryScheduler.MAX_RESPONSE_BYTES);
+      storage.readEntries(name, nextEntryNumber, state.lastEntryNumber(), maxBytes, this);
+    }
+  }
+
+  @Override
+  public void onResult(List<Entry> entries) {
+    if (!ended) {
+      deliver(entries, getCostBytes(entries));
+    }
+    finishRead();
+  }
+
+  @Override
+  public void onUnavailable(String reason) {
+    endWith(new Refusal(requestId, RefusalCode.UNAVAILABLE, 0, reason));
+  }
+
+  private void endWith(Refusal refusal) {
+    if (!ended) {
+      session.send(refusal);
+      session.removeSubscription(requestId);
+    }
+    finishRead();
+  }
+
+  private void finishRead() {
+    reading = false;
+    session.getQueries().finishTask();
+    readIfBehind();
+  }
+
+  /** Sends the subscriber to the next primary. */
+  void redirect() {
+    session.redirect(requestId);
+    session.removeSubscription(requestId);
+  }
+
+  void markEnded() {
+    ended = true;
+  }
+
+  static long getCostBytes(List<Entry> entries) {
+    long costBytes = 0;
+    for (Entry entry : entries) {
+      costBytes += entry.getCostBytes();
+    }
+    return costBytes;
+  }
+}
