@@ -1,0 +1,130 @@
+package io.gemlog.verification;
+
+import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
+import static io.gemlog.verification.history.Invariant.CONVERGENCE;
+
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.SimulatedCluster;
+import io.gemlog.verification.cluster.Topology;
+import io.gemlog.verification.fault.FaultInjector;
+import io.gemlog.verification.fault.LossBudget;
+import io.gemlog.verification.history.LogHistory;
+import io.gemlog.verification.trace.Trace;
+import io.gemlog.verification.workload.CheckedClient;
+import io.gemlog.verification.workload.Workload;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seed: bootstraps a random cluster, runs a workload under faults, ends the faults, and then
+ * requires that the cluster converges and that every member holds every entry.
+ */
+public final class ClusterSimulation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterSimulation.class);
+  private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Simulation simulation;
+  private final Choices choices;
+  private final Topology topology;
+  private final SimulatedCluster cluster;
+  private final LossBudget budget;
+  private final Workload workload;
+
+  private ClusterSimulation(Simulation simulation) {
+    this.simulation = simulation;
+    this.choices = new Choices(simulation.getRandom());
+    this.topology = Topology.draw(choices);
+    this.cluster = new SimulatedCluster(simulation, topology);
+    this.budget =
+        new LossBudget(cluster.getMonitor(), topology.controllerCount(), choices.drawBoolean(0.25));
+    this.workload = new Workload(simulation, choices, cluster.getServerAddresses());
+  }
+
+  public static SeedResult runSeed(long seed) {
+    return traceSeed(seed, null, false);
+  }
+
+  /** Runs {@code seed}, and passes each log line to {@code output}. That changes no event. */
+  public static SeedResult traceSeed(
+      long seed, @Nullable Consumer<String> output, boolean includeMessages) {
+    Simulation simulation = new Simulation(seed);
+    if (includeMessages) {
+      simulation
+          .getNetwork()
+          .addObserver((_, target, message) -> LOGGER.trace("To {}: {}", target, message));
+    }
+    Trace trace = new Trace(simulation, output);
+    Throwable failure = null;
+    try {
+      trace.capture(() -> new ClusterSimulation(simulation).run());
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    return new SeedResult(
+        seed,
+        simulation.getNowNanos(),
+        simulation.getTraceHash(),
+        trace.getStatementCounts(),
+        failure);
+  }
+
+  private void run() {
+    LOGGER.trace("{}", topology);
+    cluster.start();
+    cluster.getMonitor().addListener(this::markSealedLogs);
+    workload.start();
+    FaultInjector faults = new FaultInjector(simulation, cluster, budget, choices);
+    faults.start();
+    simulation.runFor(choices.drawMillis(10_000, 60_000));
+
+    LOGGER.debug("Ending the faults");
+    faults.stop();
+    simulation.runFor(choices.drawMillis(100, 5_000));
+    workload.stop();
+    Operator operator = new Operator(simulation, cluster, budget);
+    operator.waitForConvergence();
+
+    LOGGER.debug("Checking that every log serves");
+    checkAvailability();
+    simulation.runFor(Topology.SCRUB_TIME);
+    operator.waitForConvergence();
+    new ReplicaAudit(simulation, cluster, workload.getLogs()).checkReplicas();
+  }
+
+  private void markSealedLogs() {
+    for (LogHistory log : workload.getLogs()) {
+      ShardConfiguration shard = cluster.getMonitor().getShardOf(log.getName());
+      if (shard.sealed() && budget.isStranded(shard.shard())) {
+        log.markSealed();
+      }
+    }
+  }
+
+  private void checkAvailability() {
+    CheckedClient client =
+        workload.createClient(simulation.addMachine("auditor").startProcess(), FINAL_TIMEOUT);
+    for (LogHistory log : workload.getLogs()) {
+      if (!cluster.getMonitor().getShardOf(log.getName()).sealed()) {
+        checkSuccess(client.append(log, 1, 1, ANY_ENTRY_NUMBER), log);
+      }
+      checkSuccess(client.read(log, 1, Integer.MAX_VALUE), log);
+    }
+    for (long seconds = 0; !workload.describeUnfinishedWork().isEmpty(); seconds++) {
+      CONVERGENCE.check(
+          seconds < FINAL_TIMEOUT.toSeconds(), "%s", workload.describeUnfinishedWork());
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private void checkSuccess(CompletableFuture<?> request, LogHistory log) {
+    Throwable failure =
+        simulation.awaitResult(
+            request.handle((_, thrown) -> thrown), FINAL_TIMEOUT.multipliedBy(2));
+    CONVERGENCE.check(failure == null, "log=%s does not serve: %s", log.getName(), failure);
+  }
+}

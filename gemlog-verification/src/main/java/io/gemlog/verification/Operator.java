@@ -1,0 +1,97 @@
+package io.gemlog.verification;
+
+import static io.gemlog.verification.history.Invariant.CONVERGENCE;
+
+import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
+import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.SimulatedCluster;
+import io.gemlog.verification.fault.LossBudget;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the status after the faults have ended, and runs the commands that it names. A status may
+ * name a command only after losses that the fault model does not promise to survive.
+ */
+record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Operator.class);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Runs until every shard has three running members and every controller votes. */
+  void waitForConvergence() {
+    long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+    String obstacle = "";
+    while (simulation.getNowNanos() < deadlineNanos) {
+      simulation.runFor(POLL_INTERVAL);
+      try {
+        ClusterStatus status = awaitResult(cluster.getAdmin().getStatus());
+        if (isConverged(status)) {
+          return;
+        }
+        obstacle =
+            "controllers=%s blockedShards=%s"
+                .formatted(status.controllers(), status.blockedShards());
+        runCommands(status);
+      } catch (CompletionException e) {
+        obstacle = String.valueOf(e.getMessage()).replace('\n', ' ');
+        recoverControllers(obstacle);
+      }
+    }
+    throw CONVERGENCE.createViolation("shards=%s %s", cluster.getUnconvergedShards(), obstacle);
+  }
+
+  private boolean isConverged(ClusterStatus status) {
+    return status.isAtFullStrength()
+        && cluster.getUnconvergedShards().isEmpty()
+        && cluster.getNodes().stream().allMatch(node -> node.getMachine().isRunning())
+        && status.servers().stream()
+            .allMatch(server -> server.live() && server.drainState() == DrainState.ACTIVE)
+        && status.controllers().size() == cluster.getControllers().size()
+        && status.controllers().stream()
+            .map(ClusterStatus.ControllerStatus::role)
+            .allMatch(role -> role == ControllerRole.LEADER || role == ControllerRole.FOLLOWER);
+  }
+
+  private void runCommands(ClusterStatus status) {
+    for (ServerStatus server : status.servers()) {
+      if (server.drainState() != DrainState.ACTIVE) {
+        awaitResult(cluster.getAdmin().undrain(server.info().id()));
+      }
+    }
+    // While a server is still starting, the status cannot know what its disk holds.
+    if (!status.servers().stream().allMatch(server -> server.live() && server.info().ready())) {
+      return;
+    }
+    for (BlockedShard blocked : status.blockedShards()) {
+      CONVERGENCE.check(
+          budget.permitsSalvage(blocked.shard()) && blocked.command().contains("salvage"),
+          "a shard with an intact member needs an operator: %s",
+          blocked);
+      LOGGER.debug(
+          "Salvaged a shard: {}", awaitResult(cluster.getAdmin().salvage(blocked.shard())));
+    }
+  }
+
+  private void recoverControllers(String obstacle) {
+    LOGGER.debug("A command failed: {}", obstacle);
+    if (obstacle.contains("force-recovery")) {
+      CONVERGENCE.check(
+          budget.hasControllerLostData(), "intact controllers need an operator: %s", obstacle);
+      LOGGER.debug(
+          "Forced the controllers' recovery: {}",
+          awaitResult(cluster.getAdmin().forceRecovery().exceptionally(Throwable::toString)));
+    }
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    return simulation.awaitResult(future, CONVERGENCE_TIMEOUT);
+  }
+}

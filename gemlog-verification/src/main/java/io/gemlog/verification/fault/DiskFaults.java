@@ -1,0 +1,95 @@
+package io.gemlog.verification.fault;
+
+import io.gemlog.simulation.Delay;
+import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.simulation.SimulatedDisk.SyncFailure;
+import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.fault.LossBudget.Loss;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Slow, failing and full disks, and those that lose synced data within the {@link LossBudget}. */
+final class DiskFaults {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskFaults.class);
+
+  private final FaultContext context;
+  private final LossBudget budget;
+  private final ProcessFaults processes;
+  private final Map<ClusterNode, Snapshot> snapshots = new HashMap<>();
+
+  DiskFaults(FaultContext context, LossBudget budget) {
+    this.context = context;
+    this.budget = budget;
+    this.processes = new ProcessFaults(context);
+  }
+
+  void stall(ClusterNode victim) {
+    victim.getDisk().stall(context.drawDuration());
+  }
+
+  void slowDown(ClusterNode victim) {
+    victim.getDisk().setLatency(Delay.ofMillis(1, context.choices.drawLogUniform(10, 800)));
+    context.scheduleRepair(() -> victim.getDisk().setLatency(context.cluster.getDiskLatency()));
+  }
+
+  void failSync(ClusterNode victim) {
+    victim.getDisk().failNextSync(context.choices.drawElement(List.of(SyncFailure.values())));
+  }
+
+  void fillDisk(ClusterNode victim) {
+    SimulatedDisk disk = victim.getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + context.choices.drawLogUniform(1, 20_000));
+    context.scheduleRepair(() -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+  }
+
+  void wipe(ClusterNode victim) {
+    if (budget.tryAcquire(victim, Loss.EMPTY_DISK)) {
+      LOGGER.debug("Wiping the disk of {}", victim);
+      processes.losePower(victim);
+      victim.getDisk().wipe();
+    }
+  }
+
+  /** Leaves few intact disks, which may be the last to return. */
+  void wipeDuringOutage(ClusterNode victim) {
+    for (ClusterNode node : context.drawGroup(victim)) {
+      processes.losePower(node);
+      if (context.choices.drawBoolean(0.6)) {
+        wipe(node);
+      }
+    }
+  }
+
+  /** Takes a snapshot now, and rolls the disk back to it or to an earlier one a while later. */
+  void rollBack(ClusterNode victim) {
+    if (!snapshots.containsKey(victim) || context.choices.drawBoolean(0.7)) {
+      snapshots.put(victim, victim.getDisk().takeSnapshot());
+    }
+    Snapshot snapshot = snapshots.get(victim);
+    context.scheduleRepair(
+        () -> {
+          if (budget.tryAcquire(victim, Loss.OLD_DISK)) {
+            LOGGER.debug("Rolling back the disk of {}", victim);
+            processes.losePower(victim);
+            victim.getDisk().restoreSnapshot(snapshot);
+          }
+        });
+  }
+
+  void flipBit(ClusterNode victim) {
+    SimulatedDisk disk = victim.getDisk();
+    List<String> files =
+        disk.listFiles().stream().filter(name -> disk.getFileSize(name) > 0).toList();
+    if (!files.isEmpty() && budget.tryAcquire(victim, Loss.BIT_FLIP)) {
+      String name = context.choices.drawElement(files);
+      long bitIndex = context.choices.random().nextLong(disk.getFileSize(name) * Byte.SIZE);
+      LOGGER.debug("Flipping a bit at offset={} of file={} on {}", bitIndex / 8, name, victim);
+      victim.markCorrupted();
+      disk.flipBit(name, bitIndex);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.gemlog.verification.fault;
+
+import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.simulation.SimulatedNetwork;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Partitions, cuts, delays, resets and unreliable datagrams. Clients' links are affected too. */
+record NetworkFaults(FaultContext context, SimulatedNetwork network) {
+  /** Separates the victim, and perhaps some other machines, from all the rest. */
+  void partition(ClusterNode victim) {
+    double probability = context.choices.drawBoolean(0.5) ? 0 : 0.4;
+    List<SimulatedMachine> side = new ArrayList<>(drawOtherMachines(victim, probability));
+    side.add(victim.getMachine());
+    cutLinks(side, getMachinesExcept(side), true, true);
+  }
+
+  /** Separates the victim from all nodes, while clients still reach it. */
+  void isolateFromNodes(ClusterNode victim) {
+    List<SimulatedMachine> others =
+        context.cluster.getNodes().stream()
+            .filter(node -> !node.equals(victim))
+            .map(ClusterNode::getMachine)
+            .toList();
+    cutLinks(List.of(victim.getMachine()), others, true, true);
+  }
+
+  void cutSomeLinks(ClusterNode victim) {
+    cutLinks(List.of(victim.getMachine()), drawOtherMachines(victim, 0.4), true, true);
+  }
+
+  void cutOneWay(ClusterNode victim) {
+    boolean outbound = context.choices.drawBoolean(0.5);
+    cutLinks(List.of(victim.getMachine()), drawOtherMachines(victim, 0.6), outbound, !outbound);
+  }
+
+  void stallStreams(ClusterNode victim) {
+    for (SimulatedMachine other : drawOtherMachines(victim, 0.5)) {
+      if (context.choices.drawBoolean(0.5)) {
+        network.stallStreams(victim.getMachine(), other, context.drawDuration());
+      } else {
+        network.stallStreams(other, victim.getMachine(), context.drawDuration());
+      }
+    }
+  }
+
+  void delayLinks(ClusterNode victim) {
+    for (SimulatedMachine other : drawOtherMachines(victim, 0.6)) {
+      network.setExtraDelay(victim.getMachine(), other, context.choices.drawMillis(2, 1_000));
+      context.scheduleRepair(
+          () -> network.setExtraDelay(victim.getMachine(), other, Duration.ZERO));
+    }
+  }
+
+  void resetConnections(ClusterNode victim) {
+    for (SimulatedMachine other : drawOtherMachines(victim, 0.6)) {
+      network.resetConnections(victim.getMachine(), other);
+    }
+  }
+
+  void disturbDatagrams() {
+    network.setDatagramFaults(context.choices.random().nextDouble(), 0.3);
+    context.scheduleRepair(() -> network.setDatagramFaults(0, 0));
+  }
+
+  private void cutLinks(
+      List<SimulatedMachine> side, List<SimulatedMachine> others, boolean out, boolean in) {
+    List<List<SimulatedMachine>> links = new ArrayList<>();
+    for (SimulatedMachine inside : side) {
+      for (SimulatedMachine outside : others) {
+        if (out) {
+          links.add(List.of(inside, outside));
+        }
+        if (in) {
+          links.add(List.of(outside, inside));
+        }
+      }
+    }
+    links.forEach(link -> network.cutLink(link.getFirst(), link.getLast()));
+    context.scheduleRepair(
+        () -> links.forEach(link -> network.healLink(link.getFirst(), link.getLast())));
+  }
+
+  private List<SimulatedMachine> drawOtherMachines(ClusterNode victim, double probability) {
+    return getMachinesExcept(List.of(victim.getMachine())).stream()
+        .filter(_ -> context.choices.drawBoolean(probability))
+        .toList();
+  }
+
+  private List<SimulatedMachine> getMachinesExcept(List<SimulatedMachine> excluded) {
+    return context.simulation.getMachines().stream()
+        .filter(machine -> !excluded.contains(machine))
+        .toList();
+  }
+}

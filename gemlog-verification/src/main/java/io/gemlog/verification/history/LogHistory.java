@@ -1,0 +1,244 @@
+package io.gemlog.verification.history;
+
+import static io.gemlog.verification.history.Invariant.INTEGRITY;
+import static io.gemlog.verification.history.Invariant.OUTCOME_HONESTY;
+import static io.gemlog.verification.history.Invariant.P1_DURABILITY;
+import static io.gemlog.verification.history.Invariant.P2_DENSITY;
+import static io.gemlog.verification.history.Invariant.P3_CONDITION;
+import static io.gemlog.verification.history.Invariant.P4_LINEARIZABILITY;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
+import io.gemlog.client.LogSlice;
+import io.gemlog.client.OutcomeUnknownException;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks every answer about one log as it arrives.
+ *
+ * <p>The first and last entry numbers of a log only rise. So an answer is linearizable if it
+ * reaches the {@link Bounds} that completed answers had established when its request began, and
+ * shows only the effects of writes that have been called and have not definitely failed.
+ */
+public final class LogHistory {
+  /** The property in which appends may record their id. */
+  public static final String WRITER_PROPERTY = "writer";
+
+  /** The {@code beforeEntryNumber} that stands for a delete. */
+  public static final long DELETE = Long.MAX_VALUE;
+
+  /** What any request that begins now must see at least. */
+  public record Bounds(long firstEntryNumber, long lastEntryNumber) {}
+
+  /** One call of a trim or a delete. */
+  public static final class Removal {
+    private final Bounds boundsAtCall;
+    private long beforeEntryNumber;
+
+    private Removal(Bounds boundsAtCall, long beforeEntryNumber) {
+      this.boundsAtCall = boundsAtCall;
+      this.beforeEntryNumber = beforeEntryNumber;
+    }
+  }
+
+  private record PipelineEnd(int clientId, long lastEntryNumber) {}
+
+  private final String name;
+  private final EntryHistory entries;
+  private final List<Removal> removals = new ArrayList<>();
+  private final Map<PipelineEnd, Append> conditionalAppends = new HashMap<>();
+  private long firstEntryNumber = 1;
+  private boolean deleteCalled;
+  private boolean appendCalled;
+  private boolean sealed;
+
+  public LogHistory(String name) {
+    this.name = name;
+    this.entries = new EntryHistory(name);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Bounds getBounds() {
+    return sealed ? new Bounds(1, 0) : new Bounds(firstEntryNumber, entries.getLastEntryNumber());
+  }
+
+  /**
+   * Permits answers to show any prefix of the history from now on, as a stranded and sealed shard
+   * may.
+   */
+  public void markSealed() {
+    sealed = true;
+  }
+
+  public Append beginAppend(int clientId, int entryCount, int fillerBytes, long expectedLast) {
+    Append continued = conditionalAppends.get(new PipelineEnd(clientId, expectedLast));
+    Append predecessor = continued == null || continued.complete ? null : continued;
+    Append append = entries.addAppend(clientId, entryCount, fillerBytes, expectedLast, predecessor);
+    if (append.isConditional()) {
+      conditionalAppends.put(new PipelineEnd(clientId, expectedLast + entryCount), append);
+    }
+    appendCalled = true;
+    return append;
+  }
+
+  public void acknowledgeAppend(Append append, Acknowledgment result) {
+    append.complete = true;
+    append.acknowledged = true;
+    P2_DENSITY.check(
+        result.lastEntryNumber() - result.firstEntryNumber() + 1 == append.entryCount,
+        "log=%s answered %s with %s",
+        name,
+        append,
+        result);
+    entries.observeAppend(append, result.firstEntryNumber());
+  }
+
+  public void failAppend(Append append, Throwable failure) {
+    append.complete = true;
+    if (!(failure instanceof OutcomeUnknownException)) {
+      append.definiteFailure = failure;
+      entries.checkOutcome(append);
+    }
+    if (failure instanceof ConflictException conflict) {
+      long last = conflict.getLastEntryNumber();
+      observeLastEntryNumber(last, append.lastEntryNumberAtCall);
+      P3_CONDITION.check(
+          append.isConditional()
+              && (last != append.expectedLastEntryNumber || append.predecessor != null),
+          "log=%s reported a conflict at lastEntryNumber=%d for %s",
+          name,
+          last,
+          append);
+    }
+  }
+
+  /** Records the call of a trim, or of a delete if {@code beforeEntryNumber} is {@link #DELETE}. */
+  public Removal beginRemoval(long beforeEntryNumber) {
+    Removal removal = new Removal(getBounds(), beforeEntryNumber);
+    removals.add(removal);
+    deleteCalled |= beforeEntryNumber == DELETE;
+    return removal;
+  }
+
+  public void acknowledgeRemoval(Removal removal, Acknowledgment result) {
+    observeLastEntryNumber(result.lastEntryNumber(), removal.boundsAtCall.lastEntryNumber);
+    removal.beforeEntryNumber = Math.min(removal.beforeEntryNumber, result.lastEntryNumber() + 1);
+    observeFirstEntryNumber(removal.beforeEntryNumber);
+  }
+
+  public void failRemoval(Removal removal, Throwable failure) {
+    if (!(failure instanceof OutcomeUnknownException)) {
+      removals.remove(removal);
+      OUTCOME_HONESTY.check(
+          isRemovalPossible(firstEntryNumber),
+          "log=%s starts at entry=%d through a removal that the client reported as %s",
+          name,
+          firstEntryNumber,
+          failure);
+    }
+  }
+
+  public void observeEntry(Entry entry) {
+    entries.observeEntry(entry);
+  }
+
+  public void observeFirstEntryNumber(long number) {
+    P1_DURABILITY.check(
+        isRemovalPossible(number),
+        "log=%s lacks entries below %d that nobody removed",
+        name,
+        number);
+    firstEntryNumber = Math.max(firstEntryNumber, number);
+  }
+
+  public void observeState(LogState state, Bounds boundsAtCall) {
+    observeLastEntryNumber(state.lastEntryNumber(), boundsAtCall.lastEntryNumber);
+    observeFirstEntryNumber(state.firstEntryNumber());
+    P4_LINEARIZABILITY.check(
+        state.firstEntryNumber() >= boundsAtCall.firstEntryNumber || sealed,
+        "log=%s has %s after entries below %d were removed",
+        name,
+        state,
+        boundsAtCall.firstEntryNumber);
+    boolean empty = state.firstEntryNumber() == state.lastEntryNumber() + 1;
+    INTEGRITY.check(
+        state.lastEntryNumber() == 0 ? !state.exists() : state.exists() || (deleteCalled && empty),
+        "log=%s has the impossible %s",
+        name,
+        state);
+  }
+
+  /** Checks the state of a log to which every append writes {@link #WRITER_PROPERTY}. */
+  public void observeWriterProperty(LogState state) {
+    String writer = state.properties().getValue(WRITER_PROPERTY);
+    INTEGRITY.check(writer.isEmpty() != state.exists(), "log=%s has %s", name, state);
+    if (state.exists()) {
+      Append append = entries.getAppend(Integer.parseInt(writer));
+      entries.observeAppend(append, state.lastEntryNumber() - append.entryCount + 1);
+    }
+  }
+
+  /** Checks a read from {@code fromEntryNumber}, or of the last entries if that is null. */
+  public void observeSlice(
+      LogSlice slice, @Nullable Long fromEntryNumber, int maxEntries, Bounds boundsAtCall) {
+    LogState state = slice.state();
+    observeState(state, boundsAtCall);
+    long from =
+        fromEntryNumber == null ? state.lastEntryNumber() - maxEntries + 1 : fromEntryNumber;
+    long first = Math.max(from, state.firstEntryNumber());
+    long expectedCount = Math.clamp(state.lastEntryNumber() - first + 1, 0, maxEntries);
+    P2_DENSITY.check(
+        slice.entries().size() == expectedCount,
+        "log=%s returned entryCount=%d from entry=%d with maxEntries=%d and %s",
+        name,
+        slice.entries().size(),
+        from,
+        maxEntries,
+        state);
+    long expectedNumber = first;
+    for (Entry entry : slice.entries()) {
+      P2_DENSITY.check(
+          entry.number() == expectedNumber,
+          "log=%s returned entry=%d in place of entry=%d",
+          name,
+          entry.number(),
+          expectedNumber);
+      observeEntry(entry);
+      expectedNumber++;
+    }
+  }
+
+  /** Checks whether a listing that has just completed includes this log. */
+  public void observeListing(boolean listed, Bounds boundsAtCall) {
+    P4_LINEARIZABILITY.check(
+        listed ? appendCalled : deleteCalled || sealed || boundsAtCall.lastEntryNumber == 0,
+        "log=%s has listed=%b with %s",
+        name,
+        listed,
+        boundsAtCall);
+  }
+
+  private void observeLastEntryNumber(long number, long numberAtCall) {
+    P4_LINEARIZABILITY.check(
+        number >= numberAtCall || sealed,
+        "log=%s has lastEntryNumber=%d, but entry=%d was visible before the call",
+        name,
+        number,
+        numberAtCall);
+    entries.observeLastEntryNumber(number);
+  }
+
+  private boolean isRemovalPossible(long beforeEntryNumber) {
+    return beforeEntryNumber <= 1
+        || removals.stream().anyMatch(removal -> removal.beforeEntryNumber >= beforeEntryNumber);
+  }
+}

@@ -1,0 +1,39 @@
+package io.gemlog.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterSimulationTest {
+  private static final long SEED_COUNT =
+      Long.getLong("gemlog.simulation.seeds", "true".equals(System.getenv("CI")) ? 2_000 : 24);
+
+  @Test
+  void keepsEveryInvariant() {
+    List<String> failures =
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .mapToObj(ClusterSimulation::runSeed)
+            .filter(result -> result.failure() != null)
+            .map(SeedResult::describe)
+            .toList();
+
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void replaysSeedExactlyWithAndWithoutTrace(long seed) {
+    List<String> lines = new ArrayList<>();
+
+    SeedResult traced = ClusterSimulation.traceSeed(seed, lines::add, false);
+
+    assertThat(traced.traceHash()).isEqualTo(ClusterSimulation.runSeed(seed).traceHash());
+    assertThat(lines).anyMatch(line -> line.matches(" *[0-9.]+ server-1 .*"));
+  }
+}
