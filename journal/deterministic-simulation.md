@@ -1,0 +1,53 @@
+# Deterministic simulation
+
+## Problem
+
+The promises must hold under any mix of faults, and the dangerous schedules need several rare events within milliseconds. Real processes give a few such schedules per minute and cannot replay one.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Worker threads | A task runs atomically after a simulated latency. A crash inside it is an `Error` thrown from a file operation. | Real threads that hand over a token would interleave more, but cost a context switch per file operation. Not built or measured. |
+| History check | Online. Each payload names its call, and a log's first and last numbers only rise, so linearizability reduces to lower bounds taken at the call. | A search over orderings is exponential and reports long after the cause. |
+| Knowing the configurations | Read `ViewUpdate` messages off the simulated network. | Hooks in the controller would put test code in production. |
+| Coverage | Count SLF4J statements by template. | A probe API would duplicate the debug lines that rare branches have anyway. |
+| Fault mix | A random subset per seed, plus faults triggered by reconfiguration messages. | All faults at once keep the cluster down. The gain of the triggers alone was not measured. |
+
+## Planted bugs
+
+Each was applied to a copy of the source and run on seeds 0 to 79.
+
+| Bug | Failing seeds | Caught by |
+|---|---|---|
+| No sync of the write-ahead log | 63 | `P1_DURABILITY` 35, `CONVERGENCE` 26, `P4_LINEARIZABILITY` 2 |
+| Acknowledging on a majority | 19 | `P4_LINEARIZABILITY` 14, `P1_DURABILITY` 4, `EXACTLY_ONCE` 1 |
+| Delivering past the commit point | 50 | `P4_LINEARIZABILITY` 44, `P2_AGREEMENT` 6 |
+| Skipping read confirmation | 2 | `P4_LINEARIZABILITY` 1, `CONVERGENCE` 1 |
+| Promoting a learner | 40 | `P4_LINEARIZABILITY` 32, `P1_DURABILITY` 8 |
+| Trusting every disk, an empty one too | 0, then 2 | `P4_LINEARIZABILITY` 2 |
+| Executing a retry again | 59 | `EXACTLY_ONCE` 38, `OUTCOME_HONESTY` 16, `P2_DENSITY` 5 |
+| Resuming a subscription one entry late | 60 | `P4_SUBSCRIPTION_ORDER` 59, `CONVERGENCE` 1 |
+
+The trusted empty disk went unnoticed at first, probably because the floor and the comparison of two tails mask it. It was caught after adding a fault that empties several disks while their group is without power. That bug and the skipped confirmation are the weakest detections.
+
+## Bugs found in the product
+
+| Symptom | Share of seeds | Cause |
+|---|---|---|
+| A server that became a target again never learned | 29 of 300 failed to converge | A change of targets left the version unchanged, and a replica ignores a configuration of the same version. |
+| A wiped controller never rejoined | 3 of 400 | It was added, removed and added again under one Raft id. Each replay of the removal terminated it. |
+| Acknowledged entries vanished after one disk loss | 32 of 1,000 | Two members, one disk lost, the other restarted before it had reported a position. Salvage sealed the shard at the survivor's commit point, although the survivor held every entry. Reopening from the longest replica when a trusted member answers removed all 32. |
+| A sealed shard stayed at two members | 4 of 1,000 | A learner's transfer was aimed at a snapshot beyond the sealed end. Every source refused it, and the learner resumed it for ever. |
+
+## Wrong guesses in the simulator
+
+- A reset closed only the ends that were open. A connection still waiting to be accepted then swallowed data for ever, which TCP does not do. It looked like a stuck learner.
+- The checker took a conditional append's predecessor to be the client's latest write. The client links any incomplete conditional append that ends at the expected number, as its Javadoc says. 59 of 300 seeds failed wrongly.
+- A full disk was expected to surface as a failed write. The storage stops earlier, at its reserve.
+- Only a shard without any intact member was expected to need an operator. The design also stops a pair with one lost disk and no settled report. Permitting the command there, but no loss, exposed the salvage bug above.
+- The supervisor first replaced any corrupt disk whose node had stopped, which could hide a crash loop. It now only restarts the node.
+
+## Speed
+
+1,000 seeds, 52,548 simulated seconds, took 19.8 s with 26 threads on a shared 32-core machine: about 100 simulated cluster-seconds per second and thread.
