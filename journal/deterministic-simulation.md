@@ -39,6 +39,8 @@ The trusted empty disk went unnoticed at first, probably because the floor and t
 | A wiped controller never rejoined | 3 of 400 | It was added, removed and added again under one Raft id. Each replay of the removal terminated it. |
 | Acknowledged entries vanished after one disk loss | 32 of 1,000 | Two members, one disk lost, the other restarted before it had reported a position. Salvage sealed the shard at the survivor's commit point, although the survivor held every entry. Reopening from the longest replica when a trusted member answers removed all 32. |
 | A sealed shard stayed at two members | 4 of 1,000 | A learner's transfer was aimed at a snapshot beyond the sealed end. Every source refused it, and the learner resumed it for ever. |
+| A shard stayed at one member, and the status named no command | 4 of 3,000 | Bits were flipped in the runs of a server that ended as the sole member. It refuses the learners' fetches, and repair reads only from members. |
+| An append to a healthy cluster had an unknown outcome | 1 of 3,000 | The shard's horizon was 200 s ahead of the clocks. During a handoff the client resent the write before the old primary's refusal arrived, and so could not restamp it after `EXPIRED`. |
 
 ## Wrong guesses in the simulator
 
@@ -46,6 +48,7 @@ The trusted empty disk went unnoticed at first, probably because the floor and t
 - The checker took a conditional append's predecessor to be the client's latest write. The client links any incomplete conditional append that ends at the expected number, as its Javadoc says. 59 of 300 seeds failed wrongly.
 - A full disk was expected to surface as a failed write. The storage stops earlier, at its reserve.
 - Only a shard without any intact member was expected to need an operator. The design also stops a pair with one lost disk and no settled report. Permitting the command there, but no loss, exposed the salvage bug above.
+- Subscriptions had 60 s to catch up, but one with a buffer of about 100 bytes gets one or two entries per round trip. The check now fails after 60 s without progress.
 - The supervisor first replaced any corrupt disk whose node had stopped, which could hide a crash loop. It now only restarts the node.
 
 ## Speed

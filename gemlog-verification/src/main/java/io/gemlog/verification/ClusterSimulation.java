@@ -14,6 +14,7 @@ import io.gemlog.verification.trace.Trace;
 import io.gemlog.verification.workload.CheckedClient;
 import io.gemlog.verification.workload.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -114,10 +115,22 @@ public final class ClusterSimulation {
       }
       checkSuccess(client.read(log, 1, Integer.MAX_VALUE), log);
     }
-    for (long seconds = 0; !workload.describeUnfinishedWork().isEmpty(); seconds++) {
-      CONVERGENCE.check(
-          seconds < FINAL_TIMEOUT.toSeconds(), "%s", workload.describeUnfinishedWork());
+    waitForUnfinishedWork();
+  }
+
+  /** A subscription with a tiny buffer gets one entry per round trip, so only a stall fails. */
+  private void waitForUnfinishedWork() {
+    List<String> work = workload.describeUnfinishedWork();
+    long progressNanos = simulation.getNowNanos();
+    while (!work.isEmpty()) {
       simulation.runFor(Duration.ofSeconds(1));
+      List<String> previous = work;
+      work = workload.describeUnfinishedWork();
+      progressNanos = work.equals(previous) ? progressNanos : simulation.getNowNanos();
+      CONVERGENCE.check(
+          simulation.getNowNanos() - progressNanos < FINAL_TIMEOUT.toNanos(),
+          "no progress: %s",
+          work);
     }
   }
 

@@ -118,7 +118,10 @@ public final class ClusterNode {
     }
     LOGGER.debug("{} stopped itself: {}", this, failure.getMessage());
     NO_UNEXPECTED_STOP.check(
-        corrupted || isInjected(failure) || isDiskFull(failure), "%s stopped: %s", this, failure.getMessage());
+        corrupted || isInjected(failure) || isDiskFull(failure),
+        "%s stopped: %s",
+        this,
+        failure.getMessage());
   }
 
   /** The storage stops at its reserve, before a write fails. */
