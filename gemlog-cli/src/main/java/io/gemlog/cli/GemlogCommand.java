@@ -2,6 +2,7 @@ package io.gemlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gemlog.bench.BenchCommand;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -25,12 +26,15 @@ public final class GemlogCommand {
       List.of(
           "demo",
           "cluster",
+          "server",
+          "controller",
           "append",
           "read",
           "trim",
           "delete",
           "list",
-          "admin");
+          "admin",
+          "bench");
 
   @Option(
       names = {"-h", "--help"},
@@ -90,12 +94,15 @@ public final class GemlogCommand {
     return switch (name) {
       case "demo" -> new DemoCommand();
       case "cluster" -> new ClusterCommand();
+      case "server" -> NodeCommand.createServerCommand();
+      case "controller" -> NodeCommand.createControllerCommand();
       case "append" -> new AppendCommand();
       case "read" -> new ReadCommand();
       case "trim" -> new TrimCommand();
       case "delete" -> new DeleteCommand();
       case "list" -> new ListCommand();
       case "admin" -> new AdminCommand();
+      case "bench" -> new BenchCommand();
       default -> throw new IllegalArgumentException("unknown subcommand=" + name);
     };
   }

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /** Waits for a starting or recovering {@link LocalCluster}. One instance serves one wait. */
 final class ClusterHealth {
@@ -49,7 +50,8 @@ final class ClusterHealth {
    * The controllers' status lags behind a crash, so it counts only after every shard has answered a
    * linearizable read, which every member of the shard must confirm.
    */
-  static void waitUntilHealthy(LocalCluster cluster, Duration timeout) throws IOException {
+  static void waitUntilHealthy(
+      LocalCluster cluster, Duration timeout, Predicate<ClusterStatus> goal) throws IOException {
     ClusterHealth health = new ClusterHealth(cluster);
     List<String> logs = findLogPerShard(cluster.getLayout().shardCount());
     try (AdminClient admin = connectAdmin(cluster);
@@ -61,11 +63,11 @@ final class ClusterHealth {
       health.retryAttempt(
           timeout,
           () -> {
-            if (!health.isAtFullStrength(admin)) {
+            if (!goal.test(health.getStatus(admin))) {
               return false;
             }
             logs.stream().map(client::getLastEntryNumber).toList().forEach(CompletableFuture::join);
-            return health.isAtFullStrength(admin);
+            return goal.test(health.getStatus(admin));
           });
     }
   }
@@ -92,7 +94,7 @@ final class ClusterHealth {
     }
   }
 
-  private boolean isAtFullStrength(AdminClient admin) throws IOException {
+  private ClusterStatus getStatus(AdminClient admin) throws IOException {
     ClusterStatus status = admin.getStatus().join();
     if (status.blockedShards().isEmpty()
         || !status.servers().stream().allMatch(ServerStatus::live)) {
@@ -104,12 +106,13 @@ final class ClusterHealth {
               .formatted(status.blockedShards().size(), first.shard(), first.reason()));
     }
     lastObstacle =
-        "%d of %d shards serve, and %d lack a replica"
+        "%d of %d shards serve, %d lack a replica and %d are moving"
             .formatted(
                 status.servingShardCount(),
                 cluster.getLayout().shardCount(),
-                status.degradedShards().size());
-    return status.isAtFullStrength();
+                status.degradedShards().size(),
+                status.movingShardCount());
+    return status;
   }
 
   private static AdminClient connectAdmin(LocalCluster cluster) {

@@ -38,6 +38,8 @@ public final class LaunchOptions {
   private static final List<String> SERVER_JVM_OPTIONS =
       List.of(
           "-XX:InitialHeapSize=64m",
+          // Otherwise G1 grows to a quarter of the machine for each server. -Xmx overrides it.
+          "-XX:ErgoHeapSizeLimit=2g",
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=10",
           "-XX:ParallelGCThreads=2",

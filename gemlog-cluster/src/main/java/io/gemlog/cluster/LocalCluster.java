@@ -5,6 +5,7 @@ import static io.gemlog.protocol.Checks.checkArgument;
 import io.gemlog.cluster.LocalNode.Launch;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,7 +185,16 @@ public final class LocalCluster {
 
   /** Returns when every shard answers a linearizable read and has all of its targets as members. */
   public void waitUntilHealthy(Duration timeout) throws IOException {
-    ClusterHealth.waitUntilHealthy(this, timeout);
+    ClusterHealth.waitUntilHealthy(this, timeout, ClusterStatus::isAtFullStrength);
+  }
+
+  /**
+   * Returns when the cluster is healthy and no replica or primary is moving. A shard that moves, as
+   * after a repair, has more than three members for a while.
+   */
+  public void waitUntilSettled(Duration timeout) throws IOException {
+    ClusterHealth.waitUntilHealthy(
+        this, timeout, status -> status.isAtFullStrength() && status.movingShardCount() == 0);
   }
 
   /**

@@ -1,0 +1,103 @@
+package io.gemlog.cli;
+
+import io.gemlog.cluster.NodeId;
+import io.gemlog.cluster.NodeId.Role;
+import io.gemlog.controller.Controller;
+import io.gemlog.runtime.Node;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import io.gemlog.server.DataServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** The {@code server} and {@code controller} commands, with one flag for each setting. */
+@Command(
+    abbreviateSynopsis = true,
+    footer = {
+      "",
+      "Each setting is also a key in the --config file, and an environment variable: --cluster-id",
+      "is GEMLOG_CLUSTER_ID. Flags override the environment, which overrides the file."
+    })
+final class NodeCommand extends Subcommand {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Properties file of settings. Default: GEMLOG_CONFIG.")
+  private @Nullable Path configurationFile;
+
+  private final Role role;
+  private final List<Setting<?>> settings;
+  private final Node.Factory factory;
+
+  private NodeCommand(Role role, List<Setting<?>> nodeSettings, Node.Factory factory) {
+    this.role = role;
+    this.settings = Stream.concat(NodeProcess.SETTINGS.stream(), nodeSettings.stream()).toList();
+    this.factory = factory;
+  }
+
+  static CommandLine createServerCommand() {
+    return new NodeCommand(Role.SERVER, DataServer.SETTINGS, DataServer::start)
+        .createCommandLine("Run one data server in the foreground.");
+  }
+
+  static CommandLine createControllerCommand() {
+    return new NodeCommand(Role.CONTROLLER, Controller.SETTINGS, Controller::start)
+        .createCommandLine("Run one controller in the foreground.");
+  }
+
+  @Override
+  void run(StandardStreams streams) throws IOException, InterruptedException {
+    Settings values = loadSettings();
+    NodeProcess.runNode(new NodeId(role, values.get(NodeSettings.ID)), values, factory);
+  }
+
+  private CommandLine createCommandLine(String description) {
+    CommandLine commandLine = new CommandLine(this);
+    commandLine.getCommandSpec().usageMessage().description(description);
+    for (Setting<?> setting : settings) {
+      commandLine
+          .getCommandSpec()
+          .addOption(
+              OptionSpec.builder("--" + setting.name())
+                  .paramLabel("VALUE")
+                  .type(String.class)
+                  .description(describeSetting(setting).replace("%", "%%"))
+                  .build());
+    }
+    return commandLine;
+  }
+
+  private Settings loadSettings() throws IOException {
+    Map<String, String> flags = new TreeMap<>();
+    for (Setting<?> setting : settings) {
+      String value = getSpec().findOption("--" + setting.name()).getValue();
+      if (value != null) {
+        flags.put(setting.name(), value);
+      }
+    }
+    try {
+      return new SettingsLoader(settings).loadSettings(flags, System.getenv(), configurationFile);
+    } catch (IllegalArgumentException e) {
+      throw createUsageError(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String describeSetting(Setting<?> setting) {
+    String defaultValue = setting.defaultValue();
+    if (defaultValue == null) {
+      return setting.description() + " Required.";
+    }
+    return setting.description()
+        + (defaultValue.isEmpty() ? "" : " Default: " + defaultValue + ".");
+  }
+}

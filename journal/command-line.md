@@ -1,0 +1,45 @@
+# The command line and the local cluster
+
+All figures are from one shared 32-vCPU machine with a load average above 20, with 3 local servers and 3 controllers. Times include the start of the JVM.
+
+## Appending standard input
+
+**Problem.** `append` must be fast on a large input, prompt on an interactive one, and never store line 12 without line 11.
+
+| Option | Verdict |
+|---|---|
+| One request per line, pipelined | Not built. The client keeps the order, but an unconditional write does not depend on its predecessor, so one that times out leaves a hole behind those already sent. |
+| Several conditional batches in flight | Not built. It has no holes, but needs the last entry number, and makes two plain `append` commands on one log conflict. |
+| One atomic batch in flight while the next fills | Chosen. A batch is what arrived during the previous commit, up to 10,000 lines or 2 MiB, so no timer is needed. |
+
+Six runs while the test suite also ran, two of them with the heap options of the next section:
+
+| Input | `append` | `read` |
+|---|---|---|
+| One entry | 0.6 to 1.4 s | |
+| 5,000,000 lines, 39 MB | 2.7 to 4.8 s | 1.9 to 5.4 s |
+| 1,045,752 lines of 255 bytes | 2.6 to 7.9 s | 3.0 to 8.4 s |
+
+The cost of the choice is one round trip per batch. It was not measured over a slow link.
+
+## Heap of a local server
+
+**Problem.** A new server has 100 MB resident. After the inputs above, G1 had grown one to 3.2 GB, and to 4.9 GB after three times as much: with a 10 ms pause goal it enlarges the heap rather than collect more often, up to a quarter of the machine.
+
+| JVM option, one run each | Largest resident size | `append` of 5,000,000 lines |
+|---|---|---|
+| None | 3.2 GB | 4.8 s |
+| `-XX:GCTimeRatio=4` | 1.7 GB | 2.7 s |
+| `-XX:MaxHeapSize=1g` | 0.8 GB | 2.7 s |
+
+The times are within the machine's noise; they show only that a limit did not cost much. The choice is `-XX:ErgoHeapSizeLimit=2g`, which was not timed by itself. It leaves slack above the 1 GiB that sufficed, keeps the smaller default of a small machine, and yields to `-Xmx`.
+
+## Knowing that a node runs
+
+A pid alone is wrong after pid reuse, and Java reports a zombie as alive. A start time was rejected, because Linux derives it from a boot time that moves with the clock. A node's command line therefore starts with `-Dgemlog.node=DIRECTORY`, and must match; a zombie has no command line. The node writes the pid file itself once it listens, so the file doubles as the readiness signal, and the loser of two concurrent starts cannot overwrite the winner's pid.
+
+## Knowing that a cluster is ready
+
+The controllers' status lags behind a crash, so `cluster start` also reads one log in every shard, which every member must confirm.
+
+**A wrong guess:** that a shard at full strength has three members. On two cores, the test that kills two of three members found four copies. The test before it had left shards with one member, repair had added replicas on other servers, and the old members had returned. A moving shard gains its new member before it drops the old one. `waitUntilSettled` now also waits until nothing moves, and each acceptance test starts from there. The assertion of exactly three copies is unchanged.
