@@ -1,0 +1,28 @@
+# Linearizable reads
+
+## Problem
+
+A primary that has been replaced may not know it. Its reads must not miss what its successor has acknowledged.
+
+## Options
+
+| Option | Cost per read | Assumption | Failover |
+|---|---|---|---|
+| Lease from the backups | None | Bounded clock drift, also across a suspended VM | The successor waits out the lease, even after a crash |
+| A record per read | A round trip and a sync | None | Unchanged |
+| Confirmation per shard | A round trip, and a message per shard and backup | None | Unchanged |
+| Confirmation per peer connection | A round trip, and a message per peer | None | Unchanged |
+
+We chose the last. Under the view rule the confirmation carries only a round number: if the backup knew of a later epoch for any shard, its marker would make the primary learn that first. At most one round is outstanding per peer, so reads batch by themselves under load.
+
+A sole member has no backup to ask, and a salvage could replace it while it is cut off. Its reads ride on the round trip that raises its floor.
+
+Leases have not been built or measured.
+
+## What needs no confirmation
+
+Conflicts and answers to retries were to be confirmed like reads. That leaves a gap: a conflict because the log is *shorter* than expected is not permanent, so a delayed original could succeed after its retry was reported as a conflict. Writing every outcome as a record closes the gap, makes the answer wait for a commit like any other, and costs a conflict one sync.
+
+## Subscriptions
+
+Only the primary serves them. A backup learns of a commit one hop later, and only if the primary sends a message for it at once: two more messages per append at low load. With subscriptions at the primary, commit points ride on the next record or the next heartbeat interval. The cost is that one log's fan-out is limited to one server.
