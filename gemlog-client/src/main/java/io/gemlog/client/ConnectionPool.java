@@ -50,6 +50,22 @@ final class ConnectionPool {
     return getConnection(view.getServer(member.serverId()).location().address());
   }
 
+  /** Returns a random server that answers directly and could relay to {@code target}, or null. */
+  @Nullable Address findRelay(ServerConnection target) {
+    List<ServerConnection> relays =
+        connections.values().stream()
+            .filter(
+                relay ->
+                    relay.isReady()
+                        && !relay.isRelayed()
+                        && !relay.isSuspected()
+                        && !relay.equals(target))
+            .toList();
+    return relays.isEmpty()
+        ? null
+        : relays.get(loop.getRandom().nextInt(relays.size())).getAddress();
+  }
+
   Hello createHello() {
     while (clientId == 0) {
       clientId = loop.getRandom().nextLong();

@@ -8,6 +8,7 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Requests wait for the server's {@link Hello}. That costs one round trip per connection, and
  * makes it certain that a write to a server that is down, paused or cut off was never sent.
  *
+ * <p>After a timeout, the next connection passes through another server, in case only the path from
+ * this client has failed.
+ *
  * <p>Silence is counted in ticks, so time during which the client itself was paused does not count.
  */
 final class ServerConnection implements ConnectionHandler {
@@ -31,6 +35,10 @@ final class ServerConnection implements ConnectionHandler {
   private static final int SUBSCRIPTION_PING_TICKS = 25;
 
   private static final int SUSPICION_TICKS = 2;
+
+  /** By now the other members would have replaced a server that is silent to them too. */
+  private static final int RELAY_TIMEOUT_TICKS = 3;
+
   private static final int MIN_TIMEOUT_TICKS = 10;
   private static final int MAX_TIMEOUT_TICKS = 80;
   private static final int IDLE_TIMEOUT_TICKS = 300;
@@ -52,6 +60,10 @@ final class ServerConnection implements ConnectionHandler {
   private @Nullable Connection socket;
   private boolean ready;
   private boolean followed;
+
+  /** Whether the current or next connection passes through another server. */
+  private boolean relayed;
+
   private boolean fetchingView;
   private long clockOffsetMillis;
   private @Nullable String failure;
@@ -74,6 +86,14 @@ final class ServerConnection implements ConnectionHandler {
     this.openAlarm = new Alarm(pool.loop, this::requestOpen);
   }
 
+  Address getAddress() {
+    return address;
+  }
+
+  boolean isRelayed() {
+    return relayed;
+  }
+
   boolean isReady() {
     return ready;
   }
@@ -85,7 +105,12 @@ final class ServerConnection implements ConnectionHandler {
         openAlarm.setNoLaterThan(backoff.getRetryNanos());
       } else {
         openAlarm.cancel();
-        socket = pool.network.connect(address, this);
+        Address relay = relayed ? pool.findRelay(this) : null;
+        relayed = relay != null;
+        socket = pool.network.connect(relay == null ? address : relay, this);
+        if (relayed) {
+          socket.send(new Relay(address));
+        }
         socket.send(pool.createHello());
         unansweredTicks = 0;
         idleTicks = 0;
@@ -238,17 +263,28 @@ final class ServerConnection implements ConnectionHandler {
   }
 
   private void checkAnswerTimeout() {
-    if (++unansweredTicks >= (ready ? timeoutTicks : MIN_TIMEOUT_TICKS)) {
+    int limitTicks = ready ? timeoutTicks : MIN_TIMEOUT_TICKS;
+    if (limitTicks == MIN_TIMEOUT_TICKS && !relayed && pool.findRelay(this) != null) {
+      limitTicks = RELAY_TIMEOUT_TICKS;
+    }
+    if (++unansweredTicks >= limitTicks) {
       long silenceMillis = TimeUnit.NANOSECONDS.toMillis(unansweredTicks * TICK_NANOS);
       if (ready) {
         timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
       }
-      fail("no answer for " + silenceMillis + " ms", /* permanent= */ false);
+      boolean wasRelayed = relayed;
+      close();
+      relayed = !wasRelayed;
+      recordFailure("no answer for " + silenceMillis + " ms", /* permanent= */ false);
     }
   }
 
   private void fail(String reason, boolean permanent) {
     close();
+    recordFailure(reason, permanent);
+  }
+
+  private void recordFailure(String reason, boolean permanent) {
     failure = reason;
     incompatible = permanent;
     backoff.recordFailure();
@@ -262,6 +298,7 @@ final class ServerConnection implements ConnectionHandler {
       socket.close();
     }
     socket = null;
+    relayed = false;
     ready = false;
     fetchingView = false;
   }

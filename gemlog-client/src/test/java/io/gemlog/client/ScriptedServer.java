@@ -19,6 +19,7 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
@@ -129,6 +130,10 @@ final class ScriptedServer {
           yield new Hello(hello.protocolVersion(), "test", Role.SERVER, id, 1, CLOCK_MILLIS, "");
         }
         case Ping _ -> new Pong(view.getIndex());
+        case Relay _ -> {
+          connection.close();
+          yield null;
+        }
         case FetchView fetch -> {
           following = fetch.follow();
           yield new ViewUpdate(view.getDeltaAfter(fetch.afterIndex()));

@@ -12,6 +12,7 @@ import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
@@ -82,6 +83,10 @@ public final class DataServer implements Node {
 
   EventLoop getLoop() {
     return node.loop();
+  }
+
+  Network getNetwork() {
+    return node.network();
   }
 
   ViewTracker getViews() {

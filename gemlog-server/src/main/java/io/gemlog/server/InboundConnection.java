@@ -4,6 +4,7 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.replication.Replicator;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -28,7 +29,7 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   private void closeIfUnidentified() {
-    if (delegate == null) {
+    if (delegate == null || (delegate instanceof ClientRelay relay && !relay.isOpen())) {
       connection.close();
     }
   }
@@ -39,6 +40,8 @@ final class InboundConnection implements ConnectionHandler {
       delegate.onMessage(message);
     } else if (message instanceof Hello hello) {
       onHello(hello);
+    } else if (message instanceof Relay relay) {
+      delegate = new ClientRelay(server, connection, relay.target());
     } else {
       refuse("expected Hello, but got " + message.getClass().getSimpleName());
     }

@@ -28,6 +28,7 @@ public final class MessageCodec {
     registerType(4, SessionMessage.Pong.class, SessionMessage.Pong::readFrom);
     registerType(5, SessionMessage.FetchView.class, SessionMessage.FetchView::readFrom);
     registerType(6, SessionMessage.ViewUpdate.class, SessionMessage.ViewUpdate::readFrom);
+    registerType(7, SessionMessage.Relay.class, SessionMessage.Relay::readFrom);
     registerType(16, ClientMessage.Write.class, ClientMessage.Write::readFrom);
     registerType(17, ClientMessage.WriteResult.class, ClientMessage.WriteResult::readFrom);
     registerType(18, ClientMessage.Read.class, ClientMessage.Read::readFrom);

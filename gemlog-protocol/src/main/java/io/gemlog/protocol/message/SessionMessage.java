@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -75,6 +76,21 @@ public sealed interface SessionMessage extends Message {
 
     static Goodbye readFrom(ByteReader reader) {
       return new Goodbye(reader.readString());
+    }
+  }
+
+  /**
+   * Precedes a client's {@link Hello}, and asks the receiver to pass the whole connection on to the
+   * data server at {@code target}, which the client cannot reach itself.
+   */
+  record Relay(Address target) implements SessionMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      target.writeTo(writer);
+    }
+
+    static Relay readFrom(ByteReader reader) {
+      return new Relay(Address.readFrom(reader));
     }
   }
 
