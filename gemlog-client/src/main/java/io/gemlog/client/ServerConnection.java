@@ -233,7 +233,8 @@ final class ServerConnection implements ConnectionHandler {
 
   @Override
   public void onClose(boolean refused, String reason) {
-    fail(reason, /* permanent= */ false);
+    // A relay that cannot reach the server adds nothing to what is known.
+    fail(relayed && failure != null ? failure : reason, /* permanent= */ false);
   }
 
   /** Pings a quiet server, and closes a connection that is silent, congested or unused. */
