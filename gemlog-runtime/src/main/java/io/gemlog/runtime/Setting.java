@@ -38,6 +38,11 @@ public record Setting<T>(
     return new Setting<>(name, defaultValue, description, text -> text);
   }
 
+  /** Declares a switch that is off by default. Its flag needs no value. */
+  public static Setting<Boolean> ofBoolean(String name, String description) {
+    return new Setting<>(name, "false", description, Setting::parseBoolean);
+  }
+
   /** Declares a positive integer. */
   public static Setting<Integer> ofCount(
       String name, @Nullable String defaultValue, String description) {
@@ -57,6 +62,11 @@ public record Setting<T>(
 
   public String getEnvironmentVariable() {
     return "GEMLOG_" + name.toUpperCase(Locale.ROOT).replace('-', '_');
+  }
+
+  private static boolean parseBoolean(String text) {
+    checkArgument(text.equals("true") || text.equals("false"), "expected true or false");
+    return text.equals("true");
   }
 
   private static int parseCount(String text) {

@@ -1,0 +1,110 @@
+package io.gemlog.runtime.security;
+
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's certificate and token keys. A daemon thread reloads changed files every second, so
+ * callers fetch a context for each connection and the keys for each token. Any thread may call it.
+ */
+public final class NodeCredentials implements AutoCloseable {
+  private record Contexts(SslContext acceptor, SslContext connector, SslContext http) {}
+
+  private final String clusterId;
+  private final Reloadable<Contexts> contexts;
+  private final Reloadable<TokenKeys> tokenKeys;
+  private final ScheduledExecutorService reloader;
+
+  private NodeCredentials(Settings settings) throws IOException {
+    String id = settings.get(NodeSettings.CLUSTER_ID);
+    Path certificateFile = Path.of(settings.get(SecuritySettings.TLS_CERTIFICATE_FILE));
+    Path keyFile = Path.of(settings.get(SecuritySettings.TLS_KEY_FILE));
+    Path caFile = Path.of(settings.get(SecuritySettings.TLS_CA_FILE));
+    Path tokenKeyFile = Path.of(settings.get(SecuritySettings.TOKEN_KEY_FILE));
+    clusterId = id;
+    contexts =
+        new Reloadable<>(
+            List.of(certificateFile, keyFile, caFile),
+            () -> loadContexts(id, certificateFile, keyFile, caFile));
+    tokenKeys = new Reloadable<>(List.of(tokenKeyFile), () -> TokenKeys.readFrom(tokenKeyFile));
+    reloader = Executors.newSingleThreadScheduledExecutor(NodeCredentials::createThread);
+    for (Reloadable<?> value : List.of(contexts, tokenKeys)) {
+      reloader.scheduleWithFixedDelay(value::reloadIfChanged, 1, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Returns the credentials that {@link SecuritySettings} name, or null if they name none. */
+  public static @Nullable NodeCredentials load(Settings settings) throws IOException {
+    return SecuritySettings.hasCredentials(settings) ? new NodeCredentials(settings) : null;
+  }
+
+  private static Contexts loadContexts(
+      String clusterId, Path certificateFile, Path keyFile, Path caFile) throws IOException {
+    X509Certificate certificate = TlsContexts.readCertificates(certificateFile).get(0);
+    if (!TlsContexts.hasOrganizationalUnit(certificate, clusterId)) {
+      throw new IOException(
+          "certificate file=%s has subject=\"%s\", which lacks OU=%s, the cluster id"
+              .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
+    }
+    return new Contexts(
+        TlsContexts.createAcceptorContext(certificateFile, keyFile, caFile),
+        TlsContexts.createConnectorContext(certificateFile, keyFile, caFile),
+        TlsContexts.createHttpContext(certificateFile, keyFile));
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "credential-reloader");
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  /** Returns the context of the binary protocol's listener. */
+  public SslContext getAcceptorContext() {
+    return contexts.get().acceptor();
+  }
+
+  /** Returns the context for connections to other nodes. */
+  public SslContext getConnectorContext() {
+    return contexts.get().connector();
+  }
+
+  /** Returns the context of the HTTP listener. */
+  public SslContext getHttpContext() {
+    return contexts.get().http();
+  }
+
+  /** Returns the current keys, which are a new object after each change of the file. */
+  public TokenKeys getTokenKeys() {
+    return tokenKeys.get();
+  }
+
+  /**
+   * Returns whether the other side of a completed handshake is a node of this cluster. The
+   * handshake has verified the chain; the subject excludes other certificates of a shared CA.
+   */
+  public boolean isNode(SSLSession session) {
+    try {
+      return session.getPeerCertificates()[0] instanceof X509Certificate certificate
+          && TlsContexts.hasOrganizationalUnit(certificate, clusterId);
+    } catch (SSLPeerUnverifiedException noCertificate) {
+      return false;
+    }
+  }
+
+  /** Stops reloading. */
+  @Override
+  public void close() {
+    reloader.shutdownNow();
+  }
+}

@@ -1,0 +1,113 @@
+package io.gemlog.runtime.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds TLS 1.3 contexts from PEM files. They use BoringSSL if netty-tcnative is on the class
+ * path, and the JDK otherwise. A connecting side always verifies the host name.
+ */
+public final class TlsContexts {
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private TlsContexts() {}
+
+  /** Returns a client's context, which trusts {@code caFile}, or else the JVM's trust store. */
+  public static SslContext createClientContext(@Nullable Path caFile) throws IOException {
+    SslContextBuilder builder = startClientBuilder();
+    if (caFile != null) {
+      builder.trustManager(readCertificates(caFile));
+    }
+    return builder.protocols(PROTOCOL).build();
+  }
+
+  /** Returns a listener's context that asks for no certificate, since a browser would prompt. */
+  static SslContext createHttpContext(Path certificateFile, Path keyFile) throws IOException {
+    return buildContext(
+        certificateFile,
+        keyFile,
+        () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()));
+  }
+
+  /** Returns a listener's context that accepts nodes with a certificate and clients without. */
+  static SslContext createAcceptorContext(Path certificateFile, Path keyFile, Path caFile)
+      throws IOException {
+    List<X509Certificate> authorities = readCertificates(caFile);
+    return buildContext(
+        certificateFile,
+        keyFile,
+        () ->
+            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                .trustManager(authorities)
+                .clientAuth(ClientAuth.OPTIONAL));
+  }
+
+  /** Returns the context with which a node connects to another. */
+  static SslContext createConnectorContext(Path certificateFile, Path keyFile, Path caFile)
+      throws IOException {
+    List<X509Certificate> authorities = readCertificates(caFile);
+    return buildContext(
+        certificateFile,
+        keyFile,
+        () ->
+            startClientBuilder()
+                .keyManager(certificateFile.toFile(), keyFile.toFile())
+                .trustManager(authorities));
+  }
+
+  private static SslContextBuilder startClientBuilder() {
+    return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+  }
+
+  private static SslContext buildContext(
+      Path certificateFile, Path keyFile, Supplier<SslContextBuilder> builder) throws IOException {
+    try {
+      return builder.get().protocols(PROTOCOL).build();
+    } catch (IllegalArgumentException | SSLException e) {
+      throw new IOException(
+          "certificate file=%s and key file=%s are not a PEM chain and its PKCS#8 key: %s"
+              .formatted(certificateFile, keyFile, e.getMessage()),
+          e);
+    }
+  }
+
+  static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new CertificateException("the file is empty");
+      }
+      return certificates;
+    } catch (CertificateException e) {
+      throw new IOException("file=" + file + " holds no PEM certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns whether the subject of {@code certificate} includes {@code OU=unit}. */
+  static boolean hasOrganizationalUnit(X509Certificate certificate, String unit) {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .anyMatch(name -> name.getType().equals("OU") && name.getValue().equals(unit));
+    } catch (InvalidNameException e) {
+      return false;
+    }
+  }
+}
