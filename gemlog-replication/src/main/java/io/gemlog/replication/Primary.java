@@ -39,6 +39,8 @@ public final class Primary implements ReplicaRole {
   private @Nullable WriteQueue writes;
 
   private long reportedSequence;
+  private boolean waitingForLease;
+  private boolean closed;
 
   Primary(ReplicationContext context, Replica replica, boolean afterColdRecovery) {
     this.context = context;
@@ -57,7 +59,26 @@ public final class Primary implements ReplicaRole {
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
+    waitOutReadLease();
     advanceCommit();
+  }
+
+  /** The previous primary may still answer reads on a confirmation that this server gave it. */
+  private void waitOutReadLease() {
+    long leaseNanos = context.settings().readLeaseNanos();
+    waitingForLease = leaseNanos > 0;
+    if (waitingForLease) {
+      context
+          .loop()
+          .schedule(
+              leaseNanos,
+              () -> {
+                waitingForLease = false;
+                if (!closed) {
+                  advanceCommit();
+                }
+              });
+    }
   }
 
   /** Returns whether this is still the primary, and its storage shows everything ever committed. */
@@ -140,7 +161,7 @@ public final class Primary implements ReplicaRole {
   private void advanceCommit() {
     long target = isSealed() ? epochStartSequence : replicaSet.getReplicatedSequence();
     // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
-    if (target < epochStartSequence) {
+    if (target < epochStartSequence || waitingForLease) {
       return;
     }
     while (storage.getCommitSequence() < target) {
@@ -201,6 +222,7 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void close() {
+    closed = true;
     replicaSet.close();
     if (writes != null) {
       writes.interruptWrites();

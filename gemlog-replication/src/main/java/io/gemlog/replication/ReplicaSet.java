@@ -140,15 +140,18 @@ final class ReplicaSet implements FloorRecorder.Client {
     return round;
   }
 
-  private static long confirmRound(
+  private long confirmRound(
       @Nullable Peer peer, long neededRound, long currentRound, long nowNanos) {
     if (peer == null) {
       return 0;
     }
-    if (peer.getConfirmedRound() < neededRound) {
+    long leaseNanos = context.settings().readLeaseNanos();
+    long ageNanos = peer.getConfirmationAgeNanos(nowNanos);
+    if (peer.getConfirmedRound() < neededRound && ageNanos >= leaseNanos / 2) {
       peer.requestConfirmation(currentRound, nowNanos);
     }
-    return peer.getConfirmedRound();
+    // A successor waits out the whole lease. The last tenth allows for its clock's rate.
+    return ageNanos < leaseNanos - leaseNanos / 10 ? currentRound : peer.getConfirmedRound();
   }
 
   void onAcknowledge(Peer sender, Acknowledge acknowledge) {

@@ -14,6 +14,7 @@ public record ReplicationSettings(
     long soleStallTimeoutNanos,
     long quarantineNanos,
     long handoffDelayNanos,
+    long readLeaseNanos,
     long deduplicationHorizonMillis,
     int minReplicas,
     long maxPendingBytes,
@@ -53,6 +54,18 @@ public record ReplicationSettings(
           "handoff-delay",
           "3s",
           "Time for which a configuration must be stable before a planned change of primary.");
+
+  /**
+   * Saves a read its round trip to the backups. It is off because it makes reads depend on clock
+   * rates, and adds its length to every failover. Turn it on where read latency matters more than
+   * both. See journal/read-confirmation.md.
+   */
+  public static final Setting<Long> READ_LEASE =
+      Setting.ofNanos(
+          "read-lease",
+          "0ms",
+          "Time for which a confirmation also covers later reads; the same on all servers. Above 0, it delays each failover, and reads can be stale if clock rates differ by 10%.");
+
   public static final Setting<Long> DEDUPLICATION_HORIZON =
       Setting.ofNanos(
           "deduplication-horizon",
@@ -84,6 +97,7 @@ public record ReplicationSettings(
           SOLE_STALL_TIMEOUT,
           QUARANTINE_TIME,
           HANDOFF_DELAY,
+          READ_LEASE,
           DEDUPLICATION_HORIZON,
           MIN_REPLICAS,
           MAX_PENDING_BYTES,
@@ -98,6 +112,7 @@ public record ReplicationSettings(
         settings.get(SOLE_STALL_TIMEOUT),
         settings.get(QUARANTINE_TIME),
         settings.get(HANDOFF_DELAY),
+        settings.get(READ_LEASE),
         TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
         settings.get(MIN_REPLICAS),
         settings.get(MAX_PENDING_BYTES),

@@ -26,22 +26,25 @@ class FailureDetectionTest {
   private final SimulatedNetwork network = simulation.getNetwork();
   private final SimulatedMachine clientMachine = simulation.addMachine("client");
   private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new Topology(
-              3,
-              3,
-              1,
-              Delay.ofMicros(50, 500),
-              Delay.ofMicros(200, 1_000),
-              1 << 20,
-              Settings.DEFAULTS.with(StorageSettings.WAL_SEGMENT_SIZE, "64KiB"),
-              Settings.DEFAULTS));
+      new SimulatedCluster(simulation, createTopology(Settings.DEFAULTS));
   private GemlogClient client;
   private ClusterNode primary;
   private ClusterNode backup;
   private long initialVersion;
   private long lastEntryNumber;
+
+  /** Returns three servers with one shard, on a fast network and fast disks. */
+  static Topology createTopology(Settings serverSettings) {
+    return new Topology(
+        3,
+        3,
+        1,
+        Delay.ofMicros(50, 500),
+        Delay.ofMicros(200, 1_000),
+        1 << 20,
+        serverSettings.with(StorageSettings.WAL_SEGMENT_SIZE, "64KiB"),
+        Settings.DEFAULTS);
+  }
 
   @BeforeEach
   void startCluster() {

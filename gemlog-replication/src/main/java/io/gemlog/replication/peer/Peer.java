@@ -44,7 +44,9 @@ public final class Peer {
   private long viewIndex;
   private long requestedRound;
   private long requestNanos;
+  private long watchedNanos;
   private long confirmedRound;
+  private long confirmedRequestNanos;
   private long answeredRound;
   private long lastStreamId;
 
@@ -100,6 +102,11 @@ public final class Peer {
     return confirmedRound;
   }
 
+  /** Returns how long ago the confirmed round was requested. */
+  public long getConfirmationAgeNanos(long nowNanos) {
+    return confirmedRound == 0 ? Long.MAX_VALUE : nowNanos - confirmedRequestNanos;
+  }
+
   /** Asks for a confirmation of {@code round}, unless one is outstanding: reads batch meanwhile. */
   public void requestConfirmation(long round, long nowNanos) {
     if (confirmedRound == requestedRound) {
@@ -126,7 +133,7 @@ public final class Peer {
 
   void startWatching(long nowNanos, boolean passive) {
     health.startWatching(nowNanos);
-    requestNanos = nowNanos;
+    watchedNanos = nowNanos;
     nextDialNanos = passive ? nowNanos + PASSIVE_DELAY_NANOS : nowNanos;
     maintainLinks(nowNanos);
   }
@@ -136,7 +143,7 @@ public final class Peer {
     PeerStatus previous = status;
     boolean linkStuck =
         confirmedRound < requestedRound
-            && nowNanos - requestNanos >= settings.soleStallTimeoutNanos();
+            && nowNanos - Math.max(requestNanos, watchedNanos) >= settings.soleStallTimeoutNanos();
     status = linkStuck ? PeerStatus.FAILED : health.getStatus(nowNanos);
     if (status.isAtLeast(PeerStatus.SUSPECTED)) {
       backoff.recordFailing(nowNanos);
@@ -234,7 +241,10 @@ public final class Peer {
         send(new Confirmation(answeredRound));
       }
       case Confirmation confirmation -> {
-        confirmedRound = Math.max(confirmedRound, confirmation.round());
+        if (confirmation.round() > confirmedRound) {
+          confirmedRound = confirmation.round();
+          confirmedRequestNanos = requestNanos;
+        }
         peers.getListener().onConfirmation();
       }
       default -> peers.getListener().onMessage(this, message);
