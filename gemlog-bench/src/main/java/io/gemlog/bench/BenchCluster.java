@@ -50,10 +50,16 @@ public final class BenchCluster implements AutoCloseable {
    */
   public static BenchCluster startTemporary(
       Workload.Cluster shape, Path parentDirectory, @Nullable String coreList) throws IOException {
+    return startTemporary(shape, parentDirectory, coreList, new LaunchOptions());
+  }
+
+  /** Starts such a cluster with {@code options}, to which it adds the pinning. */
+  public static BenchCluster startTemporary(
+      Workload.Cluster shape, Path parentDirectory, @Nullable String coreList, LaunchOptions options) throws IOException {
     CoreAssignment cores =
         CoreAssignment.reserveCores(shape.servers() * shape.coresPerServer(), coreList);
     try {
-      TemporaryCluster temporary = startPinned(shape, parentDirectory, cores.getServerCores());
+      TemporaryCluster temporary = startPinned(shape, parentDirectory, cores.getServerCores(), options);
       LocalCluster cluster = temporary.getCluster();
       return new BenchCluster(cluster.getBootstrapAddresses(), cluster, temporary, cores);
     } catch (IOException | RuntimeException e) {
@@ -67,8 +73,12 @@ public final class BenchCluster implements AutoCloseable {
    */
   public static TemporaryCluster startPinned(
       Workload.Cluster shape, Path parentDirectory, List<Integer> serverCores) throws IOException {
+    return startPinned(shape, parentDirectory, serverCores, new LaunchOptions());
+  }
+
+  private static TemporaryCluster startPinned(
+      Workload.Cluster shape, Path parentDirectory, List<Integer> serverCores, LaunchOptions options) throws IOException {
     ClusterLayout layout = ClusterLayout.onFreePorts(shape.servers(), shape.controllers());
-    LaunchOptions options = new LaunchOptions();
     if (!serverCores.isEmpty()) {
       options.pinServers(serverCores, shape.coresPerServer());
     }

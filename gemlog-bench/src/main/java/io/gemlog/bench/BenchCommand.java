@@ -6,6 +6,8 @@ import static io.gemlog.protocol.Checks.checkState;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gemlog.bench.driver.GemlogDriver;
+import io.gemlog.bench.failure.FailureBenchmark;
+import io.gemlog.bench.failure.FailureReport;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.load.RateSearch;
 import io.gemlog.bench.result.HostFacts;
@@ -60,7 +62,7 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "WORKLOAD",
       description =
           "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation, a"
-              + " workload file, or editing traces (.json, .json.gz or a directory of them).")
+              + " workload file, or editing traces (.json, .json.gz or a directory of them). Or: failure SCENARIO [WORKLOAD].")
   private List<String> arguments = new ArrayList<>();
 
   @Mixin private BenchOptions options = new BenchOptions();
@@ -76,6 +78,9 @@ public final class BenchCommand implements Callable<Integer> {
           String.valueOf(output));
       if (options.merge) {
         return mergeResults();
+      }
+      if (arguments.getFirst().equals("failure")) {
+        return runFailure();
       }
       List<Path> paths = arguments.stream().map(Path::of).toList();
       if (paths.stream().allMatch(BenchCommand::holdsTraces)) {
@@ -99,6 +104,30 @@ public final class BenchCommand implements Callable<Integer> {
       reports.add(Report.readFrom(Path.of(file)));
     }
     return printReport(Report.merge(reports), null);
+  }
+
+  private int runFailure() throws IOException, InterruptedException {
+    checkArgument(arguments.size() <= 3, "expected failure SCENARIO [WORKLOAD], not %s", arguments);
+    checkArgument(
+        !clientOptions.hasExplicitCluster() && !options.search && options.outputFile == null,
+        "a failure starts its own cluster: --bootstrap, --directory, --search and --output do not apply");
+    checkArgument(options.runCount > 0, "--repeat=%d is not positive", options.runCount);
+    checkArgument(options.dataMib > 0, "--data-mib=%d is not positive", options.dataMib);
+    FailureReport report =
+        new FailureBenchmark(
+                arguments.size() > 1 ? arguments.get(1) : "",
+                arguments.size() > 2 ? arguments.get(2) : "fleet",
+                options.getWorkloadOverrides(),
+                new FailureBenchmark.Options(
+                    options.runCount,
+                    options.seed,
+                    (long) options.dataMib << 20,
+                    options.temporaryDirectory,
+                    options.serverCores,
+                    options.logDirectory))
+            .runScenario(this::printProgress);
+    command.commandLine().getOut().println(options.json ? report.toJson() : report.toText());
+    return report.hasViolations() ? 1 : 0;
   }
 
   private int replayTraces(List<Path> paths) throws IOException, InterruptedException {

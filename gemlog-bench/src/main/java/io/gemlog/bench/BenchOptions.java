@@ -81,6 +81,21 @@ final class BenchOptions {
       description = "Where a temporary cluster keeps its data. Default: java.io.tmpdir.")
   Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--repeat", paramLabel = "N", description = "Runs of a failure. Default: 1.")
+  int runCount = 1;
+
+  @Option(
+      names = "--data-mib",
+      paramLabel = "N",
+      description = "What a server copies in the failures rejoin and server-loss. Default: 5120.")
+  int dataMib = 5120;
+
+  @Option(
+      names = "--log-directory",
+      paramLabel = "DIR",
+      description = "Keep the nodes' logs of each run of a failure there.")
+  @Nullable Path logDirectory;
+
   /** Returns {@code --set} together with the options that stand for a workload key. */
   Map<String, String> getWorkloadOverrides() {
     Map<String, String> values = new LinkedHashMap<>(overrides);

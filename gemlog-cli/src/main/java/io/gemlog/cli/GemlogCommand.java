@@ -3,6 +3,7 @@ package io.gemlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.bench.BenchCommand;
+import io.gemlog.bench.failure.FaultInjector;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -34,7 +35,8 @@ public final class GemlogCommand {
           "delete",
           "list",
           "admin",
-          "bench");
+          "bench",
+ FaultInjector.SERVER_COMMAND);
 
   @Option(
       names = {"-h", "--help"},
@@ -53,7 +55,7 @@ public final class GemlogCommand {
   }
 
   public static void main(String[] arguments) {
-    boolean node = arguments.length > 0 && List.of("server", "controller").contains(arguments[0]);
+    boolean node = arguments.length > 0 && List.of("server", "controller", FaultInjector.SERVER_COMMAND).contains(arguments[0]);
     System.setProperty(
         "org.slf4j.simpleLogger.defaultLogLevel",
         System.getenv().getOrDefault("GEMLOG_LOG_LEVEL", node ? "info" : "error"));
@@ -103,6 +105,7 @@ public final class GemlogCommand {
       case "list" -> new ListCommand();
       case "admin" -> new AdminCommand();
       case "bench" -> new BenchCommand();
+      case FaultInjector.SERVER_COMMAND -> NodeCommand.createBenchServerCommand();
       default -> throw new IllegalArgumentException("unknown subcommand=" + name);
     };
   }

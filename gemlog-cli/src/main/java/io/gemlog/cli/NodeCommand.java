@@ -1,5 +1,6 @@
 package io.gemlog.cli;
 
+import io.gemlog.bench.failure.FaultInjector;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.controller.Controller;
@@ -48,6 +49,19 @@ final class NodeCommand extends Subcommand {
   static CommandLine createServerCommand() {
     return new NodeCommand(Role.SERVER, DataServer.SETTINGS, DataServer::start)
         .createCommandLine("Run one data server in the foreground.");
+  }
+
+  static CommandLine createBenchServerCommand() {
+    Node.Factory factory =
+        context ->
+            DataServer.start(
+                FaultInjector.wrapContext(
+                    context, context.settings().get(NodeProcess.DATA_DIRECTORY)));
+    CommandLine commandLine =
+        new NodeCommand(Role.SERVER, DataServer.SETTINGS, factory)
+            .createCommandLine("Run one data server into which a benchmark injects faults.");
+    commandLine.getCommandSpec().usageMessage().hidden(true);
+    return commandLine;
   }
 
   static CommandLine createControllerCommand() {

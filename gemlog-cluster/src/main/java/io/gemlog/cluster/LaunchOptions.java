@@ -53,7 +53,14 @@ public final class LaunchOptions {
   private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
   private final Map<NodeId, Map<String, String>> environments = new HashMap<>();
   private final Map<NodeId, List<Integer>> cores = new HashMap<>();
+  private String serverCommand = Role.SERVER.toString();
   private boolean detached;
+
+  /** Runs data servers with another subcommand, which must accept the flags of {@code server}. */
+  public synchronized LaunchOptions setServerCommand(String name) {
+    serverCommand = name;
+    return this;
+  }
 
   /** Passes {@code --name=value} to every node of {@code role}. */
   public synchronized LaunchOptions putSetting(Role role, String name, String value) {
@@ -115,7 +122,7 @@ public final class LaunchOptions {
     command.add(marker);
     command.addAll(getJvmOptions(id.role()));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(MAIN_CLASS, id.role().toString()));
+    command.addAll(List.of(MAIN_CLASS, id.role() == Role.SERVER ? serverCommand : id.role().toString()));
     Map<String, String> flags = new TreeMap<>(nodeSettings);
     flags.putAll(settings.getOrDefault(id.role(), Map.of()));
     flags.forEach((name, value) -> command.add("--" + name + "=" + value));

@@ -7,20 +7,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs asynchronous tasks with a limit on their concurrency, and stops at the first failure. */
-final class TaskWindow {
+public final class TaskWindow {
   private final String description;
   private final int size;
   private final Semaphore permits;
   private volatile @Nullable Throwable failure;
 
-  TaskWindow(String description, int size) {
+  public TaskWindow(String description, int size) {
     this.description = description;
     this.size = size;
     permits = new Semaphore(size);
   }
 
   /** Blocks until there is room for a task that takes up {@code weight} of the window. */
-  void startTask(int weight, Supplier<CompletableFuture<?>> task) throws InterruptedException {
+  public void startTask(int weight, Supplier<CompletableFuture<?>> task) throws InterruptedException {
     int permitCount = Math.clamp(weight, 1, size);
     permits.acquire(permitCount);
     checkNoFailure();
@@ -34,7 +34,7 @@ final class TaskWindow {
             });
   }
 
-  void waitUntilEmpty() throws InterruptedException {
+  public void waitUntilEmpty() throws InterruptedException {
     permits.acquire(size);
     permits.release(size);
     checkNoFailure();

@@ -1,0 +1,129 @@
+package io.gemlog.bench.failure;
+
+import io.gemlog.bench.failure.FaultFile.Field;
+import io.gemlog.bench.result.Latency;
+import io.gemlog.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Scenarios in which every process keeps running, but something is slow or overloaded. */
+final class Degradations {
+  private static final Duration LONG_STALL = Duration.ofSeconds(2);
+  private static final Duration LONG_STALL_PERIOD = Duration.ofSeconds(4);
+  private static final Duration SHORT_STALL = Duration.ofMillis(150);
+  private static final Duration SHORT_STALL_PERIOD = Duration.ofSeconds(2);
+  private static final Duration SYNC_DELAY = Duration.ofMillis(80);
+  private static final Duration PEAK_SEARCH_STEP = Duration.ofSeconds(3);
+  private static final double SUSTAINED_SHARE = 0.9;
+
+  private interface Fault {
+    void inject() throws IOException, InterruptedException;
+  }
+
+  private Degradations() {}
+
+  /** The fault phase is the first stall, and the later phase has all the others. */
+  static void stallDisk(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    run.expectRemoval(run.victim);
+    Fault stall = () -> stallDisks(List.of(run.victim), LONG_STALL);
+    repeatFault(LONG_STALL_PERIOD, LONG_STALL_PERIOD, stall);
+    run.beginNextPhase();
+    repeatFault(run.workload.duration(), LONG_STALL_PERIOD, stall);
+  }
+
+  /** The later phase is the second half of the time for which the disk is slow. */
+  static void slowDisk(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    run.expectRemoval(run.victim);
+    setFault(List.of(run.victim), Field.SYNC_DELAY_MILLIS, SYNC_DELAY.toMillis());
+    Thread.sleep(run.workload.duration().dividedBy(2));
+    run.beginNextPhase();
+    Thread.sleep(run.workload.duration().dividedBy(2));
+  }
+
+  static void stallDiskBriefly(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    repeatFault(
+        run.workload.duration(),
+        SHORT_STALL_PERIOD,
+        () -> stallDisks(List.of(run.victim), SHORT_STALL));
+  }
+
+  static void pauseServerBriefly(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    repeatFault(
+        run.workload.duration(),
+        SHORT_STALL_PERIOD,
+        () -> {
+          run.victim.pause();
+          Thread.sleep(SHORT_STALL);
+          run.victim.resume();
+        });
+  }
+
+  static void stallAllDisks(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    repeatFault(
+        run.workload.duration(), LONG_STALL_PERIOD, () -> stallDisks(run.getServers(), LONG_STALL));
+  }
+
+  static void dropDatagrams(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    setFault(run.getServers(), Field.DATAGRAM_LOSS_PERCENT, 1);
+    Thread.sleep(run.workload.duration());
+  }
+
+  /** Doubles the rate until the cluster falls behind, and then offers twice the peak. */
+  static void overloadCluster(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    double offeredRate = run.workload.rate();
+    double achievedRate;
+    do {
+      offeredRate *= 2;
+      run.generator.stopLoad();
+      run.generator.startLoad(offeredRate, Duration.ZERO);
+      achievedRate = run.generator.measure(PEAK_SEARCH_STEP).sumSeries().getRate(Latency.APPEND);
+    } while (achievedRate >= SUSTAINED_SHARE * offeredRate);
+    offeredRate = 2 * Math.max(achievedRate, offeredRate / 2);
+    run.putFigure(Figure.OFFERED_RATE, offeredRate);
+    run.restartPhase();
+    run.generator.startLoad(offeredRate, Duration.ZERO);
+    Thread.sleep(run.workload.duration());
+    double peakMib = 0;
+    for (LocalNode server : run.getServers()) {
+      peakMib = Math.max(peakMib, readPeakResidentMib(server.findProcess().orElseThrow()));
+    }
+    run.putFigure(Figure.PEAK_MEMORY, peakMib);
+  }
+
+  private static double readPeakResidentMib(ProcessHandle process) throws IOException {
+    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+        .filter(line -> line.startsWith("VmHWM:"))
+        .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")) / 1024)
+        .sum();
+  }
+
+  private static void repeatFault(Duration duration, Duration period, Fault fault)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    for (long offset = 0; offset < duration.toNanos(); offset += period.toNanos()) {
+      fault.inject();
+      Thread.sleep(period.plusNanos(startNanos + offset - System.nanoTime()));
+    }
+  }
+
+  private static void stallDisks(List<LocalNode> servers, Duration duration) throws IOException {
+    setFault(servers, Field.STALL_END_MILLIS, System.currentTimeMillis() + duration.toMillis());
+  }
+
+  private static void setFault(List<LocalNode> servers, Field field, long value)
+      throws IOException {
+    for (LocalNode server : servers) {
+      new FaultFile(server.getDataDirectory()).setValue(field, value);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.gemlog.bench.failure;
+
+import io.gemlog.bench.load.LoadGenerator;
+import io.gemlog.bench.result.Counter;
+import io.gemlog.bench.result.Interval;
+import io.gemlog.bench.result.Latency;
+import io.gemlog.bench.result.Measurement;
+import io.gemlog.bench.result.Metrics;
+import io.gemlog.bench.result.RunResult;
+import io.gemlog.bench.workload.Workload;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.LocalCluster;
+import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.NodeId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * One run of a {@link Scenario} under load, on one thread. It has three consecutive phases: a
+ * baseline, the fault, and an optional later phase, which is usually the recovery.
+ */
+final class FailureRun implements AutoCloseable {
+  static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A save that was due this long before a phase may still be waiting when the phase begins. */
+  private static final Duration PHASE_OVERLAP = Duration.ofMillis(100);
+
+  /** The figures of a run, and the descriptions of its first wrong answers and errors. */
+  record Result(Map<Figure, Double> figures, List<String> findings) {}
+
+  final LocalCluster cluster;
+  final Workload workload;
+  final LoadGenerator generator;
+  final GemlogClient client;
+  final AdminClient admin;
+  final long dataBytes;
+
+  /** The server to which a fault of one server happens. */
+  final LocalNode victim;
+
+  private final Metrics metrics;
+  private final MembershipMonitor monitor;
+  private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
+  private final List<Long> phaseStartNanos = new ArrayList<>();
+  private final List<Interval> phases = new ArrayList<>();
+
+  FailureRun(
+      LocalCluster cluster,
+      Workload workload,
+      LoadGenerator generator,
+      long dataBytes,
+      int victimId) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.generator = generator;
+    this.dataBytes = dataBytes;
+    victim = cluster.getServer(victimId);
+    metrics = generator.getMetrics();
+    client = GemlogClient.builder(cluster.getBootstrapAddresses()).build();
+    admin = AdminClient.connect(cluster.getControllerAddresses(), ADMIN_TIMEOUT);
+    monitor = new MembershipMonitor(admin);
+  }
+
+  List<LocalNode> getServers() {
+    return cluster.getNodes(NodeId.Role.SERVER);
+  }
+
+  /** Declares that removing {@code server} from its shards is no false removal. */
+  void expectRemoval(LocalNode server) {
+    monitor.expectRemoval(server.getId().number());
+  }
+
+  /** Warms up, measures the baseline, and returns at the moment to inject the fault. */
+  void beginFault() throws InterruptedException {
+    generator.warmUp(workload.rate(), workload.warmup());
+    metrics.collectInterval();
+    phaseStartNanos.add(System.nanoTime());
+    Thread.sleep(BASELINE_DURATION);
+    beginNextPhase();
+  }
+
+  void beginNextPhase() {
+    phases.add(metrics.collectInterval());
+    phaseStartNanos.add(System.nanoTime());
+  }
+
+  /** Discards what the current phase has measured so far. */
+  void restartPhase() {
+    metrics.collectInterval();
+    phaseStartNanos.set(phaseStartNanos.size() - 1, System.nanoTime());
+  }
+
+  /** Waits until every shard has three members, and records the time since the phase began. */
+  Duration waitForThreeCopies() throws IOException {
+    cluster.waitUntilHealthy(RECOVERY_TIMEOUT);
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - phaseStartNanos.getLast());
+    putFigure(Figure.THREE_COPIES_TIME, elapsed.toNanos() / 1e6);
+    return elapsed;
+  }
+
+  /** Waits until replicas and primaries have stopped moving. */
+  void waitUntilSettled() throws IOException {
+    cluster.waitUntilSettled(RECOVERY_TIMEOUT);
+  }
+
+  void putFigure(Figure figure, double value) {
+    figures.put(figure, value);
+  }
+
+  /** Stops the load and computes the figures, unless that has been done. */
+  void endLoad() throws InterruptedException {
+    if (phases.size() == phaseStartNanos.size()) {
+      return;
+    }
+    Thread.sleep(PHASE_OVERLAP);
+    generator.stopLoad();
+    phases.add(metrics.collectInterval());
+    putPhaseFigures(0, Figure.BASELINE_LONGEST_SAVE, Figure.BASELINE_P99);
+    putPhaseFigures(1, Figure.LONGEST_SAVE, Figure.FAULT_P99);
+    if (phases.size() > 2) {
+      putPhaseFigures(2, Figure.LONGEST_LATER_SAVE, Figure.LATER_P99);
+    }
+    putFigure(Figure.APPEND_RATE, phases.get(1).getRate(Latency.APPEND));
+    putFigure(
+        Figure.FAILED_SAVES,
+        sumCounter(Counter.REJECTED_APPENDS) + sumCounter(Counter.UNKNOWN_OUTCOMES));
+    putFigure(Figure.OTHER_ERRORS, sumCounter(Counter.OTHER_ERRORS));
+    putFigure(Figure.UNDER_REPLICATED, sumCounter(Counter.UNDER_REPLICATED_APPENDS));
+    putFigure(Figure.FALSE_REMOVALS, (double) monitor.getFalseRemovalCount());
+    long faultNanos = phaseStartNanos.get(1);
+    monitor.findRemovalNanos().stream()
+        .filter(nanos -> nanos > faultNanos)
+        .forEach(nanos -> putFigure(Figure.REMOVAL_TIME, (nanos - faultNanos) / 1e6));
+  }
+
+  /** Ends the run, and reads back everything that the load has written. */
+  Result verifyAnswers() throws InterruptedException {
+    endLoad();
+    RunResult result =
+        generator.verify(
+            new Measurement(workload.rate(), phases, metrics.collectInterval()), DELIVERY_TIMEOUT);
+    figures.merge(Figure.VIOLATIONS, (double) result.violationCount(), Double::sum);
+    return new Result(
+        figures, Stream.concat(result.violations().stream(), result.errors().stream()).toList());
+  }
+
+  private void putPhaseFigures(int phase, Figure longestSave, Figure p99) {
+    long overlapNanos = PHASE_OVERLAP.toNanos();
+    long endNanos =
+        phase + 1 < phaseStartNanos.size()
+            ? phaseStartNanos.get(phase + 1) - overlapNanos
+            : System.nanoTime();
+    Duration longest = metrics.getLongestSave(phaseStartNanos.get(phase) - overlapNanos, endNanos);
+    putFigure(longestSave, longest.toNanos() / 1e6);
+    putFigure(p99, phases.get(phase).getPercentileMillis(Latency.APPEND, 99));
+  }
+
+  private double sumCounter(Counter counter) {
+    return phases.stream().mapToDouble(phase -> (double) phase.getCount(counter)).sum();
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+    admin.close();
+    client.close();
+  }
+}

@@ -1,0 +1,39 @@
+package io.gemlog.bench.failure;
+
+/** What a failure benchmark reports. A scenario leaves out the figures that do not apply. */
+enum Figure {
+  LONGEST_SAVE("longestSaveMillis"),
+  LONGEST_LATER_SAVE("longestLaterSaveMillis"),
+  BASELINE_LONGEST_SAVE("baselineLongestSaveMillis"),
+  BASELINE_P99("baselineP99Millis"),
+  FAULT_P99("faultP99Millis"),
+  LATER_P99("laterP99Millis"),
+  REMOVAL_TIME("removalMillis"),
+  THREE_COPIES_TIME("threeCopiesMillis"),
+  COPY_RATE("copyMibPerSecond"),
+  COPIED_RATIO("copiedPerMissingByte"),
+  APPEND_RATE("appendsPerSecond"),
+  OFFERED_RATE("offeredAppendsPerSecond"),
+  PEAK_MEMORY("peakResidentMib"),
+  FAILED_SAVES("failedSaveCount"),
+  OTHER_ERRORS("otherErrorCount"),
+  UNDER_REPLICATED("underReplicatedCount"),
+  FALSE_REMOVALS("falseRemovalCount"),
+  VIOLATIONS("violationCount");
+
+  private final String key;
+
+  Figure(String key) {
+    this.key = key;
+  }
+
+  String getKey() {
+    return key;
+  }
+
+  double selectWorse(double first, double second) {
+    return this == COPY_RATE || this == APPEND_RATE || this == OFFERED_RATE
+        ? Math.min(first, second)
+        : Math.max(first, second);
+  }
+}

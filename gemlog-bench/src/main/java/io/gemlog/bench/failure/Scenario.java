@@ -1,0 +1,82 @@
+package io.gemlog.bench.failure;
+
+import io.gemlog.bench.workload.Workload;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** The failure benchmarks. Each changes some keys of the {@code fleet} workload. */
+@SuppressWarnings("ImmutableEnumChecker") // The scripts are method references.
+enum Scenario {
+  CRASH(ProcessFaults::crashServer, Map.of()),
+  PAUSE(ProcessFaults::pauseServer, Map.of()),
+  PAUSE_WITH_LEADER(ProcessFaults::pauseServerAndLeader, Map.of()),
+  MASS_RECONFIGURATION(ProcessFaults::crashServer, withServers(3, "cluster.shards", "15000")),
+  DISK_STALLS(Degradations::stallDisk, withDuration(30)),
+  SLOW_DISK(Degradations::slowDisk, withDuration(20)),
+  SHORT_STALLS(Degradations::stallDiskBriefly, withDuration(300)),
+  SHORT_PAUSES(Degradations::pauseServerBriefly, withDuration(300)),
+  SHARED_STALLS(Degradations::stallAllDisks, withDuration(300)),
+  PACKET_LOSS(Degradations::dropDatagrams, withDuration(300)),
+  OVERLOAD(Degradations::overloadCluster, withDuration(300)),
+  REJOIN(Repairs::rejoinServer, withServers(3, "durationSeconds", "130")),
+  SERVER_LOSS(Repairs::loseServer, withServers(4, "durationSeconds", "1")),
+  DRAIN(Repairs::drainServer, Map.of()),
+  ROLLING_RESTART(ProcessFaults::restartEachServer, Map.of()),
+  ADD_SERVERS(Repairs::addServers, Map.of()),
+  LARGE_RESTART(ProcessFaults::crashServer, withServers(3, "logs.count", "2000000")),
+  CLUSTER_CRASH(ProcessFaults::crashCluster, withServers(3, "logs.count", "2000000"));
+
+  /** Injects the faults of one run. It must call {@link FailureRun#beginFault}. */
+  interface Script {
+    void injectFaults(FailureRun run) throws IOException, InterruptedException;
+  }
+
+  private static final String DEFAULT_FAULT_SECONDS = "3";
+
+  private final Script script;
+  private final Map<String, String> workloadValues;
+
+  Scenario(Script script, Map<String, String> workloadValues) {
+    this.script = script;
+    this.workloadValues = workloadValues;
+  }
+
+  static Scenario parse(String name) {
+    return Arrays.stream(values())
+        .filter(scenario -> scenario.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "scenario=" + name + " is not one of " + Arrays.toString(values())));
+  }
+
+  Script getScript() {
+    return script;
+  }
+
+  /** The duration of the result is that of the fault. */
+  Workload loadWorkload(String nameOrPath, Map<String, String> overrides) throws IOException {
+    Map<String, String> values = new HashMap<>(workloadValues);
+    values.putIfAbsent("durationSeconds", DEFAULT_FAULT_SECONDS);
+    values.putAll(overrides);
+    return Workload.load(nameOrPath, values);
+  }
+
+  private static Map<String, String> withDuration(int seconds) {
+    return Map.of("durationSeconds", Integer.toString(seconds));
+  }
+
+  private static Map<String, String> withServers(int serverCount, String key, String value) {
+    return Map.of(
+        "cluster.servers", Integer.toString(serverCount), "cluster.coresPerServer", "2", key, value);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
