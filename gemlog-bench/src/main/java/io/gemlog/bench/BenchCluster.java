@@ -55,11 +55,16 @@ public final class BenchCluster implements AutoCloseable {
 
   /** Starts such a cluster with {@code options}, to which it adds the pinning. */
   public static BenchCluster startTemporary(
-      Workload.Cluster shape, Path parentDirectory, @Nullable String coreList, LaunchOptions options) throws IOException {
+      Workload.Cluster shape,
+      Path parentDirectory,
+      @Nullable String coreList,
+      LaunchOptions options)
+      throws IOException {
     CoreAssignment cores =
         CoreAssignment.reserveCores(shape.servers() * shape.coresPerServer(), coreList);
     try {
-      TemporaryCluster temporary = startPinned(shape, parentDirectory, cores.getServerCores(), options);
+      TemporaryCluster temporary =
+          startPinned(shape, parentDirectory, cores.getServerCores(), options);
       LocalCluster cluster = temporary.getCluster();
       return new BenchCluster(cluster.getBootstrapAddresses(), cluster, temporary, cores);
     } catch (IOException | RuntimeException e) {
@@ -77,7 +82,11 @@ public final class BenchCluster implements AutoCloseable {
   }
 
   private static TemporaryCluster startPinned(
-      Workload.Cluster shape, Path parentDirectory, List<Integer> serverCores, LaunchOptions options) throws IOException {
+      Workload.Cluster shape,
+      Path parentDirectory,
+      List<Integer> serverCores,
+      LaunchOptions options)
+      throws IOException {
     ClusterLayout layout = ClusterLayout.onFreePorts(shape.servers(), shape.controllers());
     if (!serverCores.isEmpty()) {
       options.pinServers(serverCores, shape.coresPerServer());

@@ -36,7 +36,7 @@ public final class GemlogCommand {
           "list",
           "admin",
           "bench",
- FaultInjector.SERVER_COMMAND);
+          FaultInjector.SERVER_COMMAND);
 
   @Option(
       names = {"-h", "--help"},
@@ -55,7 +55,9 @@ public final class GemlogCommand {
   }
 
   public static void main(String[] arguments) {
-    boolean node = arguments.length > 0 && List.of("server", "controller", FaultInjector.SERVER_COMMAND).contains(arguments[0]);
+    boolean node =
+        arguments.length > 0
+            && List.of("server", "controller", FaultInjector.SERVER_COMMAND).contains(arguments[0]);
     System.setProperty(
         "org.slf4j.simpleLogger.defaultLogLevel",
         System.getenv().getOrDefault("GEMLOG_LOG_LEVEL", node ? "info" : "error"));

@@ -122,7 +122,8 @@ public final class LaunchOptions {
     command.add(marker);
     command.addAll(getJvmOptions(id.role()));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(MAIN_CLASS, id.role() == Role.SERVER ? serverCommand : id.role().toString()));
+    command.addAll(
+        List.of(MAIN_CLASS, id.role() == Role.SERVER ? serverCommand : id.role().toString()));
     Map<String, String> flags = new TreeMap<>(nodeSettings);
     flags.putAll(settings.getOrDefault(id.role(), Map.of()));
     flags.forEach((name, value) -> command.add("--" + name + "=" + value));

@@ -69,8 +69,7 @@ final class BulkData {
 
   private static boolean matchesRound(LogSlice slice, long round) {
     return Arrays.deepEquals(
-        slice.entries().stream().map(Entry::data).toArray(),
-        createEntries(round).toArray());
+        slice.entries().stream().map(Entry::data).toArray(), createEntries(round).toArray());
   }
 
   private static String getLogName(long round) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** {@code gemlog bench failure}: runs a {@link Scenario}, each time on a new temporary cluster. */
 public final class FailureBenchmark {
   /**
+   * What the command line selects besides the scenario and the workload.
+   *
    * @param dataBytes what a server must copy in the scenarios that have bulk data
    * @param logDirectory where to keep the nodes' logs, or null to delete them with the cluster
    */

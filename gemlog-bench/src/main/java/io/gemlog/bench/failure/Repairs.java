@@ -41,7 +41,9 @@ final class Repairs {
     run.endLoad();
 
     LocalNode.killAll(
-        run.getServers().stream().filter(node -> !node.getId().equals(run.victim.getId())).toList());
+        run.getServers().stream()
+            .filter(node -> !node.getId().equals(run.victim.getId()))
+            .toList());
     run.putFigure(Figure.VIOLATIONS, (double) data.countMismatches());
   }
 

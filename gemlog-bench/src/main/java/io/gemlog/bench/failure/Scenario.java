@@ -72,7 +72,12 @@ enum Scenario {
 
   private static Map<String, String> withServers(int serverCount, String key, String value) {
     return Map.of(
-        "cluster.servers", Integer.toString(serverCount), "cluster.coresPerServer", "2", key, value);
+        "cluster.servers",
+        Integer.toString(serverCount),
+        "cluster.coresPerServer",
+        "2",
+        key,
+        value);
   }
 
   @Override

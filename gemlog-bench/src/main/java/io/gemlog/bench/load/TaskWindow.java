@@ -20,7 +20,8 @@ public final class TaskWindow {
   }
 
   /** Blocks until there is room for a task that takes up {@code weight} of the window. */
-  public void startTask(int weight, Supplier<CompletableFuture<?>> task) throws InterruptedException {
+  public void startTask(int weight, Supplier<CompletableFuture<?>> task)
+      throws InterruptedException {
     int permitCount = Math.clamp(weight, 1, size);
     permits.acquire(permitCount);
     checkNoFailure();
