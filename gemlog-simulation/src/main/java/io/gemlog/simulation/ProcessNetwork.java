@@ -55,7 +55,9 @@ final class ProcessNetwork implements Network {
     byte[] bytes = ByteWriter.encode(writer -> MessageCodec.writeMessage(message, writer));
     simulation.addToTrace(Arrays.hashCode(bytes));
     simulation.getNetwork().notifyObservers(machine, target, message);
-    simulation.getNetwork().sendDatagram(machine, target, address.port(), bytes);
+    if (!simulation.getNetwork().isDropped(machine, target, message)) {
+      simulation.getNetwork().sendDatagram(machine, target, address.port(), bytes);
+    }
   }
 
   @Nullable Function<Connection, ConnectionHandler> findAcceptor(int port) {

@@ -84,7 +84,9 @@ final class SimulatedConnection implements Connection {
     if (output.getSize() == 0) {
       machine.getProcess().getSockets().requestFlush(this);
     }
-    MessageCodec.writeMessage(message, output);
+    if (!network.isDropped(machine, peer.machine, message)) {
+      MessageCodec.writeMessage(message, output);
+    }
     network.notifyObservers(machine, peer.machine, message);
   }
 

@@ -18,6 +18,12 @@ public final class SimulatedNetwork {
     void onSend(SimulatedMachine source, SimulatedMachine target, Message message);
   }
 
+  /** Selects messages and datagrams that are lost, for a scripted fault schedule. */
+  @FunctionalInterface
+  public interface MessageFilter {
+    boolean isDropped(SimulatedMachine source, SimulatedMachine target, Message message);
+  }
+
   private static final Delay RETRANSMISSION_DELAY = Delay.ofMillis(0, 200);
 
   private static final class Link {
@@ -32,6 +38,7 @@ public final class SimulatedNetwork {
   private final List<MessageObserver> observers = new ArrayList<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private final List<Runnable> blockedDeliveries = new ArrayList<>();
+  private MessageFilter filter = (_, _, _) -> false;
   private Delay delay = Delay.ofMicros(50, 250);
   private int socketBufferBytes = 256 << 10;
   private double lossProbability;
@@ -44,6 +51,11 @@ public final class SimulatedNetwork {
 
   public void addObserver(MessageObserver observer) {
     observers.add(observer);
+  }
+
+  /** Replaces the filter. Observers still see the messages that it drops. */
+  public void setFilter(MessageFilter newFilter) {
+    filter = newFilter;
   }
 
   /** Sets the one-way delay of all links. Its spread reorders datagrams. */
@@ -123,6 +135,10 @@ public final class SimulatedNetwork {
 
   boolean isReachable(SimulatedMachine source, SimulatedMachine target) {
     return target.isPowered() && !getLink(source, target).cut;
+  }
+
+  boolean isDropped(SimulatedMachine source, SimulatedMachine target, Message message) {
+    return filter.isDropped(source, target, message);
   }
 
   void notifyObservers(SimulatedMachine source, SimulatedMachine target, Message message) {
