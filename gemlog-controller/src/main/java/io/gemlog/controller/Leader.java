@@ -200,8 +200,8 @@ final class Leader {
     publishControllers();
     placeShards();
     if (state.getView().getShardCount() > 0 && !planInFlight && liveness.isWarm()) {
-      submitPlan(
-          planner.planChanges(state.getView(), liveness::getAvailability, liveness::isRunning));
+      startPlanning(
+          planner.prepareChanges(state.getView(), liveness::getAvailability, liveness::isRunning));
     }
   }
 
@@ -213,13 +213,17 @@ final class Leader {
             : planner.prepareInitialPlacement(
                 view, state.getExpectedServerCount(), liveness::getAvailability);
     if (placement != null) {
-      planInFlight = true;
-      worker.execute(
-          () -> {
-            List<Assignment> plan = placement.get();
-            loop.execute(() -> submitPlan(plan));
-          });
+      startPlanning(placement);
     }
+  }
+
+  private void startPlanning(Supplier<List<Assignment>> task) {
+    planInFlight = true;
+    worker.execute(
+        () -> {
+          List<Assignment> plan = task.get();
+          loop.execute(() -> submitPlan(plan));
+        });
   }
 
   private void submitPlan(List<Assignment> plan) {

@@ -1,5 +1,7 @@
 package io.gemlog.controller.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.controller.state.Command.Assignment;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
@@ -9,8 +11,11 @@ import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,38 +23,38 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides the targets of shards, on the leader's event loop. It never changes members: primaries
- * move their shards towards the targets. What it remembers is advisory, and ends with the term.
+ * Decides the targets of shards. It never changes members: primaries move their shards towards the
+ * targets. What it remembers is advisory, and ends with the term.
+ *
+ * <p>The leader's event loop calls it. Planning takes time in proportion to the shard count, so it
+ * is returned as a task for a worker, of which at most one may be incomplete.
  */
 public final class Planner {
   private final int shardCount;
   private final int maxLearners;
+  private final Map<Integer, List<ShardLoad>> loadsByServer = new HashMap<>();
+
+  // Only tasks use these.
   private final RandomGenerator random;
   private final PrimaryBalancer primaries;
   private final Map<Integer, ReplicaPlanner.Replacement> replacements = new HashMap<>();
-  private final Map<Integer, List<ShardLoad>> loadsByServer = new HashMap<>();
 
   /** Creates a planner that starts no copy to a server that has {@code maxLearners} learners. */
   public Planner(int shardCount, int maxLearners, RandomGenerator random) {
     this.shardCount = shardCount;
     this.maxLearners = maxLearners;
-    this.random = random;
+    this.random = new SplittableRandom(random.nextLong());
     this.primaries = new PrimaryBalancer(shardCount);
   }
 
   /** Replaces the loads that a server last reported. */
   public void recordLoads(int serverId, List<ShardLoad> loads) {
-    List<ShardLoad> valid = loads.stream().filter(load -> load.shard() < shardCount).toList();
-    loadsByServer
-        .getOrDefault(serverId, List.of())
-        .forEach(load -> primaries.recordLoad(load.shard(), 0));
-    loadsByServer.put(serverId, valid);
-    valid.forEach(load -> primaries.recordLoad(load.shard(), load.recordsPerSecond()));
+    loadsByServer.put(serverId, loads.stream().filter(load -> load.shard() < shardCount).toList());
   }
 
   /**
    * Returns a task that computes the targets of every shard, or null while too few servers are
-   * available. The task may outlast an election timeout, and shares no state, so a worker runs it.
+   * available.
    */
   public @Nullable Supplier<List<Assignment>> prepareInitialPlacement(
       ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
@@ -64,23 +69,43 @@ public final class Planner {
   }
 
   /**
-   * Returns one round of changes. A shard without a running primary stays as it is, since nothing
-   * could be copied from it.
+   * Returns a task that computes one round of changes from a copy of the arguments. A shard without
+   * a running primary stays as it is, since nothing could be copied from it.
    *
    * @param isRunning whether a member is a live process
    */
-  public List<Assignment> planChanges(
+  public Supplier<List<Assignment>> prepareChanges(
       ClusterView view,
       Function<ServerInfo, Availability> availability,
       Predicate<Member> isRunning) {
-    Layout layout = new Layout(view, shardCount, availability);
+    ClusterView snapshot = view.copy();
+    Map<Integer, Availability> availabilities = new HashMap<>();
+    Set<Member> runningMembers = new HashSet<>();
+    for (ServerInfo server : view.getServers()) {
+      availabilities.put(server.id(), availability.apply(server));
+      if (isRunning.test(server.toMember())) {
+        runningMembers.add(server.toMember());
+      }
+    }
+    List<List<ShardLoad>> loads = List.copyOf(loadsByServer.values());
+    return () -> {
+      primaries.replaceLoads(loads);
+      Layout layout =
+          new Layout(
+              snapshot, shardCount, server -> requireNonNull(availabilities.get(server.id())));
+      return planChanges(snapshot, layout, runningMembers);
+    };
+  }
+
+  private List<Assignment> planChanges(
+      ClusterView view, Layout layout, Set<Member> runningMembers) {
     List<ShardConfiguration> serving = new ArrayList<>();
     List<ShardConfiguration> settled = new ArrayList<>();
     // A random start keeps shards that cannot improve from using up every round's work limit.
     int start = random.nextInt(shardCount);
     for (int offset = 0; offset < shardCount; offset++) {
       ShardConfiguration shard = view.getShard((start + offset) % shardCount);
-      if (isRunning.test(shard.getPrimary())) {
+      if (runningMembers.contains(shard.getPrimary())) {
         serving.add(shard);
         if (isSettled(shard, layout)) {
           settled.add(shard);

@@ -1,6 +1,8 @@
 package io.gemlog.controller.placement;
 
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.ShardLoad;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +29,15 @@ final class PrimaryBalancer {
     smoothedLoads = new double[shardCount];
   }
 
-  void recordLoad(int shard, long recordsPerSecond) {
-    reportedLoads[shard] = recordsPerSecond;
+  /** A shard that two servers report, as after a change of primary, gets the higher rate. */
+  void replaceLoads(List<List<ShardLoad>> loadsByServer) {
+    Arrays.fill(reportedLoads, 0);
+    for (List<ShardLoad> loads : loadsByServer) {
+      for (ShardLoad load : loads) {
+        reportedLoads[load.shard()] =
+            Math.max(reportedLoads[load.shard()], load.recordsPerSecond());
+      }
+    }
   }
 
   /** Reorders the targets of some of {@code shards}. Each call also advances the smoothing. */

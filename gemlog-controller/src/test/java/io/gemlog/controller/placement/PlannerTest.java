@@ -125,9 +125,20 @@ class PlannerTest {
     placeShards(3, 100, 1);
     addServers(4, 4);
     availabilities.put(1, Availability.EVICTED);
-    assertThat(planner.planChanges(view, this::getAvailability, _ -> false)).isEmpty();
+    assertThat(planner.prepareChanges(view, this::getAvailability, _ -> false).get()).isEmpty();
     assertThat(planRound().stream().filter(assignment -> assignment.targets().contains(4)))
         .hasSize(MAX_LEARNERS);
+  }
+
+  @Test
+  void plansFromTheStateAtWhichTheRoundWasPrepared() {
+    placeShards(4, 12, 1);
+    converge();
+    var round = planner.prepareChanges(view, this::getAvailability, _ -> true);
+    availabilities.put(1, Availability.EVICTED);
+    setShard(0, List.of(2), List.of(2));
+    assertThat(round.get()).isEmpty();
+    assertThat(planRound()).isNotEmpty();
   }
 
   @Test
@@ -205,7 +216,7 @@ class PlannerTest {
   }
 
   private List<Assignment> planRound() {
-    return planner.planChanges(view, this::getAvailability, _ -> true);
+    return planner.prepareChanges(view, this::getAvailability, _ -> true).get();
   }
 
   /** Applies plans until one is empty, and returns the number of replicas copied. */

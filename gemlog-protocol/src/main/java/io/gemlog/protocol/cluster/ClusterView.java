@@ -54,6 +54,17 @@ public final class ClusterView {
     return servers.values().stream().map(Versioned::value).toList();
   }
 
+  /** Returns a copy that later changes do not affect, and that another thread may own. */
+  public ClusterView copy() {
+    ClusterView copy = new ClusterView();
+    copy.servers.putAll(servers);
+    copy.shards = shards.clone();
+    copy.shardIndexes = shardIndexes.clone();
+    copy.controllers = controllers;
+    copy.index = index;
+    return copy;
+  }
+
   /** Applies {@code delta} and returns true, unless it is not newer or would leave a gap. */
   public boolean applyDelta(ClusterDelta delta) {
     if (delta.index() <= index || delta.afterIndex() > index) {
