@@ -65,6 +65,6 @@ final class AdminDescribeCommand extends LogCommand {
         ServerInfo.formatId(shard.getPrimary().serverId()),
         shard.getBackups().stream().map(Member::serverId).map(ServerInfo::formatId).toList(),
         shard.getLearners().stream().map(ServerInfo::formatId).toList(),
-        shard.sealed());
+        shard.isSealed());
   }
 }

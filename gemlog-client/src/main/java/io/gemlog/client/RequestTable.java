@@ -35,6 +35,8 @@ final class RequestTable {
       queue.handleResult(request, answer);
     } else if (source.equals(request.connection)) {
       queue.handleRefusal(request, refusal);
+    } else if (request instanceof WriteRequest write) {
+      write.handleAbandonedRefusal(source, refusal);
     }
   }
 

@@ -82,6 +82,8 @@ final class WriteQueue extends RequestQueue {
       WriteRequest write = nextToSend;
       nextToSend = writes.getNext(write);
       attemptCount++;
+      // The refusals of two attempts on one connection are indistinguishable.
+      write.inDoubt |= primary.equals(write.abandonedConnection);
       primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
     }
   }
@@ -106,7 +108,7 @@ final class WriteQueue extends RequestQueue {
     endAttempt(write);
     if (refusal.code() == RefusalCode.EXPIRED) {
       getPrimary().setClockMillis(refusal.value());
-      if (write.inDoubt) {
+      if (write.mayHaveEarlierEffect() && !write.awaitsAbandonedAttempt()) {
         write.abort(Reason.TIMEOUT, refusal.message());
         return;
       }
@@ -132,7 +134,7 @@ final class WriteQueue extends RequestQueue {
     for (WriteRequest write = writes.getFirst();
         write != null && attemptCount > 0;
         write = writes.getNext(write)) {
-      write.inDoubt |= write.connection != null;
+      write.abandonAttempt();
       endAttempt(write);
     }
     nextToSend = writes.getFirst();

@@ -8,8 +8,10 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.message.RefusalCode;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class WriteRequest extends Request {
 
   /** Whether an attempt other than the current one may have taken effect. It is never reset. */
   boolean inDoubt;
+
+  /** The former primary that has yet to answer an abandoned attempt, or null. */
+  @Nullable ServerConnection abandonedConnection;
 
   boolean applied;
 
@@ -97,8 +102,32 @@ final class WriteRequest extends Request {
     return sizeBytes;
   }
 
+  boolean mayHaveEarlierEffect() {
+    return inDoubt || abandonedConnection != null;
+  }
+
+  /** Stops waiting for the current attempt. Its refusal may still arrive and remove the doubt. */
+  void abandonAttempt() {
+    if (connection != null) {
+      inDoubt |= abandonedConnection != null || !connection.isReady();
+      abandonedConnection = connection;
+    }
+  }
+
+  /** Returns whether a refusal could still show that no earlier attempt took effect. */
+  boolean awaitsAbandonedAttempt() {
+    return !inDoubt && abandonedConnection != null && abandonedConnection.isReady();
+  }
+
+  void handleAbandonedRefusal(ServerConnection source, Refusal refusal) {
+    if (source.equals(abandonedConnection)) {
+      inDoubt |= refusal.code() == RefusalCode.INTERRUPTED;
+      abandonedConnection = null;
+    }
+  }
+
   Write createAttempt(long oldestRetainedId, long clockMillis) {
-    if (!inDoubt) {
+    if (!mayHaveEarlierEffect()) {
       createdMillis = clockMillis;
     }
     return new Write(
@@ -135,7 +164,7 @@ final class WriteRequest extends Request {
 
   @Override
   void abort(Reason reason, String message) {
-    boolean mayHaveEffect = inDoubt || connection != null;
+    boolean mayHaveEffect = mayHaveEarlierEffect() || connection != null;
     release();
     reportFailure(
         mayHaveEffect

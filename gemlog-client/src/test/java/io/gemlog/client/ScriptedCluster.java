@@ -10,6 +10,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -65,7 +66,9 @@ final class ScriptedCluster {
     List<ShardConfiguration> shards =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(
-                shard -> new ShardConfiguration(shard, index, index, members, List.of(), false))
+                shard ->
+                    new ShardConfiguration(
+                        shard, index, index, members, List.of(), RecoveryPoint.NONE))
             .toList();
     return new ClusterDelta(0, index, SHARD_COUNT, List.of(), infos, shards);
   }

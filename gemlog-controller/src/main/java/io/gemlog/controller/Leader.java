@@ -29,6 +29,7 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
@@ -109,6 +110,7 @@ final class Leader {
           commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));
         }
       }
+      case ShardAlerts alerts -> liveness.recordAlerts(alerts);
       case RaiseFloors request -> submitRequest(request, connection);
       default -> {}
     }

@@ -3,14 +3,18 @@ package io.gemlog.controller;
 import io.gemlog.controller.placement.Availability;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.ServerDetails;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +37,14 @@ final class Liveness {
   private record Contact(
       long incarnation, long reportNanos, long healthyNanos, @Nullable Connection connection) {}
 
+  private record ReceivedAlerts(long receivedNanos, ShardAlerts alerts) {}
+
   private final EventLoop loop;
   private final ClusterState state;
   private final long repairDelayNanos;
   private final long startNanos;
   private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Map<Integer, ReceivedAlerts> alertsByServerId = new TreeMap<>();
 
   Liveness(EventLoop loop, ClusterState state, long repairDelayNanos) {
     this.loop = loop;
@@ -53,6 +60,21 @@ final class Liveness {
     long healthyNanos = report.quarantined() ? getHealthyNanos(serverId) : nowNanos;
     contacts.put(
         serverId, new Contact(report.sender().incarnation(), nowNanos, healthyNanos, connection));
+  }
+
+  void recordAlerts(ShardAlerts alerts) {
+    alertsByServerId.put(
+        alerts.sender().serverId(), new ReceivedAlerts(loop.getNanoTime(), alerts));
+  }
+
+  /** Returns the alerts that running servers are still repeating. */
+  List<BlockedShard> getAlerts() {
+    return alertsByServerId.values().stream()
+        .filter(received -> loop.getNanoTime() - received.receivedNanos() < REPORT_TIMEOUT_NANOS)
+        .map(ReceivedAlerts::alerts)
+        .filter(alerts -> isRunning(alerts.sender()))
+        .flatMap(alerts -> alerts.shards().stream())
+        .toList();
   }
 
   void recordDisconnect(int serverId, Connection connection) {

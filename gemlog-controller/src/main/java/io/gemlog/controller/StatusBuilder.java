@@ -40,6 +40,7 @@ final class StatusBuilder {
 
   ClusterStatus buildStatus(List<ControllerStatus> controllers) {
     IntStream.range(0, view.getShardCount()).mapToObj(view::getShard).forEach(this::addShard);
+    blocked.addAll(liveness.getAlerts());
     degraded.sort(Comparator.comparingInt(DegradedShard::runningMemberCount));
     return new ClusterStatus(
         view.getIndex(),

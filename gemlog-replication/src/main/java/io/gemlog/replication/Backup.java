@@ -35,7 +35,10 @@ final class Backup implements ReplicaRole {
 
   @Override
   public void onMessage(Peer sender, ShardMessage message) {
-    follower.onMessage(sender, message);
+    // By acknowledging nothing, it has the primary remove it.
+    if (!(replica.getConfiguration().isSealed() && replica.hasExcludedChanges())) {
+      follower.onMessage(sender, message);
+    }
   }
 
   @Override

@@ -49,6 +49,8 @@ final class MembershipPolicy {
     }
     if (replicaSet.hasLearners()) {
       addLearners();
+    } else if (replica.getConfiguration().isSealed() && replica.hasExcludedChanges()) {
+      handOffToCopy();
     } else {
       moveToTargets();
     }
@@ -104,6 +106,15 @@ final class MembershipPolicy {
     }
   }
 
+  /** A replica that was salvaged during a transfer cannot serve, but a copy of it can. */
+  private void handOffToCopy() {
+    if (!replicaSet.getBackups().isEmpty()) {
+      replica.propose(
+          replica.getConfiguration().members().reversed(),
+          "the primary holds changes beyond the sealed end");
+    }
+  }
+
   private void moveToTargets() {
     ShardConfiguration configuration = replica.getConfiguration();
     List<Integer> targets = configuration.targets();
@@ -120,6 +131,7 @@ final class MembershipPolicy {
       replica.propose(retained, "every target is a member");
     } else if (!preferred
         && successor != null
+        && replicaSet.getBackups().stream().allMatch(OutboundStream::hasAcknowledged)
         && stableNanos >= context.settings().handoffDelayNanos()) {
       List<Member> members =
           Stream.concat(

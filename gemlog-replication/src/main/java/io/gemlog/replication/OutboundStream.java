@@ -84,7 +84,7 @@ final class OutboundStream {
             configuration.epoch(),
             streamId,
             storage.getPosition(sentCommitSequence)));
-    if (!configuration.sealed()) {
+    if (!configuration.isSealed()) {
       for (long sequence = sentCommitSequence + 1;
           sequence <= storage.getLastSequence();
           sequence++) {

@@ -50,7 +50,7 @@ public final class Primary implements ReplicaRole {
     this.soleWritesAllowedNanos =
         afterColdRecovery ? context.loop().getNanoTime() + REJOIN_WAIT_NANOS : 0;
     if (isSealed()) {
-      this.epochStartSequence = storage.getCommitSequence();
+      this.epochStartSequence = replica.getConfiguration().recovery().tail().sequence();
     } else {
       this.epochStartSequence = storage.getLastSequence() + 1;
       storage.appendRecord(new ShardRecord(epoch, epochStartSequence, null, Change.NONE));
@@ -143,7 +143,7 @@ public final class Primary implements ReplicaRole {
   }
 
   private boolean isSealed() {
-    return replica.getConfiguration().sealed();
+    return replica.getConfiguration().isSealed();
   }
 
   private ShardRecord replicateRecord(@Nullable Receipt receipt, Change change) {
@@ -159,7 +159,13 @@ public final class Primary implements ReplicaRole {
   }
 
   private void advanceCommit() {
-    long target = isSealed() ? epochStartSequence : replicaSet.getReplicatedSequence();
+    if (isSealed() && replica.hasExcludedChanges()) {
+      return;
+    }
+    long target =
+        isSealed()
+            ? Math.min(storage.getDurableSequence(), storage.getCommitSequence())
+            : replicaSet.getReplicatedSequence();
     // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
     if (target < epochStartSequence || waitingForLease) {
       return;

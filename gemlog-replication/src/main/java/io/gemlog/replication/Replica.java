@@ -1,7 +1,10 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryPoint;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.Peer;
@@ -31,7 +34,8 @@ final class Replica {
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
     this.context = context;
     this.storage = storage;
-    this.configuration = new ShardConfiguration(shard, 0, 0, List.of(), List.of(), false);
+    this.configuration =
+        new ShardConfiguration(shard, 0, 0, List.of(), List.of(), RecoveryPoint.NONE);
     this.follower = new Follower(context, this);
     this.damageRepair = new DamageRepair(context, this);
   }
@@ -65,8 +69,60 @@ final class Replica {
     return undecidedProposal;
   }
 
+  Position getCommitPosition() {
+    return storage.getPosition(storage.getCommitSequence());
+  }
+
+  /** Returns the durable tail, which in a sealed shard includes no uncommitted record. */
   Position getDurablePosition() {
-    return storage.getPosition(Math.max(storage.getDurableSequence(), storage.getCommitSequence()));
+    return configuration.isSealed() || storage.getDurableSequence() < storage.getCommitSequence()
+        ? getCommitPosition()
+        : storage.getPosition(storage.getDurableSequence());
+  }
+
+  /**
+   * Returns whether the storage shows committed changes that the latest recovery left out. Such a
+   * replica must not answer reads or join a stream, since it would differ from the others.
+   */
+  boolean hasExcludedChanges() {
+    ShardStorage.Transfer transfer = storage.getTransfer();
+    return configuration
+        .recovery()
+        .excludesPosition(transfer == null ? getCommitPosition() : transfer.snapshot().position());
+  }
+
+  /** Returns whether a salvage could extend the sealed shard from this replica. */
+  private boolean extendsSealedShard() {
+    return configuration.isSealed()
+        && configuration.recovery().excludesPosition(getCommitPosition());
+  }
+
+  /** Returns whether this target can join only after dropping its storage. */
+  boolean needsReset() {
+    return role instanceof Retired
+        && configuration.targets().contains(context.self().serverId())
+        && !extendsSealedShard();
+  }
+
+  /** Returns what this replica needs from an operator, or null. */
+  @Nullable BlockedShard findAlert() {
+    String server = ServerInfo.formatId(context.self().serverId());
+    if (extendsSealedShard()) {
+      return new BlockedShard(
+          getShard(),
+          "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
+              .formatted(
+                  server, storage.getCommitSequence(), configuration.recovery().tail().sequence()),
+          "gemlog admin salvage " + getShard());
+    }
+    if (configuration.members().contains(context.self()) && damageRepair.isStalled()) {
+      return new BlockedShard(
+          getShard(),
+          ("data on %s failed its checksum, and no server has supplied a copy: start the servers that held the shard, or stop %s and give up its disk")
+              .formatted(server, server),
+          "gemlog admin declare-lost " + server);
+    }
+    return null;
   }
 
   /**
@@ -106,6 +162,7 @@ final class Replica {
     context.proposals().markDecided(getShard());
     if (next.epoch() != previous.epoch()) {
       follower = new Follower(context, this);
+      commitSealedRecords();
     }
     Class<? extends ReplicaRole> roleType = selectRoleType();
     if (roleType.isInstance(role) && next.epoch() == previous.epoch()) {
@@ -117,11 +174,24 @@ final class Replica {
     }
   }
 
+  /** A restart may have moved the commit point back from the end of a sealed shard. */
+  private void commitSealedRecords() {
+    Position tail = configuration.recovery().tail();
+    if (configuration.isSealed() && holdsPosition(tail)) {
+      while (storage.getCommitSequence() < tail.sequence()) {
+        LOGGER.debug("Committing a record of the sealed shard={} again", getShard());
+        storage.commitNextRecord();
+      }
+    }
+  }
+
   private Class<? extends ReplicaRole> selectRoleType() {
     Member self = context.self();
     Member member = configuration.findMember(self.serverId());
     if (member == null) {
-      return configuration.targets().contains(self.serverId()) ? Learner.class : Retired.class;
+      return configuration.targets().contains(self.serverId()) && !hasExcludedChanges()
+          ? Learner.class
+          : Retired.class;
     }
     if (!member.equals(self)) {
       return RestartedMember.class;
@@ -199,7 +269,7 @@ final class Replica {
   /** Returns whether the shard is at full strength without this replica. */
   boolean isRedundant() {
     return role instanceof Retired
-        && !configuration.sealed()
+        && !configuration.isSealed()
         && configuration.getLearners().isEmpty()
         && configuration.members().stream()
             .allMatch(member -> context.view().getServer(member.serverId()).isCurrent(member));

@@ -191,7 +191,7 @@ final class ReplicaSet implements FloorRecorder.Client {
   void onTick() {
     ShardStorage storage = replica.getStorage();
     long expectedSequence =
-        replica.getConfiguration().sealed()
+        replica.getConfiguration().isSealed()
             ? storage.getCommitSequence()
             : storage.getDurableSequence();
     long intervalNanos = context.settings().getHeartbeatIntervalNanos();

@@ -1,12 +1,14 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import io.gemlog.protocol.message.ControlMessage.ShardVersion;
 import io.gemlog.protocol.message.Message;
@@ -37,6 +39,7 @@ import io.gemlog.storage.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -109,10 +112,12 @@ public final class Replicator {
     if (replica == null) {
       return new ReplicaStatus(request.requestId(), context.self(), Position.ZERO, Position.ZERO);
     }
-    Position commitPosition =
-        replica.getStorage().getPosition(replica.getStorage().getCommitSequence());
+
     return new ReplicaStatus(
-        request.requestId(), context.self(), commitPosition, replica.getDurablePosition());
+        request.requestId(),
+        context.self(),
+        replica.getCommitPosition(),
+        replica.getDurablePosition());
   }
 
   /** Adopts a connection on which another server has sent {@code hello}. */
@@ -184,7 +189,10 @@ public final class Replicator {
     context.transfers().onTick(nowNanos);
     if (nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
       sendReport(nowNanos);
-      replicas.removeIf(this::dropIfRedundant);
+      sendAlerts();
+      for (Replica replica : List.copyOf(replicas)) {
+        dropIfUnusable(replica);
+      }
     }
   }
 
@@ -217,25 +225,56 @@ public final class Replicator {
                 loads));
   }
 
-  private boolean dropIfRedundant(Replica replica) {
-    if (!replica.isRedundant()) {
-      return false;
+  private void sendAlerts() {
+    List<BlockedShard> alerts =
+        replicas.stream().map(Replica::findAlert).filter(Objects::nonNull).toList();
+    if (!alerts.isEmpty()) {
+      context.controllers().send(new ShardAlerts(context.self(), alerts));
     }
-    LOGGER.debug("Dropping shard={}, which is at full strength elsewhere", replica.getShard());
+  }
+
+  private void dropIfUnusable(Replica replica) {
+    int shard = replica.getShard();
+    if (replica.isRedundant()) {
+      LOGGER.debug("Dropping shard={}, which is at full strength elsewhere", shard);
+      dropReplica(replica);
+    } else if (replica.needsReset()) {
+      LOGGER.warn(
+          "Dropping shard={}, which holds changes that {} left out",
+          shard,
+          replica.getConfiguration().recovery());
+      dropReplica(replica);
+      replicasByShard
+          .computeIfAbsent(shard, this::createReplica)
+          .install(replica.getConfiguration());
+    }
+  }
+
+  private void dropReplica(Replica replica) {
     replica.close();
+    replicas.remove(replica);
     replicasByShard.remove(replica.getShard());
     storage.dropShard(replica.getShard());
-    return true;
+  }
+
+  /** Returns the storage of {@code replica}, unless the shard has continued on another history. */
+  private static @Nullable ShardStorage findSource(@Nullable Replica replica) {
+    boolean diverged =
+        replica != null
+            && replica.getRole() instanceof Retired
+            && !replica.getConfiguration().isSealed()
+            && replica.hasExcludedChanges();
+    return replica == null || diverged ? null : replica.getStorage();
   }
 
   private void onShardMessage(Peer sender, ShardMessage message) {
     Replica replica = replicasByShard.get(message.shard());
-    ShardStorage shardStorage = replica == null ? null : replica.getStorage();
+
     switch (message) {
-      case FetchSnapshot fetch -> TransferSource.answerFetch(sender, fetch, shardStorage);
+      case FetchSnapshot fetch -> TransferSource.answerFetch(sender, fetch, findSource(replica));
       case FetchChanges fetch ->
           TransferSource.answerFetch(
-              sender, fetch, shardStorage, context.settings().transferPageBytes());
+              sender, fetch, findSource(replica), context.settings().transferPageBytes());
       case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
       case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
       default -> {
@@ -285,7 +324,7 @@ public final class Replicator {
     @Override
     public void onShardDamaged(int shard) {
       LOGGER.warn(
-          "Stored data of shard={} failed its checksum, and will be repaired from another member",
+          "Stored data of shard={} failed its checksum, and will be repaired from another replica",
           shard);
     }
   }

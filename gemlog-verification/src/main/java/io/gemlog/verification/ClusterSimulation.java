@@ -100,7 +100,7 @@ public final class ClusterSimulation {
   private void markSealedLogs() {
     for (LogHistory log : workload.getLogs()) {
       ShardConfiguration shard = cluster.getMonitor().getShardOf(log.getName());
-      if (shard.sealed() && budget.isStranded(shard.shard())) {
+      if (shard.isSealed() && budget.isStranded(shard.shard())) {
         log.markSealed();
       }
     }
@@ -110,7 +110,7 @@ public final class ClusterSimulation {
     CheckedClient client =
         workload.createClient(simulation.addMachine("auditor").startProcess(), FINAL_TIMEOUT);
     for (LogHistory log : workload.getLogs()) {
-      if (!cluster.getMonitor().getShardOf(log.getName()).sealed()) {
+      if (!cluster.getMonitor().getShardOf(log.getName()).isSealed()) {
         checkSuccess(client.append(log, 1, 1, ANY_ENTRY_NUMBER), log);
       }
       checkSuccess(client.read(log, 1, Integer.MAX_VALUE), log);

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.codec.ByteReader;
@@ -118,20 +119,35 @@ public final class ClusterState {
 
   /** Publishes the next version of a shard, and records {@code reason} in the history. */
   void publishMembers(
+      ShardConfiguration current, List<Member> members, Position floor, String reason) {
+    long epoch = current.epoch() + (members.getFirst().equals(current.getPrimary()) ? 0 : 1);
+    publishVersion(current, epoch, members, floor, current.recovery(), reason);
+  }
+
+  /** Begins an epoch in which {@code member} continues alone from {@code tail}. */
+  void publishRecovery(
+      ShardConfiguration current, Member member, Position tail, boolean sealed, String reason) {
+    long epoch = current.epoch() + 1;
+    publishVersion(
+        current, epoch, List.of(member), tail, new RecoveryPoint(epoch, tail, sealed), reason);
+  }
+
+  private void publishVersion(
       ShardConfiguration current,
+      long epoch,
       List<Member> members,
       Position floor,
-      boolean sealed,
+      RecoveryPoint recovery,
       String reason) {
     int shard = current.shard();
     long version = current.version() + 1;
-    long epoch = current.epoch() + (members.getFirst().equals(current.getPrimary()) ? 0 : 1);
     if (members.equals(current.members())) {
       shards.get(shard).raiseFloor(floor);
     } else {
       shards.set(shard, new ShardDetails(version, floor));
     }
-    publishShard(new ShardConfiguration(shard, version, epoch, members, current.targets(), sealed));
+    publishShard(
+        new ShardConfiguration(shard, version, epoch, members, current.targets(), recovery));
     if (history.size() == MAX_HISTORY_LENGTH) {
       history.removeFirst();
     }

@@ -3,6 +3,7 @@ package io.gemlog.controller.state;
 import io.gemlog.controller.raft.ReplicatedState;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -112,7 +113,7 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
               current.epoch(),
               current.members(),
               assignment.targets(),
-              current.sealed()));
+              current.recovery()));
     }
   }
 
@@ -128,7 +129,8 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
         return;
       }
       configurations.add(
-          new ShardConfiguration(assignment.shard(), 1, 1, members, assignment.targets(), false));
+          new ShardConfiguration(
+              assignment.shard(), 1, 1, members, assignment.targets(), RecoveryPoint.NONE));
     }
     state.publishInitialShards(configurations);
   }

@@ -100,6 +100,17 @@ public final class OperatorRules {
     return member != null && state.hasDiskOf(member);
   }
 
+  /** Returns whether a replica that an earlier salvage did not reach has committed more. */
+  private static boolean extendsSealedShard(
+      ClusterState state, ShardConfiguration current, Salvage request) {
+    return current.isSealed()
+        && request.replicas().stream()
+            .anyMatch(
+                replica ->
+                    state.isReady(replica.server())
+                        && current.recovery().excludesPosition(replica.commitPosition()));
+  }
+
   static AdminResult salvageShard(ClusterState state, Salvage request) {
     ShardConfiguration current = state.findShard(request.shard());
     if (current == null || current.version() != request.expectedVersion()) {
@@ -107,7 +118,7 @@ public final class OperatorRules {
           "shard=%d is no longer at version=%d: check its status"
               .formatted(request.shard(), request.expectedVersion()));
     }
-    if (findSalvageReason(state, current) == null) {
+    if (findSalvageReason(state, current) == null && !extendsSealedShard(state, current, request)) {
       return AdminResult.ofRefusal(
           ("shard=%d needs no salvage while one of members=%s may recover it: start them, or"
                   + " declare their disks lost")
@@ -126,7 +137,7 @@ public final class OperatorRules {
         current.members().size() == 1
             ? details.floorExact && longest.durablePosition().compareTo(details.floor) >= 0
             : replicas.stream().anyMatch(replica -> isTrustedMember(state, current, replica));
-    boolean reopens = complete && !current.sealed();
+    boolean reopens = complete && !current.isSealed();
     ReplicaStatus chosen =
         reopens
             ? longest
@@ -138,7 +149,7 @@ public final class OperatorRules {
     String outcome =
         "%s from %s at sequence=%d"
             .formatted(reopens ? "reopened" : "sealed", chosen.server(), floor.sequence());
-    state.publishMembers(current, List.of(chosen.server()), floor, !reopens, "salvage: " + outcome);
+    state.publishRecovery(current, chosen.server(), floor, !reopens, "salvage: " + outcome);
     return AdminResult.ofDone("shard=" + current.shard() + " is " + outcome);
   }
 }

@@ -27,7 +27,8 @@ final class ShardRules {
     if (proposal.coldRecovery()) {
       String refusal = findColdRecoveryRefusal(state, current, proposer, proposal);
       if (refusal == null) {
-        acceptProposal(state, current, proposal);
+        state.publishRecovery(
+            current, proposer, proposal.durablePosition(), current.isSealed(), proposal.reason());
       } else {
         state.getShardDetails(current.shard()).refusal = refusal;
       }
@@ -40,7 +41,6 @@ final class ShardRules {
             current,
             current.members(),
             Position.ZERO,
-            current.sealed(),
             "rejected, since " + violation + ": " + proposal.reason());
       }
     }
@@ -49,7 +49,7 @@ final class ShardRules {
   private static void acceptProposal(
       ClusterState state, ShardConfiguration current, Proposal proposal) {
     Position floor = proposal.members().size() == 1 ? proposal.durablePosition() : Position.ZERO;
-    state.publishMembers(current, proposal.members(), floor, current.sealed(), proposal.reason());
+    state.publishMembers(current, proposal.members(), floor, proposal.reason());
   }
 
   /** Returns why a running member may not propose {@code members}, or null. */

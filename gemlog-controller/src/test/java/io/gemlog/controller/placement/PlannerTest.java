@@ -7,6 +7,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -204,7 +205,12 @@ class PlannerTest {
   private static ShardConfiguration createShard(
       int shard, List<Integer> members, List<Integer> targets) {
     return new ShardConfiguration(
-        shard, 1, 1, members.stream().map(id -> new Member(id, 1)).toList(), targets, false);
+        shard,
+        1,
+        1,
+        members.stream().map(id -> new Member(id, 1)).toList(),
+        targets,
+        RecoveryPoint.NONE);
   }
 
   private void setShard(int shard, List<Integer> members, List<Integer> targets) {

@@ -108,16 +108,16 @@ public record ClusterStatus(
   }
 
   /**
-   * A shard that no member can recover.
+   * A shard that its members cannot recover, or cannot bring to full strength.
    *
    * @param command the operator command that gives up on the missing data
    */
   public record BlockedShard(int shard, String reason, String command) {
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeString(reason).writeString(command);
     }
 
-    static BlockedShard readFrom(ByteReader reader) {
+    public static BlockedShard readFrom(ByteReader reader) {
       return new BlockedShard(reader.readVarInt(), reader.readString(), reader.readString());
     }
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch rises whenever the primary changes, by server or by incarnation
  * @param members the primary, then the backups
  * @param targets the ids of the servers on which placement wants the shard, preferred primary first
- * @param sealed whether a salvage has closed the shard to writes
+ * @param recovery the latest cold recovery or salvage
  */
 public record ShardConfiguration(
     int shard,
@@ -20,7 +20,11 @@ public record ShardConfiguration(
     long epoch,
     List<Member> members,
     List<Integer> targets,
-    boolean sealed) {
+    RecoveryPoint recovery) {
+  /** Returns whether a salvage has closed the shard to writes. */
+  public boolean isSealed() {
+    return recovery.sealed();
+  }
 
   public Member getPrimary() {
     return members.get(0);
@@ -54,7 +58,7 @@ public record ShardConfiguration(
     writer.writeVarLong(shard).writeVarLong(version).writeVarLong(epoch);
     writer.writeList(members, Member::writeTo);
     writer.writeList(targets, (serverId, output) -> output.writeVarLong(serverId));
-    writer.writeBoolean(sealed);
+    recovery.writeTo(writer);
   }
 
   public static ShardConfiguration readFrom(ByteReader reader) {
@@ -64,6 +68,6 @@ public record ShardConfiguration(
         reader.readVarLong(),
         List.copyOf(reader.readList(Member::readFrom)),
         List.copyOf(reader.readList(ByteReader::readVarInt)),
-        reader.readBoolean());
+        RecoveryPoint.readFrom(reader));
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
@@ -114,6 +115,19 @@ public sealed interface ControlMessage extends Message {
           reader.readBoolean(),
           reader.readList(ShardVersion::readFrom),
           reader.readList(ShardLoad::readFrom));
+    }
+  }
+
+  /** The shards on which {@code sender} needs an operator. It accompanies each {@link Report}. */
+  record ShardAlerts(Member sender, List<BlockedShard> shards) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      sender.writeTo(writer);
+      writer.writeList(shards, BlockedShard::writeTo);
+    }
+
+    static ShardAlerts readFrom(ByteReader reader) {
+      return new ShardAlerts(Member.readFrom(reader), reader.readList(BlockedShard::readFrom));
     }
   }
 

@@ -63,6 +63,7 @@ public final class MessageCodec {
     registerType(83, ControlMessage.Propose.class, ControlMessage.Propose::readFrom);
     registerType(84, ControlMessage.RaiseFloors.class, ControlMessage.RaiseFloors::readFrom);
     registerType(85, ControlMessage.FloorsRaised.class, ControlMessage.FloorsRaised::readFrom);
+    registerType(95, ControlMessage.ShardAlerts.class, ControlMessage.ShardAlerts::readFrom);
     registerType(
         112, ControllerMessage.RaftEnvelope.class, ControllerMessage.RaftEnvelope::readFrom);
     registerType(113, ControllerMessage.Probe.class, ControllerMessage.Probe::readFrom);

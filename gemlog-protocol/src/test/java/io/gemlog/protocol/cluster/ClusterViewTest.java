@@ -25,7 +25,9 @@ final class ClusterViewTest {
         List.of(ADDRESS),
         List.of(server),
         shards
-            .mapToObj(shard -> new ShardConfiguration(shard, index, 1, members, List.of(), false))
+            .mapToObj(
+                shard ->
+                    new ShardConfiguration(shard, index, 1, members, List.of(), RecoveryPoint.NONE))
             .toList());
   }
 

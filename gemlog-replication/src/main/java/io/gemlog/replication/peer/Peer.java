@@ -138,6 +138,12 @@ public final class Peer {
     maintainLinks(nowNanos);
   }
 
+  /** Forgets the status, which nothing keeps current while the peer is not watched, and dials. */
+  void dialUnwatched(long nowNanos) {
+    status = PeerStatus.HEALTHY;
+    maintainLinks(nowNanos);
+  }
+
   /** Recomputes the status, and returns whether it changed. */
   boolean updateStatus(long nowNanos, ReplicationSettings settings) {
     PeerStatus previous = status;

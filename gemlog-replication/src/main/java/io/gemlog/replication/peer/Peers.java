@@ -154,6 +154,20 @@ public final class Peers {
     previous.forEach(Peer::disconnect);
   }
 
+  /** Dials a peer that is not watched, for a few requests. Watched peers are dialed anyway. */
+  public void openTemporaryLink(Peer peer) {
+    if (!watchedPeers.contains(peer)) {
+      peer.dialUnwatched(node.loop().getNanoTime());
+    }
+  }
+
+  /** Undoes {@link #openTemporaryLink}. */
+  public void closeTemporaryLink(Peer peer) {
+    if (!watchedPeers.contains(peer)) {
+      peer.disconnect();
+    }
+  }
+
   /** Delivers the messages that waited for the view. Call it last after a view change. */
   public void deliverHeldMessages() {
     blockedLinks.removeIf(link -> !link.deliverHeldMessages());
