@@ -118,7 +118,7 @@ final class Replica {
     if (configuration.members().contains(context.self()) && damageRepair.isStalled()) {
       return new BlockedShard(
           getShard(),
-          ("data on %s failed its checksum, and no server has supplied a copy: start the servers that held the shard, or stop %s and give up its disk")
+          ("data on %s failed its checksum, and no server has supplied a copy: start the servers that held the shard, or stop %s for good to give up its disk")
               .formatted(server, server),
           "gemlog admin declare-lost " + server);
     }

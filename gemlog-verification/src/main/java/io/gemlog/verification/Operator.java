@@ -7,10 +7,13 @@ import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.fault.LossBudget;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -25,9 +28,15 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration STOP_DETECTION_TIME = Duration.ofSeconds(5);
+
+  /** How long the servers get to repair damage before the operator gives up a disk. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
+
   /** Runs until every shard has three running members and every controller votes. */
   void waitForConvergence() {
     long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+    long repairDeadlineNanos = simulation.getNowNanos() + REPAIR_TIMEOUT.toNanos();
     String obstacle = "";
     while (simulation.getNowNanos() < deadlineNanos) {
       simulation.runFor(POLL_INTERVAL);
@@ -39,7 +48,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
         obstacle =
             "controllers=%s blockedShards=%s"
                 .formatted(status.controllers(), status.blockedShards());
-        runCommands(status);
+        runCommands(status, simulation.getNowNanos() >= repairDeadlineNanos);
       } catch (CompletionException e) {
         obstacle = String.valueOf(e.getMessage()).replace('\n', ' ');
         recoverControllers(obstacle);
@@ -60,7 +69,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
             .allMatch(role -> role == ControllerRole.LEADER || role == ControllerRole.FOLLOWER);
   }
 
-  private void runCommands(ClusterStatus status) {
+  private void runCommands(ClusterStatus status, boolean repairTimedOut) {
     for (ServerStatus server : status.servers()) {
       if (server.drainState() != DrainState.ACTIVE) {
         awaitResult(cluster.getAdmin().undrain(server.info().id()));
@@ -71,13 +80,40 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
       return;
     }
     for (BlockedShard blocked : status.blockedShards()) {
-      CONVERGENCE.check(
-          budget.permitsSalvage(blocked.shard()) && blocked.command().contains("salvage"),
-          "a shard with an intact member needs an operator: %s",
-          blocked);
-      LOGGER.debug(
-          "Salvaged a shard: {}", awaitResult(cluster.getAdmin().salvage(blocked.shard())));
+      if (blocked.reason().contains("failed its checksum")) {
+        if (repairTimedOut) {
+          replaceDamagedDisk(blocked);
+          return;
+        }
+      } else {
+        CONVERGENCE.check(
+            budget.permitsSalvage(blocked.shard()) && blocked.command().contains("salvage"),
+            "a shard with an intact member needs an operator: %s",
+            blocked);
+        LOGGER.debug(
+            "Salvaged a shard: {}", awaitResult(cluster.getAdmin().salvage(blocked.shard())));
+      }
     }
+  }
+
+  /** Only a bit that was flipped in the last copy justifies this. */
+  private void replaceDamagedDisk(BlockedShard blocked) {
+    List<Member> members = cluster.getMonitor().getView().getShard(blocked.shard()).members();
+    ClusterNode server = cluster.getServer(members.getFirst().serverId());
+    CONVERGENCE.check(
+        members.size() == 1
+            && server.isCorrupted()
+            && blocked.command().endsWith("declare-lost " + server),
+        "damage remains although members=%s: %s",
+        members,
+        blocked);
+    server.setDowntime(CONVERGENCE_TIMEOUT);
+    server.getMachine().losePower();
+    simulation.runFor(STOP_DETECTION_TIME);
+    LOGGER.debug(
+        "Gave up a damaged disk: {}", awaitResult(cluster.getAdmin().declareLost(server.getId())));
+    server.getDisk().wipe();
+    server.setDowntime(Duration.ZERO);
   }
 
   private void recoverControllers(String obstacle) {

@@ -56,9 +56,11 @@ record ReplicaAudit(Simulation simulation, SimulatedCluster cluster, List<LogHis
       ShardConfiguration shard = cluster.getMonitor().getShardOf(log.getName());
       if (shard.findMember(server.getId()) != null) {
         ShardStorage replica = storage.openShard(shard.shard());
-        long endSequence = shard.isSealed() ? shard.recovery().tail().sequence() : replica.getLastSequence();
-P1_DURABILITY.check(endSequence <= replica.getLastSequence(), "%s ends before %s", server, shard);
-while (replica.getCommitSequence() < endSequence) {
+        long endSequence =
+            shard.isSealed() ? shard.recovery().tail().sequence() : replica.getLastSequence();
+        P1_DURABILITY.check(
+            endSequence <= replica.getLastSequence(), "%s ends before %s", server, shard);
+        while (replica.getCommitSequence() < endSequence) {
           replica.commitNextRecord();
         }
         checkLog(server, replica, log);

@@ -130,6 +130,15 @@ public final class OperatorRules {
       return AdminResult.ofRefusal(
           "no ready server described its replica of shard=" + current.shard());
     }
+    for (Member member : current.members()) {
+      if (state.hasDiskOf(member)
+          && replicas.stream()
+              .noneMatch(replica -> replica.server().serverId() == member.serverId())) {
+        return AdminResult.ofRefusal(
+            "%s may hold more of shard=%d, and did not answer: start it, or declare its disk lost"
+                .formatted(ServerInfo.formatId(member.serverId()), current.shard()));
+      }
+    }
     ShardDetails details = state.getShardDetails(current.shard());
     ReplicaStatus longest =
         Collections.max(replicas, Comparator.comparing(ReplicaStatus::durablePosition));

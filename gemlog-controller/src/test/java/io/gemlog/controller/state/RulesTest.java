@@ -1,6 +1,5 @@
 package io.gemlog.controller.state;
 
-import io.gemlog.protocol.cluster.RecoveryPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Address;
@@ -8,6 +7,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -204,34 +204,49 @@ class RulesTest {
   }
 
   @Test
-void salvageReopensWhenAMemberWithATrustedDiskAnswers() {
-  propose(FIRST, FIRST, SECOND);
-  Member first = replaceDisk(1);
-  Member second = restartServer(2, false);
-  applyRequest(new Salvage(0, 2, List.of(new ReplicaStatus(1, first, Position.ZERO, Position.ZERO), new ReplicaStatus(1, second, new Position(1, 5), TAIL))));
-  assertThat(getShard().members()).containsExactly(second);
-  assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(2, TAIL, false));
-}
+  void salvageReopensWhenAMemberWithATrustedDiskAnswers() {
+    propose(FIRST, FIRST, SECOND);
+    Member first = replaceDisk(1);
+    Member second = restartServer(2, false);
+    applyRequest(
+        new Salvage(0, 2, List.of(new ReplicaStatus(1, first, Position.ZERO, Position.ZERO))));
+    assertThat(getShard().version()).as("the trusted member did not answer").isEqualTo(2);
+    applyRequest(
+        new Salvage(
+            0,
+            2,
+            List.of(
+                new ReplicaStatus(1, first, Position.ZERO, Position.ZERO),
+                new ReplicaStatus(1, second, new Position(1, 5), TAIL))));
+    assertThat(getShard().members()).containsExactly(second);
+    assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(2, TAIL, false));
+  }
 
-@Test
-void sealedEndSurvivesReconfigurationAndRisesOnlyBySalvage() {
-  propose(FIRST, FIRST);
-  applyRequest(new DeclareLost(FIRST));
-  Position low = new Position(1, 5);
-  ReplicaStatus second = new ReplicaStatus(1, SECOND, low, new Position(1, 6));
-  applyRequest(new Salvage(0, 2, List.of(second)));
-  propose(SECOND, SECOND, THIRD);
-  propose(THIRD, THIRD, SECOND);
-  setTargets(3, 2, 4);
-  applyRequest(new Salvage(0, getShard().version(), List.of(second)));
-  assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(2, low, true));
+  @Test
+  void sealedEndSurvivesReconfigurationAndRisesOnlyBySalvage() {
+    propose(FIRST, FIRST);
+    applyRequest(new DeclareLost(FIRST));
+    Position low = new Position(1, 5);
+    ReplicaStatus second = new ReplicaStatus(1, SECOND, low, new Position(1, 6));
+    applyRequest(new Salvage(0, 2, List.of(second)));
+    propose(SECOND, SECOND, THIRD);
+    propose(THIRD, THIRD, SECOND);
+    setTargets(3, 2, 4);
+    ReplicaStatus third = new ReplicaStatus(1, THIRD, low, low);
+    applyRequest(new Salvage(0, getShard().version(), List.of(second, third)));
+    assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(2, low, true));
 
-  Position high = new Position(1, 8);
-  applyRequest(new Salvage(0, getShard().version(), List.of(second, new ReplicaStatus(1, SPARE, high, TAIL))));
-  assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(4, high, true));
-}
+    Position high = new Position(1, 8);
+    applyRequest(
+        new Salvage(
+            0,
+            getShard().version(),
+            List.of(second, third, new ReplicaStatus(1, SPARE, high, TAIL))));
+    assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(4, high, true));
+  }
 
-@Test void decommissionWaitsUntilNoShardNeedsTheServer() {
+  @Test
+  void decommissionWaitsUntilNoShardNeedsTheServer() {
     SetDrainState request = new SetDrainState(3, DrainState.DECOMMISSIONED);
     assertThat(((AdminResult) applyRequest(request)).outcome()).isEqualTo(Outcome.RETRY);
     assertThat(log.getState().getServerDetails(3).getDrainState()).isEqualTo(DrainState.DRAINING);
