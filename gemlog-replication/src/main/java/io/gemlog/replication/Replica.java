@@ -118,8 +118,10 @@ final class Replica {
     if (configuration.members().contains(context.self()) && damageRepair.isStalled()) {
       return new BlockedShard(
           getShard(),
-          ("data on %s failed its checksum, and no server has supplied a copy: start the servers that held the shard, or stop %s for good to give up its disk")
-              .formatted(server, server),
+          "data on "
+              + server
+              + " failed its checksum, and no server has supplied a copy: start the"
+              + " servers that held the shard, or stop it for good to give up its disk",
           "gemlog admin declare-lost " + server);
     }
     return null;
