@@ -28,6 +28,7 @@
     <module>gemlog-server</module>
     <module>gemlog-cluster</module>
     <module>gemlog-bench</module>
+    <module>gemlog-check</module>
     <module>gemlog-verification</module>
     <module>gemlog-cli</module>
   </modules>
@@ -92,6 +93,11 @@
       <dependency>
         <groupId>io.gemlog</groupId>
         <artifactId>gemlog-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gemlog</groupId>
+        <artifactId>gemlog-check</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -35,6 +35,10 @@
       <artifactId>gemlog-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-check</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.bench.BenchCommand;
 import io.gemlog.bench.failure.FaultInjector;
+import io.gemlog.check.VerifyCommand;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ public final class GemlogCommand {
           "list",
           "admin",
           "bench",
+          "verify",
           FaultInjector.SERVER_COMMAND);
 
   @Option(
@@ -108,6 +110,7 @@ public final class GemlogCommand {
       case "admin" -> new AdminCommand();
       case "bench" -> new BenchCommand();
       case FaultInjector.SERVER_COMMAND -> NodeCommand.createBenchServerCommand();
+      case "verify" -> new VerifyCommand();
       default -> throw new IllegalArgumentException("unknown subcommand=" + name);
     };
   }

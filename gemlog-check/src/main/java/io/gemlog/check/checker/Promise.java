@@ -1,0 +1,26 @@
+package io.gemlog.check.checker;
+
+/** What the requirements and the user documents promise. docs/verification.md states each. */
+public enum Promise {
+  DURABILITY,
+  AGREEMENT,
+  DENSE_NUMBERS,
+  INTEGRITY,
+  AT_MOST_ONCE,
+  ATOMIC_BATCH,
+  CONDITION,
+  REFUSAL_HAS_NO_EFFECT,
+  CALL_ORDER,
+  PIPELINE_PREFIX,
+  LINEARIZABILITY,
+  READ_RANGE,
+  REMOVAL,
+  SUBSCRIPTION_ORDER,
+  SUBSCRIPTION_PROGRESS,
+  LISTING,
+  BATCH_LIMIT,
+  DOCUMENTED_OUTCOME,
+  NO_ANSWER_WITHOUT_MEMBERS,
+  AVAILABILITY,
+  RECOVERY
+}

@@ -1,0 +1,69 @@
+package io.gemlog.check.checker;
+
+import io.gemlog.check.checker.EntryAssignment.AppliedAppend;
+import io.gemlog.check.history.ObservedEntry;
+import io.gemlog.check.history.Operation;
+import io.gemlog.check.history.Outcome.Slice;
+import io.gemlog.check.history.Request;
+import io.gemlog.check.history.SubscriptionTrace;
+import io.gemlog.check.history.SubscriptionTrace.Delivery;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Checks that each read and each subscription of one log got exactly the requested entries. */
+record ReadCheck(LogHistory log, EntryAssignment assignment) {
+  void checkReads() {
+    log.forEachSlice(this::checkSlice);
+    long lastEntryNumber = log.findFinalState().map(Slice::lastEntryNumber).orElse(0L);
+    log.subscriptions().forEach(subscription -> checkSubscription(subscription, lastEntryNumber));
+  }
+
+  private void checkSlice(Operation read, Slice slice) {
+    List<Long> numbers = slice.entries().stream().map(ObservedEntry::number).toList();
+    if (!numbers.equals(getExpectedNumbers(read.request(), slice).boxed().toList())) {
+      log.addViolation(Promise.READ_RANGE, "wrong entry numbers in %s", read);
+    }
+    AppliedAppend last = assignment.findByEntryNumber(slice.lastEntryNumber());
+    if (last != null && last.getLastEntryNumber() != slice.lastEntryNumber()) {
+      log.addViolation(Promise.ATOMIC_BATCH, "%s saw a part of %s", read, last);
+    }
+  }
+
+  private static LongStream getExpectedNumbers(Request request, Slice slice) {
+    long first = slice.firstEntryNumber();
+    long last = slice.lastEntryNumber();
+    return switch (request) {
+      case Request.Read(long from, int maxEntries) ->
+          LongStream.rangeClosed(Math.max(from, first), last).limit(maxEntries);
+      case Request.ReadLast(int maxEntries) ->
+          LongStream.rangeClosed(Math.max(last - maxEntries + 1, first), last);
+      default -> throw new IllegalArgumentException("request=" + request + " is not a read");
+    };
+  }
+
+  private void checkSubscription(SubscriptionTrace subscription, long lastEntryNumber) {
+    long expectedNumber = subscription.fromEntryNumber();
+    for (Delivery delivery : subscription.deliveries()) {
+      if (delivery.entry().number() != expectedNumber) {
+        log.addViolation(
+            Promise.SUBSCRIPTION_ORDER, "expectedNumber=%d, but got %s", expectedNumber, delivery);
+      }
+      expectedNumber = delivery.entry().number() + 1;
+    }
+    boolean endedCorrectly =
+        switch (subscription.ending()) {
+          case SubscriptionTrace.Open _ -> expectedNumber > lastEntryNumber;
+          case SubscriptionTrace.Cancelled _ -> true;
+          case SubscriptionTrace.Trimmed(long first, _) -> expectedNumber < first;
+          case SubscriptionTrace.Failed _ -> false;
+        };
+    if (!endedCorrectly) {
+      log.addViolation(
+          Promise.SUBSCRIPTION_PROGRESS,
+          "a subscriber stopped as %s at nextEntryNumber=%d, with final lastEntryNumber=%d",
+          subscription.ending(),
+          expectedNumber,
+          lastEntryNumber);
+    }
+  }
+}

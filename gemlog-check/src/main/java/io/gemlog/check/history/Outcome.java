@@ -1,0 +1,24 @@
+package io.gemlog.check.history;
+
+import java.util.List;
+
+/** What a client received. */
+public sealed interface Outcome {
+  record Acknowledged(long firstEntryNumber, long lastEntryNumber) implements Outcome {}
+
+  record Conflict(long lastEntryNumber) implements Outcome {}
+
+  record Rejected(String message) implements Outcome {}
+
+  record Unknown(String message) implements Outcome {}
+
+  /** The state of a log and some of its entries. */
+  record Slice(
+      boolean exists, long firstEntryNumber, long lastEntryNumber, List<ObservedEntry> entries)
+      implements Outcome {}
+
+  record Names(List<String> names) implements Outcome {}
+
+  /** An answer that no document allows, or none at all. */
+  record Undocumented(String message) implements Outcome {}
+}

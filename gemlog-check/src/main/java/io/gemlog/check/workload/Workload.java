@@ -1,0 +1,193 @@
+package io.gemlog.check.workload;
+
+import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+import static io.gemlog.check.workload.Profile.CONTENDER;
+import static io.gemlog.check.workload.Profile.DELETER;
+import static io.gemlog.check.workload.Profile.READER;
+import static io.gemlog.check.workload.Profile.SOLE_WRITER;
+import static io.gemlog.check.workload.Profile.TRIMMER;
+
+import io.gemlog.check.history.FaultWindow;
+import io.gemlog.check.history.History;
+import io.gemlog.check.history.Outcome;
+import io.gemlog.check.history.Request;
+import io.gemlog.check.workload.LogUser.Action;
+import io.gemlog.client.ClientBuilder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Independent clients that use new logs under a unique prefix, each user on a virtual thread. One
+ * thread controls the workload.
+ */
+public final class Workload implements AutoCloseable {
+  /** The users of a log, one for each client. The logs cycle through these combinations. */
+  private static final List<List<Profile>> LOG_TYPES =
+      List.of(
+          List.of(CONTENDER, CONTENDER, CONTENDER, READER),
+          List.of(SOLE_WRITER, READER),
+          List.of(CONTENDER, TRIMMER, READER),
+          List.of(CONTENDER, DELETER, READER));
+
+  private static final int CLIENT_COUNT = 4;
+
+  /** The users of log {@code i} pause for {@code i + 1} times this on average, for uneven load. */
+  private static final Duration BASE_PAUSE = Duration.ofMillis(3);
+
+  private static final Duration SHORT_LOG_PAUSE = Duration.ofMillis(30);
+  private static final Duration LISTING_PAUSE = Duration.ofMillis(300);
+  private static final Duration OVERSIZED_BATCH_PAUSE = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final String prefix = "verify/" + UUID.randomUUID().toString().substring(0, 8) + "/";
+  private final Recorder recorder = new Recorder();
+  private final ClientBuilder clientBuilder;
+  private final SplittableRandom seeds;
+  private final List<RecordingClient> clients = new ArrayList<>();
+  private final List<String> logs = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final List<CompletableFuture<?>> loops = new ArrayList<>();
+  private final RecordingClient probeClient;
+  private volatile boolean stopped;
+  private volatile boolean atPeak;
+
+  public Workload(ClientBuilder clientBuilder, long seed) {
+    this.clientBuilder = clientBuilder;
+    this.seeds = new SplittableRandom(seed);
+    while (clients.size() < CLIENT_COUNT) {
+      addClient();
+    }
+    probeClient = addClient().withTimeout(PROBE_TIMEOUT);
+  }
+
+  /** Starts the users of {@code logCount} long-lived logs, and of a stream of short-lived ones. */
+  public void startUsers(int logCount) {
+    for (int logIndex = 0; logIndex < logCount; logIndex++) {
+      String log = prefix + logIndex;
+      logs.add(log);
+      int clientIndex = logIndex / LOG_TYPES.size();
+      for (Profile profile : LOG_TYPES.get(logIndex % LOG_TYPES.size())) {
+        LogUser user = new LogUser(clients.get(clientIndex++ % CLIENT_COUNT), log, seeds.split());
+        if (profile == READER) {
+          user.performAction(Action.SUBSCRIBE);
+        }
+        startLoop(
+            BASE_PAUSE.multipliedBy(logIndex + 1L),
+            random -> user.performAction(profile.pickAction(random)));
+      }
+    }
+    AtomicInteger shortLogCount = new AtomicInteger();
+    startLoop(
+        SHORT_LOG_PAUSE,
+        random -> useShortLog(prefix + "short/" + shortLogCount.incrementAndGet(), random));
+    startLoop(
+        LISTING_PAUSE,
+        random ->
+            clients
+                .get(1)
+                .sendRequest(prefix + pickListingPrefix(random), new Request.ListLogs())
+                .join());
+    LogUser oversizedUser = new LogUser(clients.get(2), prefix + "oversized", seeds.split());
+    startLoop(
+        OVERSIZED_BATCH_PAUSE, _ -> oversizedUser.performAction(Action.APPEND_OVERSIZED_BATCH));
+  }
+
+  public Recorder getRecorder() {
+    return recorder;
+  }
+
+  /** Returns the long-lived logs. */
+  public List<String> getLogs() {
+    return List.copyOf(logs);
+  }
+
+  /** At peak, the users of long-lived logs do not pause, so that a fault finds writes in flight. */
+  public void setAtPeak(boolean atPeak) {
+    this.atPeak = atPeak;
+    if (atPeak) {
+      threads.forEach(LockSupport::unpark);
+    }
+  }
+
+  /** Appends to each log until it has acknowledged once, or {@code timeout} has passed. */
+  public void probeLogs(Collection<String> probedLogs, Duration timeout) {
+    Instant deadline = Instant.now().plus(timeout);
+    List<String> remaining = List.copyOf(probedLogs);
+    do {
+      var calls =
+          remaining.stream()
+              .map(
+                  log ->
+                      probeClient.sendRequest(log, recorder.createAppend(1, UNCONDITIONAL, false)))
+              .toList();
+      remaining =
+          calls.stream()
+              .map(CompletableFuture::join)
+              .filter(probe -> !(probe.outcome() instanceof Outcome.Acknowledged))
+              .map(probe -> probe.log())
+              .toList();
+    } while (!remaining.isEmpty() && Instant.now().isBefore(deadline));
+  }
+
+  /** Stops the users, reads every log in full through a new client, and returns the history. */
+  public History finishHistory(List<FaultWindow> faults) throws InterruptedException {
+    stopUsers();
+    loops.forEach(CompletableFuture::join);
+    long finalReadNanos = recorder.getTimeNanos();
+    new FinalReader(addClient()).readAllLogs();
+    return recorder.createHistory(faults, finalReadNanos);
+  }
+
+  @Override
+  public void close() {
+    stopUsers();
+    clients.forEach(client -> client.client().close());
+  }
+
+  private RecordingClient addClient() {
+    clients.add(new RecordingClient(clients.size(), clientBuilder.build(), recorder));
+    return clients.getLast();
+  }
+
+  private void useShortLog(String log, RandomGenerator random) {
+    LogUser user = new LogUser(clients.getFirst(), log, random);
+    user.performAction(Action.APPEND_PIPELINE);
+    user.performAction(random.nextBoolean() ? Action.DELETE : Action.TRIM);
+    user.performAction(Action.READ_LAST);
+  }
+
+  private static String pickListingPrefix(RandomGenerator random) {
+    return random.nextInt(8) == 0 ? "" : "short/" + random.nextInt(1, 10);
+  }
+
+  private void startLoop(Duration meanPause, Consumer<RandomGenerator> step) {
+    RandomGenerator random = seeds.split();
+    boolean followsPeak = meanPause.compareTo(LISTING_PAUSE) < 0;
+    Runnable loop =
+        () -> {
+          while (!stopped) {
+            step.accept(random);
+            if (!(atPeak && followsPeak)) {
+              LockSupport.parkNanos(random.nextLong(2 * meanPause.toNanos()));
+            }
+          }
+        };
+    loops.add(
+        CompletableFuture.runAsync(loop, task -> threads.add(Thread.startVirtualThread(task))));
+  }
+
+  private void stopUsers() {
+    stopped = true;
+    threads.forEach(LockSupport::unpark);
+  }
+}
