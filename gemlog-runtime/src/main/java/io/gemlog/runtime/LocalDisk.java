@@ -38,11 +38,13 @@ public final class LocalDisk implements Disk, Closeable {
 
   private final Path directory;
   private final FileChannel lockFile;
+  private final boolean directIoAligned;
   private final Consumer<Throwable> failureHandler;
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean failed = new AtomicBoolean();
 
-  private LocalDisk(Path directory, FileChannel lockFile, Consumer<Throwable> failureHandler) {
+  private LocalDisk(Path directory, FileChannel lockFile, boolean directIoAligned, Consumer<Throwable> failureHandler) {
+ this.directIoAligned = directIoAligned;
     this.directory = directory;
     this.lockFile = lockFile;
     this.failureHandler = failureHandler;
@@ -65,7 +67,9 @@ public final class LocalDisk implements Disk, Closeable {
     try {
       createDirectories(directory.toAbsolutePath());
       Path realPath = directory.toRealPath();
-      return new LocalDisk(realPath, lockDirectory(realPath), failureHandler);
+      // Java aligns direct I/O to the file system's block size, which may exceed a page.
+      boolean directIoAligned = Files.getFileStore(realPath).getBlockSize() <= DiskFile.PAGE_BYTES;
+      return new LocalDisk(realPath, lockDirectory(realPath), directIoAligned, failureHandler);
     } catch (FileSystemException e) {
       throw new IOException(
           "cannot open data directory %s: %s: %s"
@@ -113,7 +117,8 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public DiskFile openFile(String name) throws IOException {
     Path path = directory.resolve(name);
-    return new LocalDiskFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+    FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+    return new LocalDiskFile(path, channel, directIoAligned ? DirectChannel.tryOpen(path) : null);
   }
 
   /** Omits the lock file, and subdirectories such as {@code lost+found}. */

@@ -1,5 +1,6 @@
 package io.gemlog.runtime;
 
+import org.jspecify.annotations.Nullable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,7 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** A file of a {@link LocalDisk}. Interrupting a thread during a call closes the file. */
-record LocalDiskFile(Path path, FileChannel channel) implements DiskFile {
+record LocalDiskFile(Path path, FileChannel channel, @Nullable DirectChannel directChannel) implements DiskFile {
   @Override
   public void read(long offset, ByteBuffer target) throws IOException {
     int length = target.remaining();
@@ -25,6 +26,16 @@ record LocalDiskFile(Path path, FileChannel channel) implements DiskFile {
     for (long position = offset; source.hasRemaining(); ) {
       position += channel.write(source, position);
     }
+  }
+
+  @Override
+  public void readUncached(long offset, ByteBuffer target) throws IOException {
+    read(directChannel == null ? offset : directChannel.readPages(offset, target), target);
+  }
+
+  @Override
+  public void writeUncached(long offset, ByteBuffer source) throws IOException {
+    write(directChannel == null ? offset : directChannel.writePages(offset, source), source);
   }
 
   /** Calls fdatasync, which also covers the size. */
@@ -45,6 +56,8 @@ record LocalDiskFile(Path path, FileChannel channel) implements DiskFile {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (directChannel) {
+ channel.close();
+}
   }
 }

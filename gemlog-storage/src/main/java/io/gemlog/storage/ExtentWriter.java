@@ -35,7 +35,7 @@ final class ExtentWriter {
     int checksum = Extent.computeChecksum(buffer.getArray(), extentStart, getExtentSize());
     Extent extent = new Extent(writtenBytes + extentStart, getExtentSize(), checksum);
     if (buffer.getSize() >= WRITE_BYTES) {
-      writeBuffer();
+      writeBuffer(buffer.getSize() & -DiskFile.PAGE_BYTES);
       if (writtenBytes - syncedBytes >= SYNC_BYTES) {
         file.sync();
         syncedBytes = writtenBytes;
@@ -48,14 +48,17 @@ final class ExtentWriter {
   /** Finishes the last extent and syncs the file, but not its directory entry. */
   Extent finishFile() throws IOException {
     Extent footer = finishExtent();
-    writeBuffer();
+    writeBuffer(buffer.getSize());
     file.sync();
     return footer;
   }
 
-  private void writeBuffer() throws IOException {
-    file.write(writtenBytes, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize()));
-    writtenBytes += buffer.getSize();
-    buffer.truncate(0);
+  /** Writes the first {@code length} bytes of the buffer, and keeps the rest. */
+  private void writeBuffer(int length) throws IOException {
+    byte[] array = buffer.getArray();
+    file.writeUncached(writtenBytes, ByteBuffer.wrap(array, 0, length));
+    writtenBytes += length;
+    System.arraycopy(array, length, array, 0, buffer.getSize() - length);
+    buffer.truncate(buffer.getSize() - length);
   }
 }

@@ -16,6 +16,7 @@ final class RunCursor implements ChangeCursor {
   private final Set<Chunk.Id> repairedChunks;
   private final Predicate<Summary> filter;
 
+  private boolean scanning;
   private int chunkIndex = -1;
   private List<Summary> blocks = List.of();
   private int blockIndex = -1;
@@ -38,6 +39,13 @@ final class RunCursor implements ChangeCursor {
     this.section = section;
     this.repairedChunks = repairedChunks;
     this.filter = filter;
+  }
+
+  /** Returns a cursor for one pass over a section, which leaves the page cache to other reads. */
+  static RunCursor openScan(Run run, Run.Section section, Set<Chunk.Id> repairedChunks) {
+    RunCursor cursor = new RunCursor(run, section, repairedChunks, _ -> true);
+    cursor.scanning = true;
+    return cursor;
   }
 
   @Override
@@ -97,14 +105,19 @@ final class RunCursor implements ChangeCursor {
     long bufferEnd = bufferOffset + bufferLength;
     if (block.getEndOffset() > bufferEnd) {
       boolean sequential = block.offset() - bufferEnd < bufferLength;
-      long readAhead = sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
+      long readAhead = scanning ? MAX_READ_AHEAD_BYTES : sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
       long chunkEnd = blocks.getLast().extent().getEndOffset();
       bufferOffset = block.offset();
       bufferLength = Math.clamp(readAhead, block.length(), (int) (chunkEnd - bufferOffset));
       if (buffer.length < bufferLength) {
         buffer = new byte[bufferLength];
       }
-      run.file().read(bufferOffset, ByteBuffer.wrap(buffer, 0, bufferLength));
+      ByteBuffer target = ByteBuffer.wrap(buffer, 0, bufferLength);
+      if (scanning) {
+        run.file().readUncached(bufferOffset, target);
+      } else {
+        run.file().read(bufferOffset, target);
+      }
     }
     changeStart = (int) (block.offset() - bufferOffset);
     blockEnd = changeStart + block.length();

@@ -71,7 +71,7 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, BooleanSupplier isCance
     for (Run run : inputs) {
       Run.Section section = run.sections().get(replicaId);
       if (section != null) {
-        cursors.add(new RunCursor(run, section, repairedChunks, _ -> true));
+        cursors.add(RunCursor.openScan(run, section, repairedChunks));
       }
     }
     return new MergingCursor(cursors);

@@ -99,10 +99,10 @@ final class WalSegments {
     DiskFile file = directory.openFile(name);
     byte[] zeros = new byte[(int) Math.min(FILL_BYTES, sizeBytes)];
     for (long filled = 0; filled < sizeBytes; filled += zeros.length) {
-      file.write(
+      file.writeUncached(
           filled, ByteBuffer.wrap(zeros, 0, (int) Math.min(zeros.length, sizeBytes - filled)));
-      file.sync();
     }
+    file.sync();
     directory.syncDirectory();
     return new Segment(name, file, sizeBytes);
   }
