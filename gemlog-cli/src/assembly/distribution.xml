@@ -19,6 +19,10 @@
       <directory>src/distribution</directory>
       <outputDirectory>etc</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../gemlog-cluster/src/main/resources/io/gemlog/cluster</directory>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

@@ -1,7 +1,12 @@
 package io.gemlog.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.gemlog.cluster.NodeId.Role;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,30 +29,6 @@ public final class LaunchOptions {
   private static final String MAIN_CLASS = "io.gemlog.cli.GemlogCommand";
   private static final Predicate<String> SELECTS_COLLECTOR =
       Pattern.compile("-XX:\\+Use\\w+GC").asMatchPredicate();
-
-  private static final List<String> COMMON_JVM_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-          "-Dio.netty.leakDetection.level=disabled",
-          "-XX:+ExitOnOutOfMemoryError",
-          // The JVM updates its memory-mapped counters during a pause, and would wait for the disk.
-          "-XX:+PerfDisableSharedMem");
-
-  // A node has one event loop, so thread counts that grow with the machine only cost memory.
-  private static final List<String> SERVER_JVM_OPTIONS =
-      List.of(
-          "-XX:InitialHeapSize=64m",
-          // Otherwise G1 grows to a quarter of the machine for each server. -Xmx overrides it.
-          "-XX:ErgoHeapSizeLimit=2g",
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=10",
-          "-XX:ParallelGCThreads=2",
-          "-XX:CICompilerCount=2");
-
-  // A controller has a small heap and is off the data path.
-  private static final List<String> CONTROLLER_JVM_OPTIONS =
-      List.of("-XX:InitialHeapSize=32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
   private final Map<Role, Map<String, String>> settings = new EnumMap<>(Role.class);
   private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
@@ -138,13 +119,25 @@ public final class LaunchOptions {
         .matcher(System.getenv().getOrDefault("GEMLOG_JAVA_OPTIONS", ""))
         .results()
         .forEach(option -> overrides.add(option.group()));
-    List<String> options = new ArrayList<>(COMMON_JVM_OPTIONS);
-    options.addAll(role == Role.SERVER ? SERVER_JVM_OPTIONS : CONTROLLER_JVM_OPTIONS);
+    List<String> options = new ArrayList<>(readJvmOptions("common"));
+    options.addAll(readJvmOptions(role.toString()));
     if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
       options.removeIf(SELECTS_COLLECTOR); // The JVM refuses to start with two.
     }
     options.addAll(overrides);
     return options;
+  }
+
+  /** Reads one of the argument files that the launch script passes to the JVM. */
+  private static List<String> readJvmOptions(String name) {
+    try (InputStream input = LaunchOptions.class.getResourceAsStream(name + ".jvm-options")) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static String joinWithCommas(List<?> values) {

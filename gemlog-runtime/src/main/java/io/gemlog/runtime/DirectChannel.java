@@ -55,7 +55,10 @@ record DirectChannel(FileChannel channel) implements Closeable {
       int skippedBytes = (int) (position % PAGE_BYTES);
       int length = Math.min(target.remaining(), MAX_TRANSFER_BYTES - skippedBytes);
       ByteBuffer pages =
-          ALIGNED_BUFFER.get().clear().limit((skippedBytes + length + PAGE_BYTES - 1) & -PAGE_BYTES);
+          ALIGNED_BUFFER
+              .get()
+              .clear()
+              .limit((skippedBytes + length + PAGE_BYTES - 1) & -PAGE_BYTES);
       int count = Math.min(length, channel.read(pages, position - skippedBytes) - skippedBytes);
       if (count <= 0) {
         break;

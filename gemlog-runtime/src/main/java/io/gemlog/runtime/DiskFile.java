@@ -21,8 +21,8 @@ public interface DiskFile extends Closeable {
   }
 
   /**
-   * Like {@link #write}, but the whole pages from an aligned {@code offset} bypass the page cache if
-   * they can. Only {@link #sync} makes them durable.
+   * Like {@link #write}, but the whole pages from an aligned {@code offset} bypass the page cache
+   * if they can. Only {@link #sync} makes them durable.
    */
   default void writeUncached(long offset, ByteBuffer source) throws IOException {
     write(offset, source);

@@ -43,8 +43,12 @@ public final class LocalDisk implements Disk, Closeable {
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean failed = new AtomicBoolean();
 
-  private LocalDisk(Path directory, FileChannel lockFile, boolean directIoAligned, Consumer<Throwable> failureHandler) {
- this.directIoAligned = directIoAligned;
+  private LocalDisk(
+      Path directory,
+      FileChannel lockFile,
+      boolean directIoAligned,
+      Consumer<Throwable> failureHandler) {
+    this.directIoAligned = directIoAligned;
     this.directory = directory;
     this.lockFile = lockFile;
     this.failureHandler = failureHandler;

@@ -1,14 +1,15 @@
 package io.gemlog.runtime;
 
-import org.jspecify.annotations.Nullable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link LocalDisk}. Interrupting a thread during a call closes the file. */
-record LocalDiskFile(Path path, FileChannel channel, @Nullable DirectChannel directChannel) implements DiskFile {
+record LocalDiskFile(Path path, FileChannel channel, @Nullable DirectChannel directChannel)
+    implements DiskFile {
   @Override
   public void read(long offset, ByteBuffer target) throws IOException {
     int length = target.remaining();
@@ -57,7 +58,7 @@ record LocalDiskFile(Path path, FileChannel channel, @Nullable DirectChannel dir
   @Override
   public void close() throws IOException {
     try (directChannel) {
- channel.close();
-}
+      channel.close();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.LogName;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,7 @@ final class BufferCursor implements ChangeCursor {
   private final long indexMask;
   private int count;
   private int position;
+  private @Nullable LogName lastName;
 
   /** Selects the changes whose name hash passes {@code hashFilter}. */
   BufferCursor(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
@@ -55,11 +57,17 @@ final class BufferCursor implements ChangeCursor {
   }
 
   private @Nullable EncodedChange getCurrent() {
-    return position < count ? buffer.readChange((int) (sortKeys[position] & indexMask)) : null;
+    return position < count ? readChange(sortKeys[position]) : null;
   }
 
   private StoreKey readKey(long sortKey) {
-    return buffer.readChange((int) (sortKey & indexMask)).key();
+    return readChange(sortKey).key();
+  }
+
+  private EncodedChange readChange(long sortKey) {
+    EncodedChange change = buffer.readChange((int) (sortKey & indexMask), lastName);
+    lastName = change.key().name();
+    return change;
   }
 
   /** Commit order is key order, unless the hash bits of two logs collide or a repair intervened. */

@@ -1,10 +1,12 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.LogChange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one replica in one memtable, in commit order. Owned by the loop.
@@ -17,14 +19,17 @@ final class ChangeBuffer {
   /** Each change has its name hash, then its address above its pointer to the previous change. */
   private static final int CHANGE_WORDS = 2;
 
+  private static final int MIN_CAPACITY = 4;
+  private static final int TYPICAL_INDEX_UPDATE_BYTES = 22;
+
   /** An immutable prefix of a buffer, which a worker may read. */
   record Snapshot(byte[][] slabs, long[] words, int count, long minSequence, long maxSequence) {
     long getHash(int index) {
       return words[index * CHANGE_WORDS];
     }
 
-    EncodedChange readChange(int index) {
-      return Memtable.readChange(slabs, getAddress(words, index));
+    EncodedChange readChange(int index, @Nullable LogName likelyName) {
+      return Memtable.readChange(slabs, getAddress(words, index), likelyName);
     }
   }
 
@@ -34,8 +39,8 @@ final class ChangeBuffer {
   private final Deque<ChangeBuffer> replicaBuffers;
 
   private final int firstPointer;
-  private ByteWriter indexUpdates = new ByteWriter(64);
-  private long[] words = new long[4 * CHANGE_WORDS];
+  private ByteWriter indexUpdates;
+  private long[] words;
   private int count;
   private int logCount;
   private long minSequence = Long.MAX_VALUE;
@@ -52,7 +57,12 @@ final class ChangeBuffer {
   private ChangeBuffer(Memtable memtable, Deque<ChangeBuffer> replicaBuffers) {
     this.memtable = memtable;
     this.replicaBuffers = replicaBuffers;
-    firstPointer = replicaBuffers.isEmpty() ? 1 : replicaBuffers.getLast().getNextPointer();
+    ChangeBuffer previous = replicaBuffers.peekLast();
+    firstPointer = previous == null ? 1 : previous.getNextPointer();
+    // Arrays that grow by doubling would survive young collections, only to be replaced.
+    int expectedCount = MIN_CAPACITY + (previous == null ? 0 : previous.count + previous.count / 8);
+    words = new long[expectedCount * CHANGE_WORDS];
+    indexUpdates = new ByteWriter(expectedCount * TYPICAL_INDEX_UPDATE_BYTES);
   }
 
   int getNextPointer() {
@@ -102,8 +112,9 @@ final class ChangeBuffer {
     return Integer.compareUnsigned(pointer - firstPointer, count) < 0;
   }
 
-  EncodedChange readChange(int pointer) {
-    return Memtable.readChange(memtable.getSlabs(), getAddress(words, pointer - firstPointer));
+  EncodedChange readChange(int pointer, LogName likelyName) {
+    return Memtable.readChange(
+        memtable.getSlabs(), getAddress(words, pointer - firstPointer), likelyName);
   }
 
   int getPreviousPointer(int pointer) {

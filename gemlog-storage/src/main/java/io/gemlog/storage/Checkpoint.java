@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  * @param indexFiles oldest first
  */
 record Checkpoint(ServerImage image, List<Run> runs, List<IndexFile> indexFiles) {
+  private static final int MAX_PREALLOCATED_BYTES = 1 << 30;
+
   static Checkpoint load(DataDirectory directory) throws IOException {
     ByteReader reader = directory.readFile(DataDirectory.CHECKPOINT);
     ServerImage image = ServerImage.readFrom(reader);
@@ -36,11 +39,17 @@ record Checkpoint(ServerImage image, List<Run> runs, List<IndexFile> indexFiles)
   void save(DataDirectory directory) throws IOException {
     directory.replaceFile(
         DataDirectory.CHECKPOINT,
+        (int) Math.min(estimateBytes(), MAX_PREALLOCATED_BYTES),
         writer -> {
           image.writeTo(writer);
           writer.writeList(runs, Run::writeReference);
           writer.writeList(indexFiles, IndexFile::writeReference);
         });
+  }
+
+  /** Under overload the uncommitted records dominate, and growing a buffer for them is costly. */
+  private long estimateBytes() {
+    return DiskFile.PAGE_BYTES + image.shards().stream().mapToLong(ShardImage::estimateBytes).sum();
   }
 
   SortedSet<String> getFileNames() {

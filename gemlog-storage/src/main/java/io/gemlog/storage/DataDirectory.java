@@ -98,15 +98,20 @@ final class DataDirectory {
     }
   }
 
-  /** Replaces a file atomically and durably, after all earlier creations have become durable. */
   void replaceFile(String name, Consumer<ByteWriter> encoder) throws IOException {
-    ByteWriter writer = new ByteWriter(1024);
+    replaceFile(name, DiskFile.PAGE_BYTES, encoder);
+  }
+
+  /** Replaces a file atomically and durably, after all earlier creations have become durable. */
+  void replaceFile(String name, int expectedBytes, Consumer<ByteWriter> encoder)
+      throws IOException {
+    ByteWriter writer = new ByteWriter(expectedBytes);
     encoder.accept(writer);
     writer.writeInt(Extent.computeChecksum(writer.getArray(), 0, writer.getSize()));
     String temporaryName = name + ".tmp";
     try (DiskFile file = disk.openFile(temporaryName)) {
       file.truncate(0);
-      file.write(0, ByteBuffer.wrap(writer.getArray(), 0, writer.getSize()));
+      file.writeUncached(0, ByteBuffer.wrap(writer.getArray(), 0, writer.getSize()));
       file.sync();
     }
     disk.syncDirectory();

@@ -4,6 +4,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.LogChange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change in a slab or a block, with its key decoded. Flushes and merges copy the bytes unparsed.
@@ -26,14 +27,23 @@ record EncodedChange(StoreKey key, int entryCount, byte[] array, int offset, int
     writer.setInt(start, writer.getSize() - start);
   }
 
-  static EncodedChange readAt(byte[] array, int offset) {
+  /**
+   * Decodes the key of the change at {@code offset}.
+   *
+   * @param likelyName is reused if it matches, which saves copying and hashing the name
+   */
+  static EncodedChange readAt(byte[] array, int offset, @Nullable LogName likelyName) {
     ByteReader reader = new ByteReader(array, offset, array.length - offset);
     int length = reader.readInt();
     long sequence = reader.readVarLong();
     long lastEntryNumber = reader.readVarLong();
     int entryCount = reader.readVarInt();
     reader.skipBytes(1); // Every LogChange starts with its tag and its name.
-    StoreKey key = new StoreKey(LogName.readFrom(reader), sequence, lastEntryNumber);
+    LogName name =
+        likelyName != null && reader.skipIfEqual(likelyName.getBytes())
+            ? likelyName
+            : LogName.readFrom(reader);
+    StoreKey key = new StoreKey(name, sequence, lastEntryNumber);
     return new EncodedChange(key, entryCount, array, offset, length);
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.NodeFailureException;
@@ -37,8 +38,9 @@ final class Memtable {
     this.freeSlabs = freeSlabs;
   }
 
-  static EncodedChange readChange(byte[][] slabs, int address) {
-    return EncodedChange.readAt(slabs[address >>> OFFSET_BITS], address & (MAX_SLAB_BYTES - 1));
+  static EncodedChange readChange(byte[][] slabs, int address, @Nullable LogName likelyName) {
+    return EncodedChange.readAt(
+        slabs[address >>> OFFSET_BITS], address & (MAX_SLAB_BYTES - 1), likelyName);
   }
 
   /** Copies a change and returns its address. */

@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,11 @@ final class MergingCursor implements ChangeCursor {
   }
 
   private final List<ChangeCursor> unpositioned;
-  private final PriorityQueue<Head> heads = new PriorityQueue<>();
+
+  /** The lowest head. It stays out of the queue, since its successor is usually the next lowest. */
+  private @Nullable Head lowest;
+
+  private final PriorityQueue<Head> otherHeads = new PriorityQueue<>();
 
   MergingCursor(List<? extends ChangeCursor> cursors) {
     unpositioned = new ArrayList<>(cursors);
@@ -26,32 +31,31 @@ final class MergingCursor implements ChangeCursor {
   public @Nullable EncodedChange seek(Predicate<StoreKey> isBefore) throws DamagedChunkException {
     while (!unpositioned.isEmpty()) {
       ChangeCursor cursor = unpositioned.removeLast();
-      addHead(cursor.seek(isBefore), cursor);
+      if (lowest != null) {
+        otherHeads.add(lowest);
+      }
+      replaceLowest(cursor.seek(isBefore), cursor);
     }
-    while (!heads.isEmpty() && isBefore.test(heads.element().change.key())) {
-      ChangeCursor cursor = heads.remove().cursor;
-      addHead(cursor.seek(isBefore), cursor);
+    while (lowest != null && isBefore.test(lowest.change.key())) {
+      replaceLowest(lowest.cursor.seek(isBefore), lowest.cursor);
     }
-    return getCurrent();
+    return lowest == null ? null : lowest.change;
   }
 
   @Override
   public @Nullable EncodedChange next() throws DamagedChunkException {
-    long sequence = heads.element().change.key().sequence();
-    do {
-      ChangeCursor cursor = heads.remove().cursor;
-      addHead(cursor.next(), cursor);
-    } while (!heads.isEmpty() && heads.element().change.key().sequence() == sequence);
-    return getCurrent();
+    long sequence = Objects.requireNonNull(lowest).change.key().sequence();
+    while (lowest != null && lowest.change.key().sequence() == sequence) {
+      replaceLowest(lowest.cursor.next(), lowest.cursor);
+    }
+    return lowest == null ? null : lowest.change;
   }
 
-  private @Nullable EncodedChange getCurrent() {
-    return heads.isEmpty() ? null : heads.element().change;
-  }
-
-  private void addHead(@Nullable EncodedChange change, ChangeCursor cursor) {
-    if (change != null) {
-      heads.add(new Head(change, cursor));
+  private void replaceLowest(@Nullable EncodedChange change, ChangeCursor cursor) {
+    lowest = change == null ? otherHeads.poll() : new Head(change, cursor);
+    if (lowest != null && !otherHeads.isEmpty() && otherHeads.element().compareTo(lowest) < 0) {
+      otherHeads.add(lowest);
+      lowest = otherHeads.remove();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.LogName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -21,6 +22,7 @@ final class RunCursor implements ChangeCursor {
   private List<Summary> blocks = List.of();
   private int blockIndex = -1;
   private @Nullable EncodedChange current;
+  private @Nullable LogName lastName;
 
   /** Holds {@code bufferLength} bytes of the file from {@code bufferOffset}. */
   private byte[] buffer = new byte[0];
@@ -58,7 +60,8 @@ final class RunCursor implements ChangeCursor {
         current = null;
         break;
       }
-      current = EncodedChange.readAt(buffer, changeStart);
+      current = EncodedChange.readAt(buffer, changeStart, lastName);
+      lastName = current.key().name();
       changeStart += current.length();
     }
     return current;
@@ -105,7 +108,10 @@ final class RunCursor implements ChangeCursor {
     long bufferEnd = bufferOffset + bufferLength;
     if (block.getEndOffset() > bufferEnd) {
       boolean sequential = block.offset() - bufferEnd < bufferLength;
-      long readAhead = scanning ? MAX_READ_AHEAD_BYTES : sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
+      long readAhead =
+          scanning
+              ? MAX_READ_AHEAD_BYTES
+              : sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
       long chunkEnd = blocks.getLast().extent().getEndOffset();
       bufferOffset = block.offset();
       bufferLength = Math.clamp(readAhead, block.length(), (int) (chunkEnd - bufferOffset));

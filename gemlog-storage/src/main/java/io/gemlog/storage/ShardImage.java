@@ -27,6 +27,11 @@ record ShardImage(
     return new ShardImage(shard, replicaId, committed, null, List.of());
   }
 
+  long estimateBytes() {
+    return committed.sessions().length
+        + suffix.stream().mapToLong(ShardRecord::estimateBytes).sum();
+  }
+
   void writeTo(ByteWriter writer) {
     committed.writeTo(writer.writeVarLong(shard).writeVarLong(replicaId));
     writer.writeNullable(transfer, ShardImage::writeTransfer);

@@ -71,7 +71,7 @@ final class ShardLogs {
     int selectedBytes = 0;
     for (ChangeBuffer buffer : buffers.reversed()) {
       for (; buffer.containsPointer(pointer); pointer = buffer.getPreviousPointer(pointer)) {
-        EncodedChange change = buffer.readChange(pointer);
+        EncodedChange change = buffer.readChange(pointer, request.name());
         if (change.key().lastEntryNumber() - change.entryCount() < request.throughEntryNumber()) {
           newestFirst.add(change);
           selectedBytes += change.length();
@@ -93,10 +93,14 @@ final class ShardLogs {
 
   /** Returns the changes that no run holds yet, newest first. */
   List<ChangeBuffer.Snapshot> snapshotUnflushedBuffers() {
-    return buffers.reversed().stream()
-        .takeWhile(buffer -> !buffer.memtable.isFlushed())
-        .map(ChangeBuffer::takeSnapshot)
-        .toList();
+    List<ChangeBuffer.Snapshot> snapshots = new ArrayList<>(2);
+    for (ChangeBuffer buffer : buffers.reversed()) {
+      if (buffer.memtable.isFlushed()) {
+        break;
+      }
+      snapshots.add(buffer.takeSnapshot());
+    }
+    return snapshots;
   }
 
   private int findSlot(LogName name) {

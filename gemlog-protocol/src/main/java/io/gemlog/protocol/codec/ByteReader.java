@@ -110,6 +110,15 @@ public final class ByteReader {
     return Arrays.copyOfRange(array, start, offset);
   }
 
+  /** Skips what {@link #readBytes} would return and returns true, if it equals {@code expected}. */
+  public boolean skipIfEqual(byte[] expected) {
+    int originalOffset = offset;
+    int start = skipBytes(readVarInt());
+    boolean equal = Arrays.equals(array, start, offset, expected, 0, expected.length);
+    offset = equal ? offset : originalOffset;
+    return equal;
+  }
+
   public String readString() {
     int start = skipBytes(readVarInt());
     return new String(array, start, offset - start, UTF_8);
