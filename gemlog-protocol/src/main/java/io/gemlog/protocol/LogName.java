@@ -105,7 +105,7 @@ public final class LogName implements Comparable<LogName> {
   @Override
   public int compareTo(LogName other) {
     int order = Long.compareUnsigned(hash, other.hash);
-    return order != 0 || bytes == other.bytes ? order : Arrays.compareUnsigned(bytes, other.bytes);
+    return order != 0 ? order : Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   @Override
