@@ -4,11 +4,11 @@ import static io.gemlog.runtime.DiskFile.PAGE_BYTES;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,13 @@ record DirectChannel(FileChannel channel) implements Closeable {
   /** Opens an existing file, or returns null if its file system has no direct I/O. */
   static @Nullable DirectChannel tryOpen(Path path) {
     try {
-      return new DirectChannel(FileChannel.open(path, READ, WRITE, ExtendedOpenOption.DIRECT));
-    } catch (IOException | UnsupportedOperationException unsupported) {
+      // The option is in jdk.unsupported, which a runtime image may omit.
+      Object direct =
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+      return new DirectChannel(FileChannel.open(path, READ, WRITE, (OpenOption) direct));
+    } catch (IOException
+        | ReflectiveOperationException
+        | UnsupportedOperationException unsupported) {
       return null;
     }
   }
