@@ -107,17 +107,15 @@ public final class VerifyCommand implements Callable<Integer> {
   private int verifyLocalCluster(LocalCluster cluster) throws IOException, InterruptedException {
     try (Workload workload =
             new Workload(GemlogClient.builder(cluster.getBootstrapAddresses()), seed);
-        FaultInjector injector = new FaultInjector(cluster, workload)) {
+        FaultInjector injector = new FaultInjector(cluster, workload, new Random(seed))) {
       workload.startUsers(logCount);
       printProgress("Recording with seed=%d", seed);
-      return checkHistory(workload, injectFaults(injector, workload), cluster.getNodes());
+      return checkHistory(workload, injectFaults(injector), cluster.getNodes());
     }
   }
 
   /** Stops at the first fault from which the cluster does not recover. */
-  private List<FaultWindow> injectFaults(FaultInjector injector, Workload workload)
-      throws InterruptedException {
-    Random random = new Random(seed);
+  private List<FaultWindow> injectFaults(FaultInjector injector) throws InterruptedException {
     List<FaultWindow> windows = new ArrayList<>();
     int faultCount = roundCount * faults.size();
     while (windows.size() < faultCount && (windows.isEmpty() || windows.getLast().recovered())) {
@@ -125,7 +123,7 @@ public final class VerifyCommand implements Callable<Integer> {
       Thread.sleep(TIME_BETWEEN_FAULTS);
       printProgress("Fault %d of %d: %s", windows.size() + 1, faultCount, fault);
       try {
-        windows.add(injector.injectFault(fault, workload.getLogs().get(random.nextInt(logCount))));
+        windows.add(injector.injectFault(fault));
       } catch (IOException | CompletionException e) {
         windows.add(FaultWindow.ofAbortedFault(fault + " (" + e.getMessage() + ")"));
       }

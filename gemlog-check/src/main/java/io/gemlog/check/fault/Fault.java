@@ -18,7 +18,10 @@ public enum Fault {
   ROLL_BACK_LEADER_KILL_PRIMARY(Victims.LEADER_AND_PRIMARY, Effect.ROLL_BACK),
   KILL_CONTROLLERS_AND_PRIMARY(Victims.CONTROLLERS_AND_PRIMARY, Effect.KILL),
   KILL_CLUSTER(Victims.CLUSTER, Effect.KILL),
-  KILL_CLUSTER_ROLL_BACK_PRIMARY(Victims.CLUSTER, Effect.ROLL_BACK);
+  KILL_CLUSTER_ROLL_BACK_PRIMARY(Victims.CLUSTER, Effect.ROLL_BACK),
+  KILL_PRIMARY_WHILE_DRAINING(Victims.PRIMARY, Effect.KILL, Context.DRAIN),
+  KILL_CLUSTER_WHILE_DRAINING(Victims.CLUSTER, Effect.KILL, Context.DRAIN),
+  OVERLAPPING(Victims.PRIMARY, Effect.KILL, Context.FURTHER_FAULTS);
 
   /** Nodes, relative to one log. The leader is the controllers' leader. */
   enum Victims {
@@ -42,10 +45,25 @@ public enum Fault {
     ROLL_BACK
   }
 
+  /** What else happens. */
+  enum Context {
+    NONE,
+    /** The primary's shards start to move to other servers just before the fault. */
+    DRAIN,
+    /** {@link OverlappingFaults} follow before the victims return. */
+    FURTHER_FAULTS
+  }
+
   final Victims victims;
   final Effect effect;
+  final Context context;
 
   Fault(Victims victims, Effect effect) {
+    this(victims, effect, Context.NONE);
+  }
+
+  Fault(Victims victims, Effect effect, Context context) {
+    this.context = context;
     this.victims = victims;
     this.effect = effect;
   }

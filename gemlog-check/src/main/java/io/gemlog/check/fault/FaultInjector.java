@@ -2,6 +2,7 @@ package io.gemlog.check.fault;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.gemlog.check.fault.Fault.Context;
 import io.gemlog.check.fault.Fault.Effect;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.workload.Workload;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,20 +37,27 @@ public final class FaultInjector implements AutoCloseable {
   private final LocalCluster cluster;
   private final Workload workload;
   private final AdminClient admin;
+  private final RandomGenerator random;
 
-  public FaultInjector(LocalCluster cluster, Workload workload) {
+  public FaultInjector(LocalCluster cluster, Workload workload, RandomGenerator random) {
+    this.random = random;
     this.cluster = cluster;
     this.workload = workload;
     this.admin = AdminClient.connect(cluster.getControllerAddresses(), ADMIN_TIMEOUT);
   }
 
-  /** Injects {@code fault} into the servers of {@code log}, ends it, and waits for recovery. */
-  public FaultWindow injectFault(Fault fault, String log) throws IOException, InterruptedException {
+  /** Injects {@code fault} into the servers of a random log, ends it, and waits for recovery. */
+  public FaultWindow injectFault(Fault fault) throws IOException, InterruptedException {
+    String log = workload.getLogs().get(random.nextInt(workload.getLogs().size()));
     List<LocalNode> victims = selectVictims(fault.victims, log);
     if (fault.effect == Effect.ROLL_BACK) {
       copyDisk(victims.getFirst());
     }
     Set<NodeId> victimIds = victims.stream().map(LocalNode::getId).collect(toSet());
+    int firstVictimNumber = victims.getFirst().getId().number();
+    if (fault.context == Context.DRAIN) {
+      admin.drain(firstVictimNumber).join();
+    }
     workload.setAtPeak(true);
     Thread.sleep(PEAK_LEAD_TIME);
     ClusterView before = admin.getView().join();
@@ -79,7 +88,13 @@ public final class FaultInjector implements AutoCloseable {
     } else {
       replaceDisks(fault.effect, victims);
     }
-    restartNodes(victims);
+    if (fault.context == Context.FURTHER_FAULTS) {
+      OverlappingFaults.injectFaults(cluster, victims, random);
+    }
+    restartNodes(fault.context == Context.FURTHER_FAULTS ? cluster.getNodes() : victims);
+    if (fault.context == Context.DRAIN) {
+      admin.undrain(firstVictimNumber).join();
+    }
     return new FaultWindow(
         description,
         injectionNanos,
