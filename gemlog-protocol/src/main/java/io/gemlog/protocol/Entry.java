@@ -2,6 +2,7 @@ package io.gemlog.protocol;
 
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.List;
 
 /**
  * One committed entry of a log.
@@ -17,6 +18,14 @@ public record Entry(long number, long timestampMillis, byte[] data) {
   /** Returns what this entry counts against a credit or a response limit. */
   public int getCostBytes() {
     return data.length + OVERHEAD_BYTES;
+  }
+
+  public static long getCostBytes(List<Entry> entries) {
+    long costBytes = 0;
+    for (Entry entry : entries) {
+      costBytes += entry.getCostBytes();
+    }
+    return costBytes;
   }
 
   public void writeTo(ByteWriter writer) {

@@ -93,7 +93,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   @Override
   public void onResult(List<Entry> entries) {
     if (!ended) {
-      deliver(entries, getCostBytes(entries));
+      deliver(entries, Entry.getCostBytes(entries));
     }
     finishRead();
   }
@@ -125,13 +125,5 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   void markEnded() {
     ended = true;
-  }
-
-  static long getCostBytes(List<Entry> entries) {
-    long costBytes = 0;
-    for (Entry entry : entries) {
-      costBytes += entry.getCostBytes();
-    }
-    return costBytes;
   }
 }

@@ -43,7 +43,7 @@ final class Subscriptions implements CommitListener {
         && change instanceof LogChange.Append append
         && append.entries().count() > 0) {
       List<Entry> entries = append.toEntries();
-      long costBytes = Subscription.getCostBytes(entries);
+      long costBytes = Entry.getCostBytes(entries);
       for (Subscription subscription : subscriptions) {
         subscription.onAppend(entries, costBytes);
       }

@@ -113,8 +113,7 @@ final class DiskShard implements ShardStorage {
     if (tail != null) {
       callback.onResult(tail);
     } else {
-      long lastSequence = state.logs.getLastSequence(name);
-      submitQuery(view -> view.readEntries(request, lastSequence), callback);
+      queries.readEntries(state.logs, this::isDropped, request, callback);
     }
   }
 

@@ -54,7 +54,8 @@ public final class DiskStorage implements Storage {
     recoveredState = image.disk();
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
     store = new Store(directory, workers, damage, recovery.checkpoint());
-    queries = new QueryExecutor(store);
+    queries =
+        new QueryExecutor(store, new ReadCache(settings.get(StorageSettings.READ_CACHE_SIZE)));
     WalSegments segments = new WalSegments(directory, workers, settings, recovery.segments());
     wal = new WriteAheadLog(context.loop(), workers, segments, image);
     Compactor compactor = new Compactor(store, settings);

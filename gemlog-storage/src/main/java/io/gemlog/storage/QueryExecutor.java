@@ -1,5 +1,7 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.Entry;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +15,42 @@ final class QueryExecutor {
   }
 
   private final Store store;
+  private final ReadCache cache;
   private int pendingCount;
 
-  QueryExecutor(Store store) {
+  QueryExecutor(Store store, ReadCache cache) {
     this.store = store;
+    this.cache = cache;
+  }
+
+  /** Answers {@code request} from the cache, or else on a worker. */
+  void readEntries(
+      ShardLogs logs,
+      BooleanSupplier isDropped,
+      EntryRequest request,
+      ShardStorage.Callback<List<Entry>> callback) {
+    List<Entry> cached = cache.findEntries(logs.replicaId, request);
+    if (cached != null) {
+      callback.onResult(cached);
+      return;
+    }
+    long lastSequence = logs.getLastSequence(request.name());
+    submitQuery(
+        logs,
+        isDropped,
+        view -> view.readEntries(request, lastSequence),
+        new ShardStorage.Callback<List<Entry>>() {
+          @Override
+          public void onResult(List<Entry> entries) {
+            cache.addEntries(logs.replicaId, request, entries);
+            callback.onResult(entries);
+          }
+
+          @Override
+          public void onUnavailable(String reason) {
+            callback.onUnavailable(reason);
+          }
+        });
   }
 
   /** Runs {@code query} on the changes that {@code logs} has now. */

@@ -14,6 +14,9 @@ public final class StorageSettings {
       declareSize("memtable-size", "32MiB", "Committed changes that are flushed as one run.");
   public static final Setting<Long> TAIL_CACHE_SIZE =
       Setting.ofBytes("tail-cache-size", "64MiB", "Flushed changes kept in memory for tail reads.");
+  public static final Setting<Long> READ_CACHE_SIZE =
+      Setting.ofBytes(
+          "read-cache-size", "32MiB", "Results of small reads from runs that are kept in memory.");
   public static final Setting<Long> BLOCK_SIZE =
       declareSize("block-size", "16KiB", "Unit in which runs are read and checksummed.");
   public static final Setting<Integer> COMPACTION_FAN_IN =
@@ -38,6 +41,7 @@ public final class StorageSettings {
           WAL_SEGMENT_SIZE,
           MEMTABLE_SIZE,
           TAIL_CACHE_SIZE,
+          READ_CACHE_SIZE,
           BLOCK_SIZE,
           COMPACTION_FAN_IN,
           MAX_RUN_SIZE,
