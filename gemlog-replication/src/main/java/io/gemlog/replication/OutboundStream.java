@@ -3,7 +3,6 @@ package io.gemlog.replication;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
-import io.gemlog.protocol.message.PeerMessage.ChainedRecord;
 import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
@@ -98,16 +97,6 @@ final class OutboundStream {
     if (peer != null) {
       sentCommitSequence = storage.getCommitSequence();
       peer.send(new Replicate(replica.getShard(), streamId, sentCommitSequence, record));
-    }
-  }
-
-  /** Sends {@code record} once, for this follower to pass on to {@code tail} before it syncs. */
-  void sendChainedRecord(Member self, ShardRecord record, OutboundStream tail) {
-    if (peer != null) {
-      sentCommitSequence = storage.getCommitSequence();
-      tail.sentCommitSequence = sentCommitSequence;
-      Replicate replicate = new Replicate(replica.getShard(), streamId, sentCommitSequence, record);
-      peer.send(new ChainedRecord(self, replicate, tail.member, tail.streamId));
     }
   }
 

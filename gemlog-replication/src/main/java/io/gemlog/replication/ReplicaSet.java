@@ -93,11 +93,8 @@ final class ReplicaSet implements FloorRecorder.Client {
   }
 
   void sendRecord(ShardRecord record) {
-    // The tail must have seen the start of its stream, which takes the direct path.
-    if (context.settings().chain() && backups.size() == 2 && backups.getLast().hasAcknowledged()) {
-      backups.getFirst().sendChainedRecord(context.self(), record, backups.getLast());
-    } else {
-      backups.forEach(backup -> backup.sendRecord(record));
+    for (OutboundStream backup : backups) {
+      backup.sendRecord(record);
     }
     for (OutboundStream learner : learners) {
       learner.sendRecord(record);

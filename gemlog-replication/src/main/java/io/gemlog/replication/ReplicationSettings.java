@@ -15,7 +15,6 @@ public record ReplicationSettings(
     long quarantineNanos,
     long handoffDelayNanos,
     long readLeaseNanos,
-    boolean chain,
     long deduplicationHorizonMillis,
     int minReplicas,
     long maxPendingBytes,
@@ -67,10 +66,6 @@ public record ReplicationSettings(
           "0ms",
           "Time for which a confirmation also covers later reads; the same on all servers. Above 0, it delays each failover, and reads can be stale if clock rates differ by 10%.");
 
-  /** For comparison only: see journal/fan-out-or-chain.md. */
-  public static final Setting<String> TOPOLOGY =
-      Setting.ofText("topology", "fan-out", "How records reach two backups: fan-out or chain.");
-
   public static final Setting<Long> DEDUPLICATION_HORIZON =
       Setting.ofNanos(
           "deduplication-horizon",
@@ -103,7 +98,6 @@ public record ReplicationSettings(
           QUARANTINE_TIME,
           HANDOFF_DELAY,
           READ_LEASE,
-          TOPOLOGY,
           DEDUPLICATION_HORIZON,
           MIN_REPLICAS,
           MAX_PENDING_BYTES,
@@ -119,7 +113,6 @@ public record ReplicationSettings(
         settings.get(QUARANTINE_TIME),
         settings.get(HANDOFF_DELAY),
         settings.get(READ_LEASE),
-        settings.get(TOPOLOGY).equals("chain"),
         TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
         settings.get(MIN_REPLICAS),
         settings.get(MAX_PENDING_BYTES),

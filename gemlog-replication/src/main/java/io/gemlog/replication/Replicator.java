@@ -12,12 +12,10 @@ import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import io.gemlog.protocol.message.ControlMessage.ShardVersion;
 import io.gemlog.protocol.message.Message;
-import io.gemlog.protocol.message.PeerMessage.ChainedRecord;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
-import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
 import io.gemlog.protocol.message.SessionMessage.Hello;
@@ -287,30 +285,11 @@ public final class Replicator {
     }
   }
 
-  private void onChainedRecord(ChainedRecord chained) {
-    Replicate replicate = chained.replicate();
-    Peer next = chained.next() == null ? null : context.peers().findPeer(chained.next());
-    if (next != null) {
-      Replicate forwarded =
-          new Replicate(
-              replicate.shard(),
-              chained.nextStreamId(),
-              replicate.commitSequence(),
-              replicate.record());
-      next.send(new ChainedRecord(chained.primary(), forwarded, null, 0));
-    }
-    Peer primary = context.peers().findPeer(chained.primary());
-    if (primary != null) {
-      onShardMessage(primary, replicate);
-    }
-  }
-
   private final class Events implements Peers.Listener, Storage.Listener {
     @Override
     public void onMessage(Peer sender, Message message) {
       switch (message) {
         case ShardMessage shardMessage -> onShardMessage(sender, shardMessage);
-        case ChainedRecord chained -> onChainedRecord(chained);
         case Propose relayed -> context.controllers().send(relayed);
         default ->
             LOGGER.warn(

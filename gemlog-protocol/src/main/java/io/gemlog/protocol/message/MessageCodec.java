@@ -57,7 +57,6 @@ public final class MessageCodec {
     registerType(59, PeerMessage.SnapshotResult.class, PeerMessage.SnapshotResult::readFrom);
     registerType(60, PeerMessage.FetchChanges.class, PeerMessage.FetchChanges::readFrom);
     registerType(61, PeerMessage.ChangesResult.class, PeerMessage.ChangesResult::readFrom);
-    registerType(79, PeerMessage.ChainedRecord.class, PeerMessage.ChainedRecord::readFrom);
     registerType(80, ControlMessage.Leadership.class, ControlMessage.Leadership::readFrom);
     registerType(81, ControlMessage.Register.class, ControlMessage.Register::readFrom);
     registerType(82, ControlMessage.Report.class, ControlMessage.Report::readFrom);

@@ -157,30 +157,6 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /**
-   * A record on its way down a chain, on behalf of {@code primary}.
-   *
-   * @param next the backup to pass it on to, under {@code nextStreamId}; null at the tail
-   */
-  record ChainedRecord(
-      Member primary, Replicate replicate, @Nullable Member next, long nextStreamId)
-      implements PeerMessage {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      primary.writeTo(writer);
-      replicate.writeTo(writer);
-      writer.writeNullable(next, Member::writeTo).writeVarLong(nextStreamId);
-    }
-
-    static ChainedRecord readFrom(ByteReader reader) {
-      return new ChainedRecord(
-          Member.readFrom(reader),
-          Replicate.readFrom(reader),
-          reader.readNullable(Member::readFrom),
-          reader.readVarLong());
-    }
-  }
-
   /** The primary's commit point, when there is no record to carry it. */
   record Commit(int shard, long streamId, long commitSequence) implements ShardMessage {
 
