@@ -7,10 +7,12 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +22,15 @@ final class ViewPublisher {
   /** Pushes are this far apart per follower, so a large cluster gets fewer and larger deltas. */
   private static final long PUSH_INTERVAL_NANOS_PER_FOLLOWER = 20_000;
 
+  /**
+   * A push ends after this many servers and shards, summed over its followers. A change of every
+   * shard would otherwise occupy the loop and the network for longer than the election timeout.
+   */
+  private static final int MAX_CHANGES_PER_PUSH = 20_000;
+
+  /** The further interval for each of them, which limits pushes to 4 million changes per second. */
+  private static final long PUSH_INTERVAL_NANOS_PER_CHANGE = 250;
+
   /** A follower with more unsent bytes gets one combined delta when it has drained. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
@@ -27,8 +38,8 @@ final class ViewPublisher {
   private final Supplier<ClusterView> views;
   private final List<Address> configuredControllers;
 
-  /** The index up to which each follower is known to be current. */
-  private final Map<Connection, Long> followers = new LinkedHashMap<>();
+  /** The index up to which each follower is known to be current, least recently served first. */
+  private final SequencedMap<Connection, Long> followers = new LinkedHashMap<>();
 
   private boolean pushScheduled;
   private long nextPushNanos;
@@ -41,6 +52,11 @@ final class ViewPublisher {
 
   void handleFetch(FetchView request, Connection connection) {
     ClusterView view = views.get();
+    if (request.follow() && request.afterIndex() < view.getIndex()) {
+      followers.put(connection, request.afterIndex());
+      requestPush();
+      return;
+    }
     connection.send(
         new ViewUpdate(
             view.getIndex() > 0
@@ -48,7 +64,7 @@ final class ViewPublisher {
                 : new ClusterDelta(
                     request.afterIndex(), 0, 0, configuredControllers, List.of(), List.of())));
     if (request.follow()) {
-      followers.put(connection, Math.max(request.afterIndex(), view.getIndex()));
+      followers.put(connection, request.afterIndex());
     } else {
       removeFollower(connection);
     }
@@ -76,19 +92,28 @@ final class ViewPublisher {
     pushScheduled = false;
     ClusterView view = views.get();
     Map<Long, ViewUpdate> updates = new HashMap<>();
+    List<Connection> served = new ArrayList<>();
+    int changeCount = 0;
     for (Map.Entry<Connection, Long> follower : followers.entrySet()) {
-      if (follower.getValue() < view.getIndex()
-          && follower.getKey().getQueuedBytes() <= MAX_QUEUED_BYTES) {
-        follower
-            .getKey()
-            .send(
-                updates.computeIfAbsent(
-                    follower.getValue(), index -> new ViewUpdate(view.getDeltaAfter(index))));
-        follower.setValue(view.getIndex());
+      Connection connection = follower.getKey();
+      if (changeCount < MAX_CHANGES_PER_PUSH
+          && follower.getValue() < view.getIndex()
+          && connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
+        ViewUpdate update =
+            updates.computeIfAbsent(
+                follower.getValue(), index -> new ViewUpdate(view.getDeltaAfter(index)));
+        connection.send(update);
+        served.add(connection);
+        changeCount += update.delta().servers().size() + update.delta().shards().size();
       }
     }
-    if (!updates.isEmpty()) {
-      nextPushNanos = loop.getNanoTime() + followers.size() * PUSH_INTERVAL_NANOS_PER_FOLLOWER;
+    served.forEach(connection -> followers.putLast(connection, view.getIndex()));
+    nextPushNanos =
+        loop.getNanoTime()
+            + served.size() * PUSH_INTERVAL_NANOS_PER_FOLLOWER
+            + changeCount * PUSH_INTERVAL_NANOS_PER_CHANGE;
+    if (changeCount >= MAX_CHANGES_PER_PUSH) {
+      requestPush();
     }
   }
 }

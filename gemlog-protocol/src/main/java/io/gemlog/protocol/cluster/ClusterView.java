@@ -3,10 +3,10 @@ package io.gemlog.protocol.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +14,18 @@ import org.jspecify.annotations.Nullable;
  * each keep one on their event loop, and any of them can bring another up to date.
  */
 public final class ClusterView {
+  private static final int SHARDS_PER_BLOCK = 128;
+
   private record Versioned<T>(T value, long index) {}
 
   private final SortedMap<Integer, Versioned<ServerInfo>> servers = new TreeMap<>();
   private ShardConfiguration[] shards = new ShardConfiguration[0];
   private long[] shardIndexes = new long[0];
+
+  /** The highest of each block of {@link #shardIndexes}, so that a delta skips unchanged blocks. */
+  private long[] blockIndexes = new long[0];
+
+  private long lastServerChangeIndex;
   private List<Address> controllers = List.of();
   private long index;
 
@@ -60,6 +67,8 @@ public final class ClusterView {
     copy.servers.putAll(servers);
     copy.shards = shards.clone();
     copy.shardIndexes = shardIndexes.clone();
+    copy.blockIndexes = blockIndexes.clone();
+    copy.lastServerChangeIndex = lastServerChangeIndex;
     copy.controllers = controllers;
     copy.index = index;
     return copy;
@@ -75,30 +84,48 @@ public final class ClusterView {
     if (shards.length != delta.shardCount()) {
       shards = new ShardConfiguration[delta.shardCount()];
       shardIndexes = new long[delta.shardCount()];
+      blockIndexes = new long[(delta.shardCount() + SHARDS_PER_BLOCK - 1) / SHARDS_PER_BLOCK];
     }
     for (ServerInfo server : delta.servers()) {
       servers.put(server.id(), new Versioned<>(server, index));
+      lastServerChangeIndex = index;
     }
     for (ShardConfiguration configuration : delta.shards()) {
       shards[configuration.shard()] = configuration;
       shardIndexes[configuration.shard()] = index;
+      blockIndexes[configuration.shard() / SHARDS_PER_BLOCK] = index;
     }
     return true;
   }
 
   /** Returns a delta that brings a view at {@code afterIndex} or later up to this one. */
   public ClusterDelta getDeltaAfter(long afterIndex) {
-    List<ServerInfo> changedServers =
-        servers.values().stream()
-            .filter(server -> server.index() > afterIndex)
-            .map(Versioned::value)
-            .toList();
-    List<ShardConfiguration> changedShards =
-        IntStream.range(0, shards.length)
-            .filter(shard -> shardIndexes[shard] > afterIndex)
-            .mapToObj(this::getShard)
-            .toList();
     return new ClusterDelta(
-        afterIndex, index, shards.length, controllers, changedServers, changedShards);
+        afterIndex, index, shards.length, controllers, getServersAfter(afterIndex), getShardsAfter(afterIndex));
+  }
+
+  private List<ServerInfo> getServersAfter(long afterIndex) {
+    if (lastServerChangeIndex <= afterIndex) {
+      return List.of();
+    }
+    return servers.values().stream()
+        .filter(server -> server.index() > afterIndex)
+        .map(Versioned::value)
+        .toList();
+  }
+
+  private List<ShardConfiguration> getShardsAfter(long afterIndex) {
+    List<ShardConfiguration> changed = new ArrayList<>();
+    for (int block = 0; block < blockIndexes.length; block++) {
+      if (blockIndexes[block] > afterIndex) {
+        int end = Math.min(shards.length, (block + 1) * SHARDS_PER_BLOCK);
+        for (int shard = block * SHARDS_PER_BLOCK; shard < end; shard++) {
+          if (shardIndexes[shard] > afterIndex) {
+            changed.add(shards[shard]);
+          }
+        }
+      }
+    }
+    return changed;
   }
 }
