@@ -101,7 +101,12 @@ public final class ClusterView {
   /** Returns a delta that brings a view at {@code afterIndex} or later up to this one. */
   public ClusterDelta getDeltaAfter(long afterIndex) {
     return new ClusterDelta(
-        afterIndex, index, shards.length, controllers, getServersAfter(afterIndex), getShardsAfter(afterIndex));
+        afterIndex,
+        index,
+        shards.length,
+        controllers,
+        getServersAfter(afterIndex),
+        getShardsAfter(afterIndex));
   }
 
   private List<ServerInfo> getServersAfter(long afterIndex) {

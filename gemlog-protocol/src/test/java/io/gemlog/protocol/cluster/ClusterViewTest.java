@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class ClusterViewTest {
-  private static final int SHARD_COUNT = 8;
+  private static final int SHARD_COUNT = 300;
   private static final Address ADDRESS = new Address("localhost", 7400);
 
   /** Returns the delta to {@code index} that changes {@code shards} and one server. */
