@@ -26,6 +26,7 @@
     <module>gemlog-replication</module>
     <module>gemlog-controller</module>
     <module>gemlog-server</module>
+    <module>gemlog-http</module>
     <module>gemlog-cluster</module>
     <module>gemlog-bench</module>
     <module>gemlog-check</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>io.gemlog</groupId>
         <artifactId>gemlog-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gemlog</groupId>
+        <artifactId>gemlog-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

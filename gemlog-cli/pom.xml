@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
       <artifactId>gemlog-controller</artifactId>
     </dependency>
     <dependency>

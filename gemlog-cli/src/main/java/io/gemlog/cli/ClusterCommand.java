@@ -176,7 +176,7 @@ final class ClusterCommand {
           node.getId().role().toString(),
           node.findProcess().map(ProcessHandle::pid).orElse(null),
           node.getAddress().toString(),
-          /* httpUrl= */ null,
+          node.getId().role() == NodeId.Role.SERVER ? node.getHttpUrl() : null,
           node.getDataDirectory().toString());
     }
   }

@@ -4,6 +4,7 @@ import io.gemlog.bench.failure.FaultInjector;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.controller.Controller;
+import io.gemlog.http.transport.HttpSettings;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Setting;
@@ -47,7 +48,10 @@ final class NodeCommand extends Subcommand {
   }
 
   static CommandLine createServerCommand() {
-    return new NodeCommand(Role.SERVER, DataServer.SETTINGS, DataServer::start)
+    return new NodeCommand(
+            Role.SERVER,
+            Stream.concat(DataServer.SETTINGS.stream(), HttpSettings.ALL.stream()).toList(),
+            DataServer::start)
         .createCommandLine("Run one data server in the foreground.");
   }
 

@@ -3,6 +3,7 @@ package io.gemlog.cli;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.cluster.NodeId;
+import io.gemlog.http.HttpGateway;
 import io.gemlog.runtime.LocalDisk;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeContext;
@@ -11,12 +12,14 @@ import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.runtime.security.NodeCredentials;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -52,6 +55,9 @@ final class NodeProcess {
     NettyRuntime runtime = new NettyRuntime(id.toString(), process::haltProcess);
     Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
+    if (id.role() == NodeId.Role.SERVER) {
+      HttpGateway.start(settings, NodeCredentials.load(settings), Map.of(), process::haltProcess);
+    }
 
     // The hook precedes the pid file, whose reader may send SIGTERM at once.
     Thread shutdownHook = new Thread(() -> process.stopNode(node, runtime), "gemlog-shutdown");

@@ -3,6 +3,7 @@ package io.gemlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.controller.Controller;
+import io.gemlog.http.transport.HttpSettings;
 import io.gemlog.runtime.Setting;
 import io.gemlog.server.DataServer;
 import java.io.IOException;
@@ -40,6 +41,8 @@ final class ConfigurationDocumentTest {
         + formatTable(Stream.concat(common.stream(), NodeProcess.SETTINGS.stream()))
         + "\n## Settings of data servers\n"
         + formatTable(DataServer.SETTINGS.stream().filter(setting -> !common.contains(setting)))
+        + "\n## Settings of the HTTP API\n"
+        + formatTable(HttpSettings.ALL.stream())
         + "\n## Settings of controllers\n"
         + formatTable(Controller.SETTINGS.stream().filter(setting -> !common.contains(setting)));
   }

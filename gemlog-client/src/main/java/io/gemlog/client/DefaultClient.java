@@ -107,24 +107,44 @@ final class DefaultClient implements GemlogClient {
         () -> submitRead(log, ReadQuery.FROM_END, maxEntries, /* includeProperties= */ false));
   }
 
+  @Override
+  public CompletableFuture<LogSlice> readWithProperties(
+      String log, long fromEntryNumber, int maxEntries, int maxBytes) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("fromEntryNumber", fromEntryNumber, ReadQuery.FROM_END);
+          checkMinimum("maxBytes", maxBytes, 1);
+          return submitRead(
+              log,
+              new ReadQuery.Range(
+                  fromEntryNumber, maxEntries, maxBytes, /* includeProperties= */ true));
+        });
+  }
+
   private CompletableFuture<LogSlice> submitRead(
       String log, long fromEntryNumber, int maxEntries, boolean includeProperties) {
-    checkMinimum("maxEntries", maxEntries, 0);
     int maxBytes = engine.options.maxResultBytes();
-    var range = new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, includeProperties);
+    return submitRead(
+        log, new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, includeProperties));
+  }
+
+  private CompletableFuture<LogSlice> submitRead(String log, ReadQuery.Range range) {
+    checkMinimum("maxEntries", range.maxEntries(), 0);
     ReadQuery query = new ReadQuery(engine.inbox, computeDeadline(), LogName.of(log), range);
     submitRequest(query);
     return query.future;
   }
 
   @Override
-  public Flow.Publisher<Entry> subscribe(String log, long fromEntryNumber) {
+  public Flow.Publisher<Entry> subscribeWhile(
+      String log, long fromEntryNumber, WriteCondition condition) {
     try {
       checkMinimum("fromEntryNumber", fromEntryNumber, 1);
       LogName name = LogName.of(log);
       return subscriber ->
           submitRequest(
-              new Subscription(engine, name, fromEntryNumber, requireNonNull(subscriber)));
+              new Subscription(
+                  engine, name, fromEntryNumber, condition, requireNonNull(subscriber)));
     } catch (IllegalArgumentException invalid) {
       var failure = new RejectedException(Reason.INVALID, String.valueOf(invalid.getMessage()));
       return subscriber -> Subscription.rejectSubscriber(requireNonNull(subscriber), failure);

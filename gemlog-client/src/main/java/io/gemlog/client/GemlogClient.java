@@ -133,6 +133,14 @@ public interface GemlogClient extends AutoCloseable {
   CompletableFuture<LogSlice> readLast(String log, int maxEntries);
 
   /**
+   * Reads like {@link #read}, or like {@link #readLast} if {@code fromEntryNumber} is 0, and
+   * includes the properties in the state. The result ends with the entry at which it reaches {@code
+   * maxBytes}.
+   */
+  CompletableFuture<LogSlice> readWithProperties(
+      String log, long fromEntryNumber, int maxEntries, int maxBytes);
+
+  /**
    * Returns a publisher that gives each subscriber the entries from {@code fromEntryNumber} (at
    * least 1), in order and without gaps, as they commit. Neither the log nor the entry need exist.
    *
@@ -140,7 +148,16 @@ public interface GemlogClient extends AutoCloseable {
    * {@code onError}: a {@link TrimmedException} if its next entry is gone, otherwise a {@link
    * RejectedException}, as when the client closes. It never calls {@code onComplete}.
    */
-  Flow.Publisher<Entry> subscribe(String log, long fromEntryNumber);
+  default Flow.Publisher<Entry> subscribe(String log, long fromEntryNumber) {
+    return subscribeWhile(log, fromEntryNumber, WriteCondition.NONE);
+  }
+
+  /**
+   * Subscribes like {@link #subscribe}, and ends with a {@link ConflictException} once the log's
+   * existence or properties do not satisfy {@code condition}, even if entries remain to be
+   * delivered.
+   */
+  Flow.Publisher<Entry> subscribeWhile(String log, long fromEntryNumber, WriteCondition condition);
 
   /**
    * Returns the sorted names of the existing logs that start with {@code prefix}. It scans every

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * The result of a read.
  *
- * @param state the log at the instant of the read, without its properties
+ * @param state the log at the instant of the read, with its properties only from {@link
+ *     GemlogClient#readWithProperties}
  * @param entries consecutive entries, in ascending order
  */
 public record LogSlice(LogState state, List<Entry> entries) {

@@ -56,6 +56,9 @@ final class QueryQueue extends RequestQueue {
     postponeQuery((Query) request);
     if (refusal.code() == RefusalCode.TRIMMED && request instanceof Subscription subscription) {
       subscription.handleTrim(refusal.value());
+    } else if (refusal.code() == RefusalCode.CONDITION_FAILED
+        && request instanceof Subscription subscription) {
+      subscription.handleConflict(refusal.message(), refusal.value());
     } else if (!abortIfFinal(request, refusal)) {
       scheduleRetry();
     }

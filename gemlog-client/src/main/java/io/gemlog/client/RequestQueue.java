@@ -79,7 +79,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   final boolean abortIfFinal(Request request, Refusal refusal) {
     Reason reason =
         switch (refusal.code()) {
-          case INVALID, TRIMMED -> Reason.INVALID;
+          case INVALID, TRIMMED, CONDITION_FAILED -> Reason.INVALID;
           case FORBIDDEN -> Reason.FORBIDDEN;
           case SEALED -> Reason.SEALED;
           case SUPERSEDED -> Reason.INCOMPATIBLE;

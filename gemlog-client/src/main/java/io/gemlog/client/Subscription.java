@@ -3,6 +3,7 @@ package io.gemlog.client;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
@@ -27,6 +28,7 @@ final class Subscription extends Query implements Flow.Subscription {
   private final Inbox inbox;
   private final EventLoop loop;
   private final LogName name;
+  private final WriteCondition condition;
   private final int capacityBytes;
   private final Flow.Subscriber<? super Entry> subscriber;
   private final AtomicLong demand = new AtomicLong();
@@ -45,12 +47,14 @@ final class Subscription extends Query implements Flow.Subscription {
       ClientEngine engine,
       LogName name,
       long fromEntryNumber,
+      WriteCondition condition,
       Flow.Subscriber<? super Entry> subscriber) {
     super(NO_DEADLINE);
     this.inbox = engine.inbox;
     this.loop = engine.loop;
     this.capacityBytes = engine.options.subscriptionBufferBytes();
     this.name = name;
+    this.condition = condition;
     this.nextEntryNumber = fromEntryNumber;
     this.subscriber = subscriber;
   }
@@ -116,7 +120,7 @@ final class Subscription extends Query implements Flow.Subscription {
   @Override
   Message createAttempt() {
     creditBytes = Math.max(0, capacityBytes - bufferedBytes);
-    return new Subscribe(id, name, nextEntryNumber, (int) creditBytes);
+    return new Subscribe(id, name, nextEntryNumber, (int) creditBytes, condition);
   }
 
   @Override
@@ -159,6 +163,10 @@ final class Subscription extends Query implements Flow.Subscription {
       creditBytes += freeBytes;
       connection.send(new GrantCredit(id, (int) freeBytes));
     }
+  }
+
+  void handleConflict(String message, long lastEntryNumber) {
+    fail(new ConflictException(message, lastEntryNumber));
   }
 
   void handleTrim(long firstEntryNumber) {

@@ -158,7 +158,7 @@ final class WriteRequest extends Request {
     String cause =
         expected >= 0 && expected != last
             ? "expectedLastEntryNumber=" + expected + " does not match"
-            : "the condition is false, or the preceding append failed, at";
+            : "the condition is false, the log is closed, or the preceding append failed, at";
     return cause + " lastEntryNumber=" + last + " for log=" + name;
   }
 

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 /**
  * The size and the ports of a local cluster.
  *
- * <p>Each node number owns three consecutive ports: the server's, one reserved for the server's
- * HTTP listener, and the controller's. Adding servers therefore moves no port.
+ * <p>Each node number owns three consecutive ports: the server's, that of the server's HTTP
+ * listener, and the controller's. Adding servers therefore moves no port.
  */
 public record ClusterLayout(int serverCount, int controllerCount, int shardCount, int basePort) {
   public static final String HOST = "127.0.0.1";

@@ -48,6 +48,11 @@ public final class LocalNode {
     return address;
   }
 
+  /** Returns the base URL of a server's HTTP API, at the default {@code http-port}. */
+  public String getHttpUrl() {
+    return "http://" + new Address(address.host(), address.port() + 1);
+  }
+
   public Path getDataDirectory() {
     return directory.resolve("data");
   }

@@ -15,6 +15,11 @@ public sealed interface WriteOperation {
    */
   Change toChange(LogName name, LogState state, long timestampMillis);
 
+  /** Returns false if the operation conflicts with {@code state} under every condition. */
+  default boolean isApplicableTo(LogState state) {
+    return true;
+  }
+
   void writeTo(ByteWriter writer);
 
   static WriteOperation readFrom(ByteReader reader) {
@@ -30,6 +35,11 @@ public sealed interface WriteOperation {
   /** Appends zero or more entries and updates properties. It creates the log if necessary. */
   record Append(EntryBatch entries, LogProperties propertyUpdates) implements WriteOperation {
     private static final int TAG = 1;
+
+    @Override
+    public boolean isApplicableTo(LogState state) {
+      return !LifecycleProperties.isClosed(state);
+    }
 
     @Override
     public Change toChange(LogName name, LogState state, long timestampMillis) {

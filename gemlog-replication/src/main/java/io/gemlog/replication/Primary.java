@@ -2,6 +2,8 @@ package io.gemlog.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
@@ -135,6 +137,16 @@ public final class Primary implements ReplicaRole {
     reads.addRead(read);
   }
 
+  /**
+   * Notes a read of a log in the committed {@code state}, while {@link #isServing}. Returns true if
+   * the log has expired, in which case the read must be repeated after the deletion has committed.
+   */
+  public boolean expireIfDue(LogName name, LogState state, boolean resetTtl) {
+    return LogExpiry.canExpire(state)
+        && !isSealed()
+        && requireNonNull(writes).expireIfDue(name, resetTtl);
+  }
+
   /** Returns the number of records committed since the last call. */
   long takeRecordCount() {
     long count = Math.max(0, storage.getCommitSequence() - reportedSequence);
@@ -191,6 +203,7 @@ public final class Primary implements ReplicaRole {
     replicaSet.onTick();
     if (writes != null && !isSealed()) {
       writes.expireSessions(nowNanos);
+      writes.expireLogs(nowNanos);
     }
   }
 

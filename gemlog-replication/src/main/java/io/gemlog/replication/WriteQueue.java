@@ -3,6 +3,7 @@ package io.gemlog.replication;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
@@ -58,6 +59,11 @@ final class WriteQueue {
   private final ClientSessions pendingSessions;
   private final Map<LogName, PendingLog> pendingLogs = new HashMap<>();
   private final Deque<PendingAnswer> answers = new ArrayDeque<>();
+  private final LogExpiry expiry;
+
+  /** The logs in {@link #pendingLogs} whose last change may have no answer that removes them. */
+  private final Deque<LogName> pendingExpiries = new ArrayDeque<>();
+
   private long pendingBytes;
   private long nextExpiryNanos;
 
@@ -67,6 +73,7 @@ final class WriteQueue {
     this.replica = replica;
     this.storage = replica.getStorage();
     this.sink = sink;
+    this.expiry = new LogExpiry(context.loop(), storage);
     this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
   }
 
@@ -126,10 +133,11 @@ final class WriteQueue {
 
   private void executeWrite(long clientId, Write write, Connection connection, long clockMillis) {
     LogName name = write.name();
-    PendingLog pendingLog = pendingLogs.get(name);
-    LogState state = pendingLog == null ? storage.getLogState(name) : pendingLog.state();
+    LogState state = deleteIfExpired(name);
     boolean applied =
-        write.condition().isSatisfiedBy(state) && hasPredecessorApplied(clientId, write);
+        write.condition().isSatisfiedBy(state)
+            && write.operation().isApplicableTo(state)
+            && hasPredecessorApplied(clientId, write);
     Change change = applied ? write.operation().toChange(name, state, clockMillis) : Change.NONE;
     if (change instanceof LogChange logChange) {
       state = logChange.applyTo(state);
@@ -145,6 +153,7 @@ final class WriteQueue {
       }
       pendingLogs.put(name, new PendingLog(storage.getLastSequence() + 1, state));
     }
+    expiry.recordAccess(name, state);
     Receipt receipt =
         new Receipt(
             clientId,
@@ -156,6 +165,41 @@ final class WriteQueue {
     ShardRecord record = sink.replicateRecord(receipt, change);
     pendingSessions.applyRecord(record);
     addAnswer(write, connection, applied, state.lastEntryNumber(), record.estimateBytes());
+  }
+
+  /** Returns the state of a log at the pending tail, after deleting the log if it has expired. */
+  private LogState deleteIfExpired(LogName name) {
+    PendingLog pendingLog = pendingLogs.get(name);
+    LogState state = pendingLog == null ? storage.getLogState(name) : pendingLog.state();
+    if (expiry.isExpired(name, state)
+        && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
+      state = deletion.applyTo(state);
+      long sequence = sink.replicateRecord(null, deletion).sequence();
+      pendingLogs.put(name, new PendingLog(sequence, state));
+      pendingExpiries.add(name);
+    }
+    return state;
+  }
+
+  /** Returns whether a log that exists in the committed state is absent at the pending tail. */
+  boolean expireIfDue(LogName name, boolean resetTtl) {
+    LogState state = deleteIfExpired(name);
+    if (resetTtl) {
+      expiry.recordAccess(name, state);
+    }
+    return !state.exists();
+  }
+
+  void expireLogs(long nowNanos) {
+    pendingExpiries.removeIf(this::forgetIfCommitted);
+    expiry.runTimers(nowNanos, this::deleteIfExpired);
+  }
+
+  private boolean forgetIfCommitted(LogName name) {
+    long commitSequence = storage.getCommitSequence();
+    return pendingLogs.computeIfPresent(
+            name, (_, log) -> log.sequence() <= commitSequence ? null : log)
+        == null;
   }
 
   private boolean hasPredecessorApplied(long clientId, Write write) {
@@ -190,8 +234,7 @@ final class WriteQueue {
     int copyCount = replica.getConfiguration().members().size();
     while (!answers.isEmpty() && answers.getFirst().sequence() <= commitSequence) {
       PendingAnswer answer = answers.removeFirst();
-      pendingLogs.computeIfPresent(
-          answer.name(), (_, log) -> log.sequence() <= commitSequence ? null : log);
+      forgetIfCommitted(answer.name());
       addPendingBytes(-answer.bytes());
       answer
           .connection()

@@ -130,7 +130,11 @@ final class ClientSession implements ConnectionHandler {
       Subscription subscription = new Subscription(this, shard, primary.getStorage(), request);
       subscriptionsById.put(requestId, subscription);
       server.getSubscriptions().add(subscription);
-      subscription.addCredit(request.creditBytes());
+      if (subscription.isConditionSatisfied()) {
+        subscription.addCredit(request.creditBytes());
+      } else {
+        subscription.endWithConflict();
+      }
     }
   }
 

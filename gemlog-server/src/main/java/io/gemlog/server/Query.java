@@ -18,7 +18,7 @@ import java.util.List;
 /** A linearizable request: it is confirmed, waits for its turn, reads the storage and answers. */
 abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
   private final ClientSession session;
-  private final Primary primary;
+  final Primary primary;
   private final long requestId;
 
   private Query(ClientSession session, Primary primary, long requestId) {
@@ -91,6 +91,11 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
     @Override
     void readStorage(ShardStorage storage) {
       state = storage.getLogState(request.name());
+      if (primary.expireIfDue(request.name(), state, /* resetTtl= */ request.maxEntries() > 0)) {
+        onUnavailable(
+            "log=" + request.name() + " has expired, and its deletion is not yet committed");
+        return;
+      }
       long last = state.lastEntryNumber();
       long requestedFrom =
           request.fromEntryNumber() == 0

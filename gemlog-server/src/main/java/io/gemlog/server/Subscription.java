@@ -3,6 +3,7 @@ package io.gemlog.server;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
@@ -20,6 +21,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private final ShardStorage storage;
   private final long requestId;
   private final LogName name;
+  private final WriteCondition condition;
   private long nextEntryNumber;
   private long creditBytes;
   private boolean reading;
@@ -31,6 +33,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     this.storage = storage;
     this.requestId = request.requestId();
     this.name = request.name();
+    this.condition = request.condition();
     this.nextEntryNumber = request.fromEntryNumber();
   }
 
@@ -40,6 +43,19 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   LogName getName() {
     return name;
+  }
+
+  /** Returns whether the committed state of the log satisfies the subscriber's condition. */
+  boolean isConditionSatisfied() {
+    return condition.equals(WriteCondition.NONE)
+        || condition.isSatisfiedBy(storage.getLogState(name));
+  }
+
+  void endWithConflict() {
+    long lastEntryNumber = storage.getLogState(name).lastEntryNumber();
+    String message = "log=" + name + " does not satisfy the condition of the subscription";
+    session.send(new Refusal(requestId, RefusalCode.CONDITION_FAILED, lastEntryNumber, message));
+    session.removeSubscription(requestId);
   }
 
   void addCredit(int bytes) {

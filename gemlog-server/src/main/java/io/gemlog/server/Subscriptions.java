@@ -39,9 +39,17 @@ final class Subscriptions implements CommitListener {
   public void onCommit(int shard, LogChange change) {
     Map<LogName, Set<Subscription>> logs = logsByShard.get(shard);
     Set<Subscription> subscriptions = logs == null ? null : logs.get(change.name());
-    if (subscriptions != null
-        && change instanceof LogChange.Append append
-        && append.entries().count() > 0) {
+    if (subscriptions == null) {
+      return;
+    }
+    if (!(change instanceof LogChange.Append append && append.propertyUpdates().isEmpty())) {
+      // The list is a copy, because ending a subscription removes it from the set.
+      subscriptions.stream()
+          .filter(subscription -> !subscription.isConditionSatisfied())
+          .toList()
+          .forEach(Subscription::endWithConflict);
+    }
+    if (change instanceof LogChange.Append append && append.entries().count() > 0) {
       List<Entry> entries = append.toEntries();
       long costBytes = Entry.getCostBytes(entries);
       for (Subscription subscription : subscriptions) {

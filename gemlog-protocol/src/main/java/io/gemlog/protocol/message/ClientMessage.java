@@ -179,8 +179,11 @@ public sealed interface ClientMessage extends Message {
    * Starts deliveries from {@code fromEntryNumber}, which need not exist yet. The server sends
    * while the credit is positive, and subtracts each entry's cost. A {@link Refusal} ends the
    * subscription.
+   *
+   * @param condition tested at the start, and after each trim, delete or update of properties
    */
-  record Subscribe(long requestId, LogName name, long fromEntryNumber, int creditBytes)
+  record Subscribe(
+      long requestId, LogName name, long fromEntryNumber, int creditBytes, WriteCondition condition)
       implements ClientMessage {
 
     @Override
@@ -188,6 +191,7 @@ public sealed interface ClientMessage extends Message {
       writer.writeVarLong(requestId);
       name.writeTo(writer);
       writer.writeVarLong(fromEntryNumber).writeVarLong(creditBytes);
+      condition.writeTo(writer);
     }
 
     static Subscribe readFrom(ByteReader reader) {
@@ -195,7 +199,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           LogName.readFrom(reader),
           reader.readVarLong(),
-          reader.readVarInt());
+          reader.readVarInt(),
+          WriteCondition.readFrom(reader));
     }
   }
 

@@ -26,5 +26,7 @@ public enum RefusalCode {
    */
   EXPIRED,
   /** The client has already completed this write, or the shard has processed a later one. Final. */
-  SUPERSEDED
+  SUPERSEDED,
+  /** The subscription's condition is false. The value is the last entry number. Final. */
+  CONDITION_FAILED
 }

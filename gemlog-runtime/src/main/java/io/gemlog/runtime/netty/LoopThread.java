@@ -1,5 +1,6 @@
 package io.gemlog.runtime.netty;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -72,6 +73,10 @@ final class LoopThread {
     ChannelPromise registration = channel.newPromise();
     channel.unsafe().register(nettyLoop, registration);
     return registration;
+  }
+
+  ServerBootstrap createServerBootstrap() {
+    return new ServerBootstrap().group(nettyLoop);
   }
 
   /** Any thread may call this. */

@@ -6,6 +6,9 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ServerChannel;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -23,6 +26,7 @@ import java.util.random.RandomGenerator;
 public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Transport transport;
   private final LoopThread loop;
   private final AddressResolver resolver;
   private final Sockets sockets;
@@ -40,6 +44,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   NettyRuntime(String threadName, Consumer<Throwable> failureHandler, Transport transport) {
+    this.transport = transport;
     loop = new LoopThread(threadName, transport, failureHandler);
     resolver = new AddressResolver(this, AddressResolver.SYSTEM_LOOKUP);
     sockets = new Sockets(loop, transport);
@@ -109,6 +114,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (socketAddress != null) {
       datagrams.send(socketAddress, message);
     }
+  }
+
+  /** Returns a bootstrap for a listener of another protocol, whose channels share this loop. */
+  public ServerBootstrap createServerBootstrap() {
+    ChannelFactory<ServerChannel> factory = transport::createListenerChannel;
+    return loop.createServerBootstrap().channelFactory(factory);
   }
 
   /** Stops the loop as if {@code cause} had escaped a task. Any thread may call this. */

@@ -2,6 +2,7 @@ package io.gemlog.runtime.netty;
 
 import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -29,7 +30,7 @@ enum Transport {
     return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  Channel createListenerChannel() {
+  ServerChannel createListenerChannel() {
     return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 

@@ -1,0 +1,287 @@
+openapi: 3.0.3
+info:
+  title: Gemlog HTTP API
+  version: "1"
+  description: The Durable Streams protocol with Gemlog's extensions. See http.md for examples.
+servers:
+  - url: http://127.0.0.1:7401
+security:
+  - bearerToken: []
+  - {}
+paths:
+  /v1/stream/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    put:
+      operationId: createLog
+      summary: Create a log, or confirm that it has this media type, expiry and closure
+      parameters:
+        - $ref: "#/components/parameters/streamClosed"
+        - name: Stream-TTL
+          in: header
+          description: Delete the log after this many seconds without a write or a GET.
+          schema: { $ref: "#/components/schemas/Number" }
+        - name: Stream-Expires-At
+          in: header
+          description: Delete the log at this time. Excludes Stream-TTL.
+          schema: { type: string, format: date-time }
+      requestBody: { $ref: "#/components/requestBodies/Entries" }
+      responses:
+        "200": { $ref: "#/components/responses/Written" }
+        "201": { $ref: "#/components/responses/Written" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: appendToLog
+      summary: Append atomically, close the log, or both
+      description: >-
+        The status is 204, except that new entries from a producer get 200.
+        The three producer headers must be given together.
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/streamClosed"
+        - name: Stream-Seq
+          in: header
+          description: Must sort bytewise above the log's previous value.
+          schema: { type: string }
+        - name: Producer-Id
+          in: header
+          schema: { type: string, minLength: 1, maxLength: 600 }
+        - name: Producer-Epoch
+          in: header
+          description: A higher epoch fences the lower ones, and starts at sequence 0.
+          schema: { $ref: "#/components/schemas/Number" }
+        - name: Producer-Seq
+          in: header
+          description: Counts the requests of an epoch from 0. A repeated one stores nothing.
+          schema: { $ref: "#/components/schemas/Number" }
+      requestBody: { $ref: "#/components/requestBodies/Entries" }
+      responses:
+        "200": { $ref: "#/components/responses/Written" }
+        "204": { $ref: "#/components/responses/Written" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: readLog
+      summary: Read entries, wait for them, or stream them
+      parameters:
+        - name: offset
+          in: query
+          description: >-
+            Read after this offset or entry number. -1, the default, is the start, and now is the
+            end. A live read needs offset or last.
+          schema: { type: string }
+        - name: last
+          in: query
+          description: Start at the last N entries. Excludes offset.
+          schema: { type: integer, minimum: 0, maximum: 10000 }
+        - name: live
+          in: query
+          schema: { type: string, enum: [long-poll, sse] }
+        - name: format
+          in: query
+          description: Return an array of Entry objects, whatever the log's type.
+          schema: { type: string, enum: [entries] }
+        - name: cursor
+          in: query
+          description: The Stream-Cursor of the previous live response.
+          schema: { type: string }
+        - name: If-None-Match
+          in: header
+          schema: { type: string }
+        - name: Last-Event-ID
+          in: header
+          description: Replaces offset in a live read.
+          schema: { type: string }
+      responses:
+        "200":
+          description: Consecutive entries, or server-sent events of the types data and control.
+          headers: &readHeaders
+            Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
+            Stream-Closed: { $ref: "#/components/headers/Stream-Closed" }
+            Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
+            Gemlog-Last-Entry: { $ref: "#/components/headers/EntryNumber" }
+            Stream-Up-To-Date:
+              description: Present if no entry followed these.
+              schema: { type: boolean }
+            Stream-Cursor:
+              description: Present in a long-poll response.
+              schema: { type: string }
+            Stream-SSE-Data-Encoding:
+              description: Present if the data events are base64.
+              schema: { type: string, enum: [base64] }
+            ETag:
+              schema: { type: string }
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  anyOf:
+                    - $ref: "#/components/schemas/Entry"
+                    - description: A message of a JSON log.
+            text/event-stream:
+              schema: { type: string }
+            "*/*":
+              schema: { type: string, format: binary }
+        "204":
+          description: The long-poll timed out, or the log is closed at this offset.
+          headers: *readHeaders
+        "304":
+          description: If-None-Match has the current ETag.
+        default: { $ref: "#/components/responses/Error" }
+    head:
+      operationId: describeLog
+      summary: Get the type, the end, the retained range and the expiry
+      responses:
+        "200":
+          description: The log exists.
+          headers:
+            Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
+            Stream-Closed: { $ref: "#/components/headers/Stream-Closed" }
+            Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
+            Gemlog-Last-Entry: { $ref: "#/components/headers/EntryNumber" }
+            Stream-TTL:
+              schema: { $ref: "#/components/schemas/Number" }
+            Stream-Expires-At:
+              schema: { type: string, format: date-time }
+            ETag:
+              description: The value for If-Match.
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteLog
+      summary: Delete a log, whose entry numbers are never reused
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+      responses:
+        "204": { description: The log is deleted. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/trim/{name}:
+    post:
+      operationId: trimLog
+      summary: Remove the entries below a number
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/ifMatch"
+        - name: before
+          in: query
+          required: true
+          schema: { $ref: "#/components/schemas/Number" }
+      responses:
+        "204": { description: The entries are removed. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/streams:
+    get:
+      operationId: listLogs
+      summary: List the names with a prefix, sorted. The listing is not atomic
+      parameters:
+        - name: prefix
+          in: query
+          schema: { type: string, default: "" }
+      responses:
+        "200":
+          description: The names.
+          content:
+            application/json:
+              schema: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: Required by a node with TLS credentials.
+  parameters:
+    name:
+      name: name
+      in: path
+      required: true
+      description: Up to 512 bytes of UTF-8. A slash may be literal or percent-encoded.
+      schema: { type: string }
+    ifMatch:
+      name: If-Match
+      in: header
+      description: The offset or entry number at which the log must end, in double quotes.
+      schema: { type: string }
+    streamClosed:
+      name: Stream-Closed
+      in: header
+      description: Close the log after the entries of this request.
+      schema: { type: boolean }
+  headers:
+    Stream-Next-Offset:
+      description: The position after the entries written or returned.
+      schema: { type: string, example: "0000000000000000_0000000000000002" }
+    Stream-Closed:
+      description: Present if the log is closed.
+      schema: { type: boolean }
+    EntryNumber:
+      description: An inclusive bound of the entries written, returned or retained, if there are any.
+      schema: { $ref: "#/components/schemas/Number" }
+    ProducerNumber:
+      schema: { $ref: "#/components/schemas/Number" }
+  requestBodies:
+    Entries:
+      description: One entry, or one per element of a JSON array. The media type must be the log's.
+      content:
+        application/json:
+          schema: {}
+        "*/*":
+          schema: { type: string, format: binary }
+  responses:
+    Written:
+      description: The write is durable.
+      headers:
+        Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
+        Stream-Closed: { $ref: "#/components/headers/Stream-Closed" }
+        Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
+        Gemlog-Last-Entry: { $ref: "#/components/headers/EntryNumber" }
+        Producer-Epoch: { $ref: "#/components/headers/ProducerNumber" }
+        Producer-Seq: { $ref: "#/components/headers/ProducerNumber" }
+    Error:
+      description: |
+        | Status | Codes |
+        |---|---|
+        | 400 | invalid, unsupported |
+        | 401 | unauthorized |
+        | 403 | forbidden, origin-not-allowed, stale-epoch |
+        | 404 | not-found, unknown-path |
+        | 405 | method-not-allowed |
+        | 408 | slow-sender |
+        | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression |
+        | 410 | trimmed |
+        | 412 | precondition-failed |
+        | 413, 414, 431 | too-large |
+        | 423 | sealed |
+        | 429 | too-many-readers |
+        | 500 | internal (outcome unknown) |
+        | 503 | overloaded, unavailable |
+        | 504 | outcome-unknown |
+      headers:
+        Gemlog-Outcome:
+          schema: { $ref: "#/components/schemas/Outcome" }
+        Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
+        Producer-Epoch: { $ref: "#/components/headers/ProducerNumber" }
+        Producer-Expected-Seq: { $ref: "#/components/headers/ProducerNumber" }
+        Producer-Received-Seq: { $ref: "#/components/headers/ProducerNumber" }
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, outcome, message]
+            properties:
+              code: { type: string }
+              outcome: { $ref: "#/components/schemas/Outcome" }
+              message: { type: string }
+  schemas:
+    Number: { type: integer, format: int64, minimum: 0, maximum: 9007199254740991 }
+    Outcome:
+      description: A rejected request had no effect. An unknown one may take effect, at most once.
+      type: string
+      enum: [rejected, unknown]
+    Entry:
+      type: object
+      required: [number, timestampMillis, base64]
+      properties:
+        number: { $ref: "#/components/schemas/Number" }
+        timestampMillis: { type: integer, format: int64 }
+        base64: { type: string, format: byte }

@@ -1,0 +1,62 @@
+package io.gemlog.http;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.stream.StreamApi;
+import io.gemlog.http.transport.HttpListener;
+import io.gemlog.http.transport.HttpSettings;
+import io.gemlog.http.transport.Route;
+import io.gemlog.protocol.Address;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.runtime.security.NodeCredentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The HTTP API of one data server. It has an event loop of its own, on which the listener and an
+ * ordinary {@link GemlogClient} run, so any server answers for any log.
+ */
+public final class HttpGateway {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
+  private static final int MAX_LISTING_BYTES = 8 << 20;
+
+  private HttpGateway() {}
+
+  /**
+   * Listens until the process ends, unless {@code http-port} is {@code off}.
+   *
+   * @param credentials with these, the API is HTTPS and each route checks the bearer token
+   * @param extraRoutes routes by path, besides the API's. A path that ends in "/" is a prefix
+   * @param failureHandler gets an exception that has stopped the event loop
+   */
+  public static void start(
+      Settings settings,
+      @Nullable NodeCredentials credentials,
+      Map<String, Route> extraRoutes,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
+    Address address = HttpSettings.findBindAddress(settings);
+    if (address == null) {
+      return;
+    }
+    NettyRuntime runtime = new NettyRuntime("gemlog-http", failureHandler);
+    GemlogClient client =
+        GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
+            .clusterId(settings.get(NodeSettings.CLUSTER_ID))
+            .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
+            .maxResultBytes(MAX_LISTING_BYTES)
+            .build(runtime, runtime);
+    Map<String, Route> routes = new TreeMap<>(extraRoutes);
+    routes.putAll(new StreamApi(client, runtime, settings).createRoutes());
+    new HttpListener(runtime, settings, credentials, routes).bind(address);
+    LOGGER.info("The HTTP API listens on {}", address);
+  }
+}

@@ -1,0 +1,181 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** POST: appends entries, closes the log, or both. */
+final class AppendRequest extends WriteRequest {
+  private static final String WRITER_SEQUENCE_PROPERTY = "stream-seq";
+
+  private final long clockMillis;
+  private final boolean closing;
+  private final long expectedLastEntryNumber;
+  private final @Nullable Producer producer;
+  private final @Nullable String writerSequence;
+
+  /** Null if the request only closes the log. */
+  private final @Nullable ContentType contentType;
+
+  private final List<byte[]> entries;
+
+  AppendRequest(GemlogClient client, Exchange exchange, String log, long clockMillis) {
+    super(client, exchange, log);
+    this.clockMillis = clockMillis;
+    this.closing = StreamHeaders.requestsClose(exchange);
+    if (closing) {
+      exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    }
+    this.expectedLastEntryNumber = StreamHeaders.parseIfMatch(exchange);
+    this.producer = Producer.parseHeaders(exchange);
+    this.writerSequence = exchange.findHeader(StreamHeaders.SEQUENCE);
+    byte[] body = exchange.getBody();
+    String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
+    if (body.length == 0 && closing) {
+      this.contentType = null;
+      this.entries = List.of();
+    } else if (header == null || header.isEmpty()) {
+      throw HttpError.ofInvalid("an append needs a body and a Content-Type header");
+    } else {
+      this.contentType = ContentType.parse(header);
+      this.entries = contentType.splitBody(body);
+      if (entries.isEmpty()) {
+        throw HttpError.ofInvalid(
+            "an append needs a body that is neither empty nor an empty JSON array");
+      }
+    }
+  }
+
+  @Override
+  void start() {
+    // The stored Stream-Seq is unpredictable, and so is a producer's position before a new epoch.
+    if (writerSequence != null || (producer != null && producer.sequence() == 0)) {
+      readState();
+      return;
+    }
+    Map<String, String> expected = new TreeMap<>();
+    if (contentType != null) {
+      expected.put(ContentType.MEDIA_TYPE_PROPERTY, contentType.getStoredMediaType());
+    }
+    if (producer != null) {
+      producer.expectPrevious(expected);
+    }
+    submitWrite(expected, new TreeMap<>());
+  }
+
+  @Override
+  void handleState(LogState state) {
+    StreamErrors.checkExists(log, state);
+    boolean closed = LifecycleProperties.isClosed(state);
+    Producer accepted = producer == null ? null : producer.findAccepted(state);
+    if (producer != null && accepted != null && producer.isDuplicateOf(accepted)) {
+      respondToDuplicate(state, accepted);
+    } else if (closed && entries.isEmpty() && producer == null) {
+      StreamErrors.checkLastEntryNumber(log, state, expectedLastEntryNumber);
+      respond(NO_CONTENT, exchange.createHeaders(), state.lastEntryNumber(), true);
+    } else if (closed) {
+      throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
+          .withHeader(StreamHeaders.CLOSED, true)
+          .withHeader(StreamHeaders.NEXT_OFFSET, Offsets.formatOffset(state.lastEntryNumber()));
+    } else {
+      submitWriteIfValid(state, accepted);
+    }
+  }
+
+  private void submitWriteIfValid(LogState state, @Nullable Producer accepted) {
+    Map<String, String> expected = new TreeMap<>();
+    Map<String, String> updates = new TreeMap<>();
+    if (contentType != null) {
+      String mediaType = ContentType.of(state).mediaType();
+      if (!contentType.mediaType().equals(mediaType)) {
+        throw new HttpError(
+            CONFLICT,
+            "content-type-mismatch",
+            "Content-Type=%s does not match %s of log=%s".formatted(contentType, mediaType, log));
+      }
+      expected.put(
+          ContentType.MEDIA_TYPE_PROPERTY,
+          state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY));
+    }
+    if (producer != null) {
+      producer.checkFollows(accepted);
+      producer.expectUnchanged(state, expected);
+      Producer.evictIdleProducers(state, clockMillis, expected, updates);
+    }
+    StreamErrors.checkLastEntryNumber(log, state, expectedLastEntryNumber);
+    if (writerSequence != null) {
+      String stored = state.properties().getValue(WRITER_SEQUENCE_PROPERTY);
+      if (writerSequence.compareTo(stored) <= 0) {
+        throw new HttpError(
+            CONFLICT,
+            "sequence-regression",
+            "Stream-Seq=\"%s\" is not above \"%s\"".formatted(writerSequence, stored));
+      }
+      expected.put(WRITER_SEQUENCE_PROPERTY, stored);
+      updates.put(WRITER_SEQUENCE_PROPERTY, writerSequence);
+    }
+    submitWrite(expected, updates);
+  }
+
+  private void submitWrite(Map<String, String> expected, Map<String, String> updates) {
+    if (producer != null) {
+      producer.addUpdates(clockMillis, updates);
+    }
+    if (closing) {
+      updates.put(LifecycleProperties.CLOSED, "true");
+    }
+    var condition =
+        new WriteCondition(
+            expectedLastEntryNumber, WriteCondition.Existence.PRESENT, LogProperties.of(expected));
+    awaitAttempt(client.appendBatchIf(log, condition, entries, LogProperties.of(updates)));
+  }
+
+  @Override
+  void handleAcknowledgment(Acknowledgment acknowledgment) {
+    HttpHeaders headers = exchange.createHeaders();
+    long last = acknowledgment.lastEntryNumber();
+    StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
+    if (producer != null) {
+      producer.addHeaders(headers);
+    }
+    respond(producer == null || entries.isEmpty() ? NO_CONTENT : OK, headers, last, closing);
+  }
+
+  /**
+   * A conditional writer gets the position after its own entries. With the log's current end, its
+   * next append would pass over a rival's entries unseen.
+   */
+  private void respondToDuplicate(LogState state, Producer accepted) {
+    HttpHeaders headers = exchange.createHeaders();
+    accepted.addHeaders(headers);
+    long last = state.lastEntryNumber();
+    if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
+      last = Math.min(last, expectedLastEntryNumber + entries.size());
+      StreamHeaders.addEntryRange(headers, expectedLastEntryNumber + 1, last);
+    }
+    respond(NO_CONTENT, headers, last, LifecycleProperties.isClosed(state));
+  }
+
+  private void respond(
+      HttpResponseStatus status, HttpHeaders headers, long lastEntryNumber, boolean closed) {
+    StreamHeaders.addPosition(headers, lastEntryNumber, closed);
+    exchange.respond(status, headers);
+  }
+}

@@ -1,0 +1,93 @@
+package io.gemlog.http.stream;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a log as server-sent events. While the socket has not accepted a page, the reader is out of
+ * its tail, and afterwards it resumes from its own position. A slow client thus holds one page at
+ * most.
+ */
+final class EventStream extends LiveReader {
+  private final long lifetimeNanos;
+
+  /** Null until the response has started. */
+  private @Nullable ContentType contentType;
+
+  private boolean sending;
+  private boolean overdue;
+
+  EventStream(LiveReaders readers, ReadCursor cursor, long lifetimeNanos) {
+    super(readers, cursor);
+    this.lifetimeNanos = lifetimeNanos;
+  }
+
+  @Override
+  long getTimeoutNanos() {
+    return lifetimeNanos;
+  }
+
+  @Override
+  void handlePage(Page page) {
+    EntryFormat format = cursor.getFormat(page);
+    if (contentType == null) {
+      contentType = page.contentType;
+      startResponse(EventEncoder.usesBase64(page, format));
+    } else if (!contentType.mediaType().equals(page.contentType.mediaType())) {
+      endResponse(); // The log was recreated, and its encoding may differ.
+      return;
+    }
+    sending = true;
+    exchange.sendChunk(page.encodeEvents(format, getStreamCursor()), () -> continueAfter(page));
+    if (sending) {
+      leaveTail();
+    }
+  }
+
+  private void startResponse(boolean base64) {
+    HttpHeaders headers = exchange.createHeaders();
+    headers.add(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+    headers.add(HttpHeaderNames.CACHE_CONTROL, "no-cache, no-store");
+    if (base64) {
+      headers.add(StreamHeaders.SSE_DATA_ENCODING, "base64");
+    }
+    exchange.startStreaming(headers);
+  }
+
+  private void continueAfter(Page page) {
+    sending = false;
+    if (page.closed || overdue) {
+      endResponse();
+    } else if (page.upToDate) {
+      joinTail(page.contentType);
+    } else {
+      readPage();
+    }
+  }
+
+  @Override
+  void handleTimeout() {
+    overdue = true;
+    if (!sending) {
+      endResponse();
+    }
+  }
+
+  /** Once the status is sent, the client learns of a failure from its next request. */
+  @Override
+  void handleFailure(Throwable failure) {
+    if (contentType == null) {
+      super.handleFailure(failure);
+    } else {
+      endResponse();
+    }
+  }
+
+  private void endResponse() {
+    if (!hasEnded()) {
+      end();
+      exchange.endStreaming();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.gemlog.http.stream;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.protocol.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Validates and splits JSON without re-encoding it, so an entry holds the bytes that were sent. */
+final class JsonMessages {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .build();
+
+  private JsonMessages() {}
+
+  /** Returns the elements of an array, or any other value as one message. */
+  static List<byte[]> splitMessages(byte[] body) {
+    List<byte[]> messages = new ArrayList<>(1);
+    try (JsonParser parser = FACTORY.createParser(body)) {
+      if (parser.nextToken() == JsonToken.START_ARRAY) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          if (messages.size() == Limits.MAX_BATCH_ENTRIES) {
+            throw HttpError.ofTooLarge(
+                "batch entries", messages.size() + 1L, Limits.MAX_BATCH_ENTRIES);
+          }
+          messages.add(copyValue(parser, body));
+        }
+      } else {
+        messages.add(copyValue(parser, body));
+      }
+      checkEnd(parser);
+    } catch (JsonProcessingException e) {
+      throw HttpError.ofInvalid("the body is not valid JSON: " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return messages;
+  }
+
+  /** Returns whether {@code data} is exactly one JSON value. */
+  static boolean isValue(byte[] data) {
+    try (JsonParser parser = FACTORY.createParser(data)) {
+      parser.nextToken();
+      skipValue(parser);
+      checkEnd(parser);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static byte[] copyValue(JsonParser parser, byte[] body) throws IOException {
+    int start = (int) parser.currentTokenLocation().getByteOffset();
+    skipValue(parser);
+    int end = (int) parser.currentLocation().getByteOffset();
+    // The parser consumes the separator after a number at the top level.
+    while (body[end - 1] >= 0 && body[end - 1] <= ' ') {
+      end--;
+    }
+    return Arrays.copyOfRange(body, start, end);
+  }
+
+  private static void skipValue(JsonParser parser) throws IOException {
+    if (!parser.hasCurrentToken()) {
+      throw new JsonParseException(parser, "expected a value");
+    }
+    parser.skipChildren().finishToken();
+  }
+
+  private static void checkEnd(JsonParser parser) throws IOException {
+    if (parser.nextToken() != null) {
+      throw new JsonParseException(parser, "expected the end after the first value");
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import org.jspecify.annotations.Nullable;
+
+/** Responds with the first entries after its offset, or without any after a timeout. */
+final class LongPoll extends LiveReader {
+  private final long timeoutNanos;
+  private @Nullable Page emptyPage;
+
+  LongPoll(LiveReaders readers, ReadCursor cursor, long timeoutNanos) {
+    super(readers, cursor);
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  @Override
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  @Override
+  void handlePage(Page page) {
+    if (page.entries.isEmpty() && !page.closed) {
+      emptyPage = page;
+      joinTail(page.contentType);
+    } else {
+      respond(page);
+    }
+  }
+
+  @Override
+  void handleTimeout() {
+    respond(requireNonNull(emptyPage));
+  }
+
+  private void respond(Page page) {
+    end();
+    HttpHeaders headers = cursor.createHeaders(page).add(StreamHeaders.CURSOR, getStreamCursor());
+    if (page.entries.isEmpty()) {
+      exchange.respond(NO_CONTENT, headers);
+    } else {
+      cursor.respondWithPage(page, headers);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Deletes or trims an existing log, under the condition of If-Match. */
+final class RemoveRequest extends WriteRequest {
+  private final WriteCondition condition;
+  private final Function<WriteCondition, CompletableFuture<Acknowledgment>> removal;
+
+  RemoveRequest(
+      GemlogClient client,
+      Exchange exchange,
+      String log,
+      Function<WriteCondition, CompletableFuture<Acknowledgment>> removal) {
+    super(client, exchange, log);
+    this.condition =
+        new WriteCondition(
+            StreamHeaders.parseIfMatch(exchange),
+            WriteCondition.Existence.PRESENT,
+            LogProperties.EMPTY);
+    this.removal = removal;
+  }
+
+  @Override
+  void start() {
+    awaitAttempt(removal.apply(condition));
+  }
+
+  @Override
+  void handleState(LogState state) {
+    StreamErrors.checkExists(log, state);
+    StreamErrors.checkLastEntryNumber(log, state, condition.expectedLastEntryNumber());
+    start();
+  }
+
+  @Override
+  void handleAcknowledgment(Acknowledgment acknowledgment) {
+    exchange.respond(NO_CONTENT, exchange.createHeaders());
+  }
+}

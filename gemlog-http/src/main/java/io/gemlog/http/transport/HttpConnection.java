@@ -1,0 +1,224 @@
+package io.gemlog.http.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One HTTP/1.1 connection. It runs one request at a time, and starts a pipelined request only when
+ * the socket has accepted the previous response. Owned by the loop.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** Closing a socket with unread input resets it, which can destroy the response in transit. */
+  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private enum State {
+    /** No byte of the next request has arrived. */
+    IDLE,
+    RECEIVING,
+    /** A route has the request, or the socket has not accepted its response. */
+    RESPONDING,
+    /** The last response is sent, and input is discarded. */
+    CLOSING
+  }
+
+  final HttpListener listener;
+  final Channel channel;
+  private final @Nullable HttpError admissionRefusal;
+  private final Queue<Object> pipelinedInput = new ArrayDeque<>(0);
+  private State state = State.IDLE;
+  private long deadlineNanos;
+  private @Nullable Exchange exchange;
+  private boolean draining;
+
+  /** With an {@code admissionRefusal}, the connection only answers its first request with that. */
+  HttpConnection(HttpListener listener, Channel channel, @Nullable HttpError admissionRefusal) {
+    this.listener = listener;
+    this.channel = channel;
+    this.admissionRefusal = admissionRefusal;
+    if (admissionRefusal == null) {
+      transitionTo(State.IDLE, listener.idleTimeoutNanos);
+    } else {
+      transitionTo(State.RECEIVING, LINGER_NANOS);
+    }
+  }
+
+  private void transitionTo(State next, long timeoutNanos) {
+    state = next;
+    deadlineNanos = listener.getNanoTime() + timeoutNanos;
+  }
+
+  void onInput() {
+    if (state == State.IDLE) {
+      transitionTo(State.RECEIVING, listener.transferTimeoutNanos);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (state == State.RESPONDING) {
+      pipelinedInput.add(message);
+      channel.config().setAutoRead(false);
+    } else {
+      processInput(message);
+    }
+  }
+
+  private void processInput(Object message) {
+    try {
+      if (state != State.CLOSING && message instanceof HttpRequest request) {
+        startRequest(request);
+      }
+      if (state != State.CLOSING && message instanceof HttpContent content) {
+        addContent(requireNonNull(exchange), content);
+      }
+    } catch (HttpError error) {
+      refuseRequest(error);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void startRequest(HttpRequest request) {
+    onInput();
+    exchange = new Exchange(this, request);
+    if (admissionRefusal != null) {
+      throw admissionRefusal;
+    }
+    if (request.decoderResult().isFailure()) {
+      throw RequestDecoder.translateFailure(request.decoderResult().cause());
+    }
+    if (!HttpUtil.isTransferEncodingChunked(request)) {
+      exchange.body.expectLength(HttpUtil.getContentLength(request, 0L));
+    }
+    if (HttpUtil.is100ContinueExpected(request)) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void addContent(Exchange current, HttpContent content) {
+    if (content.decoderResult().isFailure()) {
+      throw RequestDecoder.translateFailure(content.decoderResult().cause());
+    }
+    current.body.addContent(content.content());
+    if (content instanceof LastHttpContent) {
+      state = State.RESPONDING;
+      deadlineNanos = NO_DEADLINE;
+      current.runGuarded(() -> listener.routeRequest(current));
+    }
+  }
+
+  /** Answers a request that has not arrived completely, which ends the connection. */
+  private void refuseRequest(HttpError error) {
+    Exchange refused = exchange == null ? Exchange.ofUnreadRequest(this) : exchange;
+    transitionTo(State.CLOSING, LINGER_NANOS);
+    refused.disableKeepAlive();
+    refused.fail(error);
+  }
+
+  /**
+   * Sends {@code message}, which holds {@code sizeBytes}, and runs {@code onSent} once the socket
+   * has accepted it. The caller sends nothing else until then.
+   */
+  void sendMessage(Object message, int sizeBytes, Runnable onSent) {
+    ChannelFuture write = channel.writeAndFlush(message);
+    if (write.isSuccess()) {
+      onSent.run();
+    } else if (write.isDone() || !listener.budget.hasCapacity(sizeBytes)) {
+      channel.close();
+    } else {
+      listener.budget.addUsage(sizeBytes);
+      deadlineNanos = listener.getNanoTime() + listener.transferTimeoutNanos;
+      write.addListener(
+          _ -> {
+            listener.budget.addUsage(-sizeBytes);
+            if (write.isSuccess()) {
+              deadlineNanos = NO_DEADLINE;
+              onSent.run();
+            } else {
+              channel.close();
+            }
+          });
+    }
+  }
+
+  /** Continues with the next request, after the socket has accepted a complete response. */
+  void finishExchange(boolean keepAlive) {
+    exchange = null;
+    if (keepAlive) {
+      transitionTo(State.IDLE, listener.idleTimeoutNanos);
+    } else if (state == State.CLOSING) {
+      transitionTo(State.CLOSING, LINGER_NANOS);
+    } else {
+      state = State.CLOSING;
+      channel.close();
+    }
+    if (!draining && !pipelinedInput.isEmpty()) {
+      draining = true;
+      while (state != State.RESPONDING && !pipelinedInput.isEmpty()) {
+        processInput(pipelinedInput.remove());
+      }
+      draining = false;
+      channel.config().setAutoRead(pipelinedInput.isEmpty());
+    }
+  }
+
+  boolean isOverdue(long nowNanos) {
+    return nowNanos >= deadlineNanos;
+  }
+
+  void handleTimeout() {
+    if (state != State.RECEIVING) {
+      channel.close();
+    } else if (admissionRefusal != null) {
+      refuseRequest(admissionRefusal);
+    } else {
+      long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(listener.transferTimeoutNanos);
+      refuseRequest(
+          new HttpError(
+              HttpResponseStatus.REQUEST_TIMEOUT,
+              "slow-sender",
+              "the request did not arrive within http-transfer-timeout=" + timeoutMillis + "ms"));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    boolean routed = state == State.RESPONDING;
+    state = State.CLOSING;
+    pipelinedInput.forEach(ReferenceCountUtil::release);
+    pipelinedInput.clear();
+    if (exchange != null && routed) {
+      exchange.notifyDisconnected();
+    } else if (exchange != null) {
+      exchange.body.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    channel.close();
+  }
+}
