@@ -49,7 +49,14 @@ export class Cluster {
     const servers = await this.getServers();
     const bootstrap = servers.map((server) => server.address).join(",");
     const { primary } = JSON.parse(
-      await this.runCommand("admin", "describe", log, "--json", "--bootstrap", bootstrap),
+      await this.runCommand(
+        "admin",
+        "describe",
+        log,
+        "--json",
+        "--bootstrap",
+        bootstrap,
+      ),
     );
     return servers.find((server) => server.id === primary)!;
   }
@@ -67,7 +74,12 @@ export class Cluster {
   }
 
   private runClusterCommand(...parameters: string[]): Promise<string> {
-    return this.runCommand("cluster", ...parameters, "--directory", this.directory);
+    return this.runCommand(
+      "cluster",
+      ...parameters,
+      "--directory",
+      this.directory,
+    );
   }
 
   private async runCommand(...parameters: string[]): Promise<string> {
@@ -81,7 +93,9 @@ async function findFreePorts(): Promise<number> {
   for (let attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
     const basePort = 20_000 + Math.floor(Math.random() * 10_000);
     const results = await Promise.all(
-      Array.from({ length: PORT_COUNT }, (_, index) => isPortFree(basePort + index)),
+      Array.from({ length: PORT_COUNT }, (_, index) =>
+        isPortFree(basePort + index),
+      ),
     );
     if (results.every(Boolean)) return basePort;
   }

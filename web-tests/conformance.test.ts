@@ -16,7 +16,10 @@ afterAll(() => cluster?.remove());
 
 // The servers take turns, so most requests reach one that is not the log's primary.
 beforeEach(({ task, skip }) => {
-  skip(task.fullTestName.startsWith("Fork - "), "Gemlog does not support forks");
+  skip(
+    task.fullTestName.startsWith("Fork - "),
+    "Gemlog does not support forks",
+  );
   options.baseUrl = urls[testCount++ % urls.length];
 });
 

@@ -23,18 +23,24 @@ function parseExamples(markdown: string) {
 }
 
 test("the curl examples print what http.md shows", async () => {
-  const examples = parseExamples(await readFile(getDocumentPath("http.md"), "utf8"));
+  const examples = parseExamples(
+    await readFile(getDocumentPath("http.md"), "utf8"),
+  );
   expect(examples).not.toHaveLength(0);
   const cluster = await Cluster.start({});
   onTestFinished(() => cluster.remove());
   const [server] = await cluster.getServers();
 
-  const script = examples.map(({ command }) => `${command}\necho '${SEPARATOR}'`).join("\n");
+  const script = examples
+    .map(({ command }) => `${command}\necho '${SEPARATOR}'`)
+    .join("\n");
   const env = { ...process.env, URL: server.httpUrl };
   const { stdout } = await promisify(execFile)("bash", ["-c", script], { env });
 
   const outputs = stdout.split(SEPARATOR).map((output) => output.trim());
-  expect(examples.map(({ command }, index) => ({ command, output: outputs[index] }))).toEqual(examples);
+  expect(
+    examples.map(({ command }, index) => ({ command, output: outputs[index] })),
+  ).toEqual(examples);
 }, 300_000);
 
 test("openapi.yaml is valid", async () => {
