@@ -21,7 +21,21 @@ final class BufferCursor implements ChangeCursor {
   private @Nullable LogName lastName;
 
   /** Selects the changes whose name hash passes {@code hashFilter}. */
-  BufferCursor(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
+  static BufferCursor openSorted(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
+    BufferCursor cursor = new BufferCursor(buffer, hashFilter);
+    cursor.sortAllTies();
+    return cursor;
+  }
+
+  /**
+   * Like {@link #openSorted}, but leaves changes with equal hashes in commit order, which spares
+   * decoding each of their keys. After a hash collision or a repair, a seek may miss changes.
+   */
+  static BufferCursor openOptimistic(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
+    return new BufferCursor(buffer, hashFilter);
+  }
+
+  private BufferCursor(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
     this.buffer = buffer;
     indexMask = -1L >>> Long.numberOfLeadingZeros(buffer.count() | 1);
     long[] selected = new long[Math.min(buffer.count(), 64)];
@@ -36,6 +50,9 @@ final class BufferCursor implements ChangeCursor {
     }
     sortKeys = selected;
     Arrays.sort(sortKeys, 0, count);
+  }
+
+  private void sortAllTies() {
     for (int start = 0, end = 1; end <= count; end++) {
       if (end == count || ((sortKeys[start] ^ sortKeys[end]) & ~indexMask) != 0) {
         sortTies(start, end);

@@ -76,7 +76,7 @@ record Checkpoint(ServerImage image, List<Run> runs, List<IndexFile> indexFiles)
     RunWriter runWriter = new RunWriter(directory, blockBytes);
     IndexFile.Builder indexBuilder = new IndexFile.Builder(directory);
     for (Map.Entry<Long, ChangeBuffer> buffer : buffers.entrySet()) {
-      BufferCursor cursor = new BufferCursor(buffer.getValue().takeSnapshot(), _ -> true);
+      BufferCursor cursor = BufferCursor.openSorted(buffer.getValue().takeSnapshot(), _ -> true);
       for (EncodedChange change = cursor.seek(_ -> false); change != null; change = cursor.next()) {
         runWriter.addChange(change);
       }

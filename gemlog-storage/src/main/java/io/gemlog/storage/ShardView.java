@@ -9,6 +9,7 @@ import io.gemlog.protocol.shard.StoredChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,11 @@ record ShardView(
   @Nullable List<Entry> readEntries(EntryRequest request, long lastSequence)
       throws DamagedChunkException {
     long hash = request.name().getHash();
+    LongPredicate isOfLog = other -> other == hash;
     // Later entries are in newer sources, so the sources older than the first entry's are skipped.
     List<ChangeCursor> sources = new ArrayList<>();
-    for (ChangeCursor cursor : openCursors(0, lastSequence, other -> other == hash)) {
+    for (ChangeCursor cursor :
+        openCursors(0, lastSequence, buffer -> BufferCursor.openOptimistic(buffer, isOfLog))) {
       EncodedChange change = cursor.seek(request::isBefore);
       if (change != null && change.key().name().equals(request.name())) {
         sources.add(cursor);
@@ -46,9 +49,12 @@ record ShardView(
     }
     List<Entry> entries = collectEntries(request, sources);
     // A repair, or a merge that left out a damaged run, puts old changes in a newer source.
+    // A repair or a hash collision can also make an optimistic cursor miss an entry.
     return entries != null
         ? entries
-        : collectEntries(request, openCursors(0, lastSequence, other -> other == hash));
+        : collectEntries(
+            request,
+            openCursors(0, lastSequence, buffer -> BufferCursor.openSorted(buffer, isOfLog)));
   }
 
   ChangePage readChanges(ChangeRange range, int maxBytes) throws DamagedChunkException {
@@ -115,18 +121,21 @@ record ShardView(
   private ChangeCursor openCursorFrom(
       @Nullable LogName firstName, long afterSequence, long throughSequence) {
     long minHash = firstName == null ? 0 : firstName.getHash();
+    LongPredicate hashFilter = hash -> Long.compareUnsigned(hash, minHash) >= 0;
     return new MergingCursor(
         openCursors(
-            afterSequence, throughSequence, hash -> Long.compareUnsigned(hash, minHash) >= 0));
+            afterSequence, throughSequence, buffer -> BufferCursor.openSorted(buffer, hashFilter)));
   }
 
   /** Returns cursors, newest first, that yield at least the changes which match the arguments. */
   private List<ChangeCursor> openCursors(
-      long afterSequence, long throughSequence, LongPredicate hashFilter) {
+      long afterSequence,
+      long throughSequence,
+      Function<ChangeBuffer.Snapshot, BufferCursor> openBuffer) {
     List<ChangeCursor> cursors = new ArrayList<>();
     for (ChangeBuffer.Snapshot buffer : buffers) {
       if (buffer.maxSequence() > afterSequence && buffer.minSequence() <= throughSequence) {
-        cursors.add(new BufferCursor(buffer, hashFilter));
+        cursors.add(openBuffer.apply(buffer));
       }
     }
     Predicate<Summary> filter =
