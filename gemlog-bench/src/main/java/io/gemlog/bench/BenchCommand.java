@@ -21,8 +21,8 @@ import io.gemlog.bench.trace.TraceReplay;
 import io.gemlog.bench.workload.Partition;
 import io.gemlog.bench.workload.Workload;
 import io.gemlog.client.ClientBuilder;
-import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.ClientOptions;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import java.io.IOException;
@@ -236,12 +236,16 @@ public final class BenchCommand implements Callable<Integer> {
       }
     }
     printProgress("starting a temporary cluster of " + shape.servers() + " servers");
-    return BenchCluster.startTemporary(shape, options.temporaryDirectory, options.serverCores);
+    return BenchCluster.startTemporary(
+        shape,
+        options.temporaryDirectory,
+        options.serverCores,
+        options.secure ? new LaunchOptions().enableSecurity() : new LaunchOptions());
   }
 
-  private ClientBuilder configureClient(BenchCluster cluster) {
-    return GemlogClient.builder(cluster.getBootstrapAddresses())
-        .timeout(clientOptions.getTimeout());
+  private ClientBuilder configureClient(BenchCluster cluster) throws IOException {
+    return clientOptions.createClientBuilder(
+        cluster.getBootstrapAddresses(), cluster.getLocalCluster());
   }
 
   private int printReport(Report report, RateSearch.@Nullable Result search) throws IOException {

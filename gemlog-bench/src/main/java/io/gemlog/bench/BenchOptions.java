@@ -81,6 +81,9 @@ final class BenchOptions {
       description = "Where a temporary cluster keeps its data. Default: java.io.tmpdir.")
   Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--secure", description = "Give a temporary cluster TLS and tokens.")
+  boolean secure;
+
   @Option(names = "--repeat", paramLabel = "N", description = "Runs of a failure. Default: 1.")
   int runCount = 1;
 

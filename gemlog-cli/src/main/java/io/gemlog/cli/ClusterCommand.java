@@ -66,9 +66,17 @@ final class ClusterCommand {
         description = "Start only this node, such as server-2, and wait until it listens.")
     private @Nullable String nodeId;
 
+    @Option(
+        names = "--secure",
+        description = "Give a new cluster TLS and tokens, in DIR/credentials. It needs openssl 3.")
+    private boolean secure;
+
     @Override
     void run(StandardStreams streams) throws IOException {
       LaunchOptions options = new LaunchOptions().detachProcesses();
+      if (secure) {
+        options.enableSecurity();
+      }
       try {
         if (nodeId != null) {
           NodeId id = NodeId.parse(nodeId);
@@ -97,6 +105,9 @@ final class ClusterCommand {
 
     private LocalCluster openCluster(LaunchOptions options) throws IOException {
       LocalCluster cluster = LocalCluster.open(directory, options);
+      if (secure && !cluster.isSecure()) {
+        throw createUsageError("--secure cannot change the existing cluster in " + directory);
+      }
       ClusterLayout layout = cluster.getLayout();
       if (cluster.isUnused()) {
         cluster.replaceLayout(createLayout(layout));

@@ -36,6 +36,7 @@ public final class GemlogCommand {
           "delete",
           "list",
           "admin",
+          "token",
           "bench",
           "verify",
           FaultInjector.SERVER_COMMAND);
@@ -108,6 +109,7 @@ public final class GemlogCommand {
       case "delete" -> new DeleteCommand();
       case "list" -> new ListCommand();
       case "admin" -> new AdminCommand();
+      case "token" -> new TokenCommand();
       case "bench" -> new BenchCommand();
       case FaultInjector.SERVER_COMMAND -> NodeCommand.createBenchServerCommand();
       case "verify" -> new VerifyCommand();

@@ -89,6 +89,8 @@ final class NodeCommand extends Subcommand {
               OptionSpec.builder("--" + setting.name())
                   .paramLabel("VALUE")
                   .type(String.class)
+                  .arity("false".equals(setting.defaultValue()) ? "0..1" : "1")
+                  .fallbackValue("true")
                   .description(describeSetting(setting).replace("%", "%%"))
                   .build());
     }

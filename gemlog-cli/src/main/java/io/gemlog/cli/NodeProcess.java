@@ -11,8 +11,10 @@ import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.ConnectionSettings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
+import io.gemlog.runtime.security.SecuritySettings;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +38,13 @@ final class NodeProcess {
           NodeProcess::parseDirectory);
   static final Setting<String> PID_FILE =
       Setting.ofText("pid-file", "", "File to which the node writes its pid once it listens.");
-  static final List<Setting<?>> SETTINGS = List.of(DATA_DIRECTORY, PID_FILE);
+  static final List<Setting<?>> SETTINGS =
+      Stream.of(
+              List.<Setting<?>>of(DATA_DIRECTORY, PID_FILE),
+              SecuritySettings.ALL,
+              ConnectionSettings.ALL)
+          .flatMap(List::stream)
+          .toList();
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
 
@@ -49,14 +58,17 @@ final class NodeProcess {
   /** Throws if the node cannot start, and otherwise never returns. */
   static void runNode(NodeId id, Settings settings, Node.Factory factory)
       throws IOException, InterruptedException {
+    SecuritySettings.checkBindHost(settings, settings.get(NodeSettings.BIND_HOST));
+    NodeCredentials credentials = NodeCredentials.load(settings);
     NodeProcess process = new NodeProcess(id);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> process.haltProcess(cause));
     LocalDisk disk = LocalDisk.open(settings.get(DATA_DIRECTORY), process::haltProcess);
-    NettyRuntime runtime = new NettyRuntime(id.toString(), process::haltProcess);
+    NettyRuntime runtime =
+        new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
     Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
     if (id.role() == NodeId.Role.SERVER) {
-      HttpGateway.start(settings, NodeCredentials.load(settings), Map.of(), process::haltProcess);
+      HttpGateway.start(settings, credentials, Map.of(), process::haltProcess);
     }
 
     // The hook precedes the pid file, whose reader may send SIGTERM at once.

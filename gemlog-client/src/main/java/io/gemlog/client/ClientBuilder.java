@@ -7,15 +7,19 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link GemlogClient}. Start with {@link GemlogClient#builder}. */
 public final class ClientBuilder {
   private final List<Address> bootstrapAddresses;
   private String clusterId = "";
-  private String token = "";
+  private @Nullable ClientTls tls;
+  private @Nullable Supplier<String> tokenSupplier;
   private Duration timeout = Duration.ofSeconds(10);
   private int maxPendingRequests = 250_000;
   private long maxPendingBytes = 128 << 20;
@@ -34,9 +38,24 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the access token. By default there is none. */
+  /** Connects through TLS, or in plaintext if {@code tls} is null, which is the default. */
+  public ClientBuilder tls(@Nullable ClientTls tls) {
+    this.tls = tls;
+    return this;
+  }
+
+  /** Sets the access token, which needs {@link #tls}. By default there is none. */
   public ClientBuilder token(String token) {
-    this.token = token;
+    return tokenSupplier(() -> token);
+  }
+
+  /**
+   * Takes the access token of each new connection from {@code tokenSupplier}, which runs on the
+   * client's thread and must not block. A server closes a connection when its token expires, and
+   * the client then continues with the supplier's current one. All must have the same subject.
+   */
+  public ClientBuilder tokenSupplier(Supplier<String> tokenSupplier) {
+    this.tokenSupplier = tokenSupplier;
     return this;
   }
 
@@ -88,9 +107,10 @@ public final class ClientBuilder {
 
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
+    ClientOptions options = toOptions();
     CompletableFuture<Throwable> loopFailure = new CompletableFuture<>();
     NettyRuntime runtime = new NettyRuntime("gemlog-client", loopFailure::complete);
-    ClientEngine engine = new ClientEngine(runtime, runtime, toOptions());
+    ClientEngine engine = new ClientEngine(runtime, runtime, options);
     loopFailure.thenAccept(engine::abort);
     return new DefaultClient(engine, timeout, runtime::close);
   }
@@ -104,10 +124,12 @@ public final class ClientBuilder {
   }
 
   private ClientOptions toOptions() {
+    checkArgument(tokenSupplier == null || tls != null, "a token is sent only through TLS");
     return new ClientOptions(
         bootstrapAddresses,
         clusterId,
-        token,
+        tls,
+        tokenSupplier,
         maxPendingRequests,
         maxPendingBytes,
         maxResultBytes,

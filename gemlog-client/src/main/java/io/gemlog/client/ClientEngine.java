@@ -136,8 +136,9 @@ final class ClientEngine implements ServerConnection.Listener {
       LOGGER.debug("The connection to {}", connection.describeObstacle());
     }
     router.handleLoss(connection);
-    if (view.getShardCount() == 0 && follower.isBootstrapIncompatible()) {
-      router.abortRequests(Reason.INCOMPATIBLE, follower.describeObstacle());
+    Reason rejection = view.getShardCount() == 0 ? follower.findBootstrapRejection() : null;
+    if (rejection != null) {
+      router.abortRequests(rejection, follower.describeObstacle());
     }
     follower.handleLoss(connection);
   }

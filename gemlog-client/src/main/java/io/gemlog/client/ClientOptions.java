@@ -1,13 +1,17 @@
 package io.gemlog.client;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.security.ClientTls;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The values of a {@link ClientBuilder}, which documents them. */
 record ClientOptions(
     List<Address> bootstrapAddresses,
     String clusterId,
-    String token,
+    @Nullable ClientTls tls,
+    @Nullable Supplier<String> tokenSupplier,
     int maxPendingRequests,
     long maxPendingBytes,
     int maxResultBytes,

@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import io.gemlog.runtime.security.ClientTls;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   final EventLoop loop;
   final Network network;
+  final @Nullable ClientTls tls;
   final ServerConnection.Listener listener;
 
   /** More unsent bytes than this cannot all belong to incomplete requests. */
   final long maxQueuedBytes;
 
   private final Map<Address, ServerConnection> connections = new LinkedHashMap<>();
-  private final String token;
+  private final TokenSource tokens;
   private String clusterId;
 
   /** Drawn on the loop, at the first connection. */
@@ -35,7 +37,8 @@ final class ConnectionPool {
     this.loop = loop;
     this.network = network;
     this.listener = listener;
-    this.token = options.token();
+    this.tls = options.tls();
+    this.tokens = new TokenSource(options.tokenSupplier());
     this.clusterId = options.clusterId();
     long queryCount = (long) options.maxPendingRequests() + options.maxSubscriptions();
     this.maxQueuedBytes =
@@ -77,7 +80,7 @@ final class ConnectionPool {
         clientId,
         0,
         loop.getClockMillis(),
-        token);
+        tokens.getToken());
   }
 
   /** Returns why the sender is unusable, or null. The first usable sender fixes the cluster id. */

@@ -83,7 +83,8 @@ final class Router {
           queue.abandonAttempts();
           if (connection.isIncompatible()) {
             String message = connection.describeObstacle();
-            queue.forEachRequest(request -> request.abort(Reason.INCOMPATIBLE, message));
+            queue.forEachRequest(
+                request -> request.abort(connection.getRejectionReason(), message));
           }
           queue.sendWaitingRequests();
         });

@@ -2,8 +2,11 @@ package io.gemlog.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
@@ -68,6 +71,7 @@ final class ServerConnection implements ConnectionHandler {
   private long clockOffsetMillis;
   private @Nullable String failure;
   private boolean incompatible;
+  private boolean forbidden;
   private int requestCount;
   private int subscriptionCount;
   private int silentTicks;
@@ -107,7 +111,7 @@ final class ServerConnection implements ConnectionHandler {
         openAlarm.cancel();
         Address relay = relayed ? pool.findRelay(this) : null;
         relayed = relay != null;
-        socket = pool.network.connect(relay == null ? address : relay, this);
+        socket = pool.network.connect(relay == null ? address : relay, pool.tls, this);
         if (relayed) {
           socket.send(new Relay(address));
         }
@@ -141,6 +145,11 @@ final class ServerConnection implements ConnectionHandler {
   /** Returns whether that failure was one that reconnecting will not cure. */
   boolean isIncompatible() {
     return incompatible;
+  }
+
+  /** Returns the reason with which requests fail while {@link #isIncompatible}. */
+  Reason getRejectionReason() {
+    return forbidden ? Reason.FORBIDDEN : Reason.INCOMPATIBLE;
   }
 
   String describeObstacle() {
@@ -206,6 +215,9 @@ final class ServerConnection implements ConnectionHandler {
       handleHello(hello);
     } else if (message instanceof Goodbye goodbye) {
       fail(goodbye.reason(), /* permanent= */ true);
+    } else if (message instanceof Refusal refusal && refusal.requestId() == Refusal.CONNECTION_ID) {
+      forbidden = refusal.code() == RefusalCode.FORBIDDEN;
+      fail(refusal.message(), /* permanent= */ forbidden);
     } else if (!ready) {
       fail("the first message is not a Hello", /* permanent= */ true);
     } else {
@@ -227,6 +239,7 @@ final class ServerConnection implements ConnectionHandler {
     ready = true;
     failure = null;
     incompatible = false;
+    forbidden = false;
     setClockMillis(hello.clockMillis());
     pool.listener.onReady(this);
   }

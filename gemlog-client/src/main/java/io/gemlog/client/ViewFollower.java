@@ -1,5 +1,6 @@
 package io.gemlog.client;
 
+import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
@@ -80,10 +81,16 @@ final class ViewFollower {
     followServers();
   }
 
-  /** Returns whether no bootstrap address works, and one of them never will. */
-  boolean isBootstrapIncompatible() {
-    return bootstrap.stream().allMatch(ServerConnection::hasFailed)
-        && bootstrap.stream().anyMatch(ServerConnection::isIncompatible);
+  /** Returns why requests fail if no bootstrap address works and one never will, or null. */
+  @Nullable Reason findBootstrapRejection() {
+    if (!bootstrap.stream().allMatch(ServerConnection::hasFailed)) {
+      return null;
+    }
+    return bootstrap.stream()
+        .filter(ServerConnection::isIncompatible)
+        .map(ServerConnection::getRejectionReason)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Says why there is no view yet. */

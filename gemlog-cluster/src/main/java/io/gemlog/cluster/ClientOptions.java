@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -45,6 +46,8 @@ public final class ClientOptions {
       description = "Limit for each request, retries included. Default: 10.")
   private Duration timeout = Duration.ofSeconds(10);
 
+  @Mixin private final CredentialOptions credentialOptions = new CredentialOptions();
+
   public Duration getTimeout() {
     return timeout;
   }
@@ -64,9 +67,15 @@ public final class ClientOptions {
     return getAddresses(Role.SERVER);
   }
 
-  /** Returns a builder with the addresses and the timeout. */
+  /** Returns a builder with the addresses, the credentials and the timeout. */
   public ClientBuilder createClientBuilder() throws IOException {
-    return GemlogClient.builder(getBootstrapAddresses()).timeout(timeout);
+    return createClientBuilder(getBootstrapAddresses(), findLocalCluster());
+  }
+
+  /** Returns a builder for a cluster that the caller has located, and that may be local. */
+  public ClientBuilder createClientBuilder(List<Address> addresses, @Nullable LocalCluster cluster)
+      throws IOException {
+    return getCredentials(cluster).createClientBuilder(addresses).timeout(timeout);
   }
 
   public GemlogClient connect() throws IOException {
@@ -75,15 +84,21 @@ public final class ClientOptions {
 
   /** Connects to a local cluster through its controllers, which answer while servers are down. */
   public AdminClient connectAdmin() throws IOException {
-    return AdminClient.connect(getAddresses(Role.CONTROLLER), timeout);
+    return getCredentials(findLocalCluster()).connectAdmin(getAddresses(Role.CONTROLLER), timeout);
+  }
+
+  private ClientCredentials getCredentials(@Nullable LocalCluster cluster) throws IOException {
+    return credentialOptions.getCredentials(
+        cluster == null ? ClientCredentials.NONE : cluster.createOwnerCredentials());
   }
 
   private List<Address> getAddresses(Role localRole) throws IOException {
-    if (bootstrap == null && directory != null) {
-      return LocalCluster.open(directory).getLayout().getAddresses(localRole);
+    LocalCluster cluster = findLocalCluster();
+    if (cluster != null) {
+      return cluster.getLayout().getAddresses(localRole);
     }
     if (bootstrap == null && getBootstrapText().isBlank()) {
-      return findDefaultLayout().getAddresses(localRole);
+      return ClusterLayout.DEFAULT.getAddresses(localRole);
     }
     try {
       return Address.parseList(getBootstrapText());
@@ -98,14 +113,19 @@ public final class ClientOptions {
   }
 
   /** Prefers a running cluster in the default directory to whatever has the default ports. */
-  private static ClusterLayout findDefaultLayout() throws IOException {
-    if (LocalCluster.existsIn(LocalCluster.getDefaultDirectory())) {
+  private @Nullable LocalCluster findLocalCluster() throws IOException {
+    if (bootstrap == null && directory != null) {
+      return LocalCluster.open(directory);
+    }
+    if (bootstrap == null
+        && getBootstrapText().isBlank()
+        && LocalCluster.existsIn(LocalCluster.getDefaultDirectory())) {
       LocalCluster cluster = LocalCluster.open(LocalCluster.getDefaultDirectory());
       if (cluster.getNodes().stream().anyMatch(LocalNode::isRunning)) {
-        return cluster.getLayout();
+        return cluster;
       }
     }
-    return ClusterLayout.DEFAULT;
+    return null;
   }
 
   static final class TimeoutConverter implements ITypeConverter<Duration> {

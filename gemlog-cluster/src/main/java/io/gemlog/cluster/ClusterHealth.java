@@ -35,7 +35,7 @@ final class ClusterHealth {
 
   static void bootstrap(LocalCluster cluster, Duration timeout) throws IOException {
     ClusterLayout layout = cluster.getLayout();
-    try (AdminClient admin = connectAdmin(cluster)) {
+    try (AdminClient admin = cluster.connectAdmin(ATTEMPT_TIMEOUT)) {
       new ClusterHealth(cluster)
           .retryAttempt(
               timeout,
@@ -54,9 +54,10 @@ final class ClusterHealth {
       LocalCluster cluster, Duration timeout, Predicate<ClusterStatus> goal) throws IOException {
     ClusterHealth health = new ClusterHealth(cluster);
     List<String> logs = findLogPerShard(cluster.getLayout().shardCount());
-    try (AdminClient admin = connectAdmin(cluster);
+    try (AdminClient admin = cluster.connectAdmin(ATTEMPT_TIMEOUT);
         GemlogClient client =
-            GemlogClient.builder(cluster.getBootstrapAddresses())
+            cluster
+                .createClientBuilder()
                 .clusterId(cluster.getClusterId())
                 .timeout(ATTEMPT_TIMEOUT)
                 .build()) {
@@ -113,10 +114,6 @@ final class ClusterHealth {
                 status.degradedShards().size(),
                 status.movingShardCount());
     return status;
-  }
-
-  private static AdminClient connectAdmin(LocalCluster cluster) {
-    return AdminClient.connect(cluster.getControllerAddresses(), ATTEMPT_TIMEOUT);
   }
 
   private static List<String> findLogPerShard(int shardCount) {

@@ -36,6 +36,17 @@ public final class LaunchOptions {
   private final Map<NodeId, List<Integer>> cores = new HashMap<>();
   private String serverCommand = Role.SERVER.toString();
   private boolean detached;
+  private boolean secure;
+
+  /** Gives a new cluster {@link LocalCredentials}, which it then uses for good. */
+  public synchronized LaunchOptions enableSecurity() {
+    secure = true;
+    return this;
+  }
+
+  synchronized boolean isSecure() {
+    return secure;
+  }
 
   /** Runs data servers with another subcommand, which must accept the flags of {@code server}. */
   public synchronized LaunchOptions setServerCommand(String name) {

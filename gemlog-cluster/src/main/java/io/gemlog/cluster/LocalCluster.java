@@ -2,6 +2,8 @@ package io.gemlog.cluster;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 
+import io.gemlog.client.ClientBuilder;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.LocalNode.Launch;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Address;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -23,12 +26,15 @@ import java.util.stream.Stream;
  *
  * <pre>
  * cluster.properties
+ * credentials/{ca.pem, ca.key, node.pem, node.key, token.keys}, if it is secure
  * server-1/{data/, node.log, pid}
  * controller-1/{data/, node.log, pid}
  * </pre>
  */
 public final class LocalCluster {
   public static final Duration DEFAULT_HEALTH_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final String CREDENTIALS_DIRECTORY = "credentials";
 
   private final Path directory;
   private final LaunchOptions launchOptions;
@@ -58,6 +64,9 @@ public final class LocalCluster {
     Files.createDirectories(directory);
     String clusterId = "local-" + UUID.randomUUID().toString().substring(0, 8);
     ClusterFile file = new ClusterFile(clusterId, layout, false);
+    if (options.isSecure()) {
+      LocalCredentials.create(directory.resolve(CREDENTIALS_DIRECTORY), clusterId);
+    }
     file.writeTo(directory);
     return new LocalCluster(directory, file, options);
   }
@@ -88,6 +97,30 @@ public final class LocalCluster {
 
   public LaunchOptions getLaunchOptions() {
     return launchOptions;
+  }
+
+  /** Returns whether the nodes use TLS and demand tokens. */
+  public boolean isSecure() {
+    return Files.exists(getCredentials().directory());
+  }
+
+  /** Returns the credentials, whose files exist only if the cluster {@link #isSecure}. */
+  public LocalCredentials getCredentials() {
+    return new LocalCredentials(directory.resolve(CREDENTIALS_DIRECTORY));
+  }
+
+  /** Returns what a client needs to do anything on this cluster. */
+  public ClientCredentials createOwnerCredentials() throws IOException {
+    return isSecure() ? getCredentials().createOwnerCredentials() : ClientCredentials.NONE;
+  }
+
+  /** Returns a builder with the addresses and the owner's credentials. */
+  public ClientBuilder createClientBuilder() throws IOException {
+    return createOwnerCredentials().createClientBuilder(getBootstrapAddresses());
+  }
+
+  public AdminClient connectAdmin(Duration timeout) throws IOException {
+    return createOwnerCredentials().connectAdmin(getControllerAddresses(), timeout);
   }
 
   /** Returns the addresses for a client. */
@@ -145,9 +178,9 @@ public final class LocalCluster {
   /** Starts in parallel those of {@code nodes} that are down, and returns once they listen. */
   public void startNodes(List<LocalNode> nodes) throws IOException {
     Map<String, String> settings =
-        Map.of(
-            "cluster-id", getClusterId(),
-            "controllers", LaunchOptions.joinWithCommas(getControllerAddresses()));
+        new TreeMap<>(isSecure() ? getCredentials().getNodeSettings() : Map.of());
+    settings.put("cluster-id", getClusterId());
+    settings.put("controllers", LaunchOptions.joinWithCommas(getControllerAddresses()));
     List<Launch> launches = new ArrayList<>();
     try {
       for (LocalNode node : nodes) {

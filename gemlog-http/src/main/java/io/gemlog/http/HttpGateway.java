@@ -47,7 +47,7 @@ public final class HttpGateway {
     if (address == null) {
       return;
     }
-    NettyRuntime runtime = new NettyRuntime("gemlog-http", failureHandler);
+    NettyRuntime runtime = new NettyRuntime("gemlog-http", failureHandler, credentials);
     GemlogClient client =
         GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
             .clusterId(settings.get(NodeSettings.CLUSTER_ID))

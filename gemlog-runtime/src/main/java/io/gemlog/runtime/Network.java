@@ -1,15 +1,25 @@
 package io.gemlog.runtime;
 
+import static io.gemlog.protocol.Checks.checkArgument;
+
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.runtime.security.ClientTls;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Connections and datagrams of one {@link EventLoop}, on which every callback runs. */
 public interface Network {
   /** Starts to connect. Messages sent before the connection opens are queued. */
   Connection connect(Address address, ConnectionHandler handler);
+
+  /** Connects as a client, through TLS unless {@code tls} is null. A simulation has no TLS. */
+  default Connection connect(Address address, @Nullable ClientTls tls, ConnectionHandler handler) {
+    checkArgument(tls == null, "%s does not support TLS", getClass().getSimpleName());
+    return connect(address, handler);
+  }
 
   /**
    * Accepts connections, asking {@code acceptor} for the handler of each.

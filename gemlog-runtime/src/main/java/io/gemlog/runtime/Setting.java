@@ -51,8 +51,7 @@ public record Setting<T>(
 
   /** Declares a duration such as {@code 400ms}, with a value in nanoseconds. */
   public static Setting<Long> ofNanos(String name, String defaultValue, String description) {
-    return new Setting<>(
-        name, defaultValue, description, text -> parseQuantity(text, DURATION_UNITS));
+    return new Setting<>(name, defaultValue, description, Setting::parseNanos);
   }
 
   /** Declares a size such as {@code 64MiB}, with a value in bytes. */
@@ -62,6 +61,11 @@ public record Setting<T>(
 
   public String getEnvironmentVariable() {
     return "GEMLOG_" + name.toUpperCase(Locale.ROOT).replace('-', '_');
+  }
+
+  /** Parses a duration such as {@code 400ms}, or throws {@link IllegalArgumentException}. */
+  public static long parseNanos(String text) {
+    return parseQuantity(text, DURATION_UNITS);
   }
 
   private static boolean parseBoolean(String text) {

@@ -31,8 +31,6 @@ final class ClientSession implements ConnectionHandler {
   /** A client that leaves this much unread is disconnected. */
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
-  private static final int MAX_SUBSCRIPTIONS = 1 << 20;
-
   private final DataServer server;
   private final Connection connection;
   private final long clientId;
@@ -45,7 +43,7 @@ final class ClientSession implements ConnectionHandler {
     this.connection = connection;
     this.clientId = clientId;
     this.view = server.getViews().getView();
-    this.queries = new QueryScheduler(server.getLoop(), connection);
+    this.queries = new QueryScheduler(server.getLoop(), connection, server.getReadQuota());
   }
 
   @Override
@@ -93,7 +91,21 @@ final class ClientSession implements ConnectionHandler {
     }
   }
 
+  /** Returns whether a name that the server would keep in memory has a legal size, or refuses. */
+  private boolean checkNameBytes(long requestId, int nameBytes) {
+    if (nameBytes > Limits.MAX_NAME_BYTES) {
+      refuse(
+          requestId,
+          RefusalCode.INVALID,
+          "log name bytes=%d exceeds the limit of %d".formatted(nameBytes, Limits.MAX_NAME_BYTES));
+    }
+    return nameBytes <= Limits.MAX_NAME_BYTES;
+  }
+
   private void onRead(Read read) {
+    if (!checkNameBytes(read.requestId(), read.name().getBytes().length)) {
+      return;
+    }
     Primary primary = findPrimary(read.requestId(), getShard(read.name()));
     if (primary != null) {
       new Query.ReadQuery(this, primary, read).submit();
@@ -101,6 +113,10 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private void onListLogs(ListLogs list) {
+    int afterNameBytes = list.afterName() == null ? 0 : list.afterName().getBytes().length;
+    if (!checkNameBytes(list.requestId(), Math.max(list.prefix().length(), afterNameBytes))) {
+      return;
+    }
     Primary primary = findPrimary(list.requestId(), list.shard());
     if (primary != null) {
       new Query.ListQuery(this, primary, list).submit();
@@ -110,6 +126,9 @@ final class ClientSession implements ConnectionHandler {
   private void onSubscribe(Subscribe request) {
     long requestId = request.requestId();
     removeSubscription(requestId);
+    if (!checkNameBytes(requestId, request.name().getBytes().length)) {
+      return;
+    }
     if (request.fromEntryNumber() < 1) {
       refuse(
           requestId,
@@ -117,16 +136,11 @@ final class ClientSession implements ConnectionHandler {
           "fromEntryNumber=" + request.fromEntryNumber() + " is below 1");
       return;
     }
-    if (subscriptionsById.size() >= MAX_SUBSCRIPTIONS) {
-      refuse(
-          requestId,
-          RefusalCode.INVALID,
-          "the connection has reached the limit of " + MAX_SUBSCRIPTIONS + " subscriptions");
-      return;
-    }
     int shard = getShard(request.name());
     Primary primary = findPrimary(requestId, shard);
-    if (primary != null) {
+    if (primary != null && !server.getSubscriptionQuota().tryAcquire()) {
+      refuse(requestId, RefusalCode.INVALID, server.getSubscriptionQuota().describeRefusal());
+    } else if (primary != null) {
       Subscription subscription = new Subscription(this, shard, primary.getStorage(), request);
       subscriptionsById.put(requestId, subscription);
       server.getSubscriptions().add(subscription);
@@ -163,6 +177,7 @@ final class ClientSession implements ConnectionHandler {
 
   private void endSubscription(Subscription subscription) {
     subscription.markEnded();
+    server.getSubscriptionQuota().release(1);
     server.getSubscriptions().remove(subscription);
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A data server: storage, replication and client sessions on one event loop. */
 public final class DataServer implements Node {
   public static final List<Setting<?>> SETTINGS =
-      Stream.of(NodeSettings.ALL, ReplicationSettings.ALL, StorageSettings.ALL)
+      Stream.of(NodeSettings.ALL, Quota.SETTINGS, ReplicationSettings.ALL, StorageSettings.ALL)
           .flatMap(List::stream)
           .toList();
 
@@ -36,6 +36,8 @@ public final class DataServer implements Node {
   private final Storage storage;
   private final ViewTracker views = new ViewTracker();
   private final Subscriptions subscriptions = new Subscriptions();
+  private final Quota subscriptionQuota;
+  private final Quota readQuota;
   private final Handshake handshake;
   private final ControllerLink controllers;
   private final Registration registration;
@@ -46,6 +48,8 @@ public final class DataServer implements Node {
   private DataServer(NodeContext node, Storage storage) {
     this.node = node;
     this.storage = storage;
+    this.subscriptionQuota = new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS);
+    this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
@@ -95,6 +99,14 @@ public final class DataServer implements Node {
 
   Subscriptions getSubscriptions() {
     return subscriptions;
+  }
+
+  Quota getSubscriptionQuota() {
+    return subscriptionQuota;
+  }
+
+  Quota getReadQuota() {
+    return readQuota;
   }
 
   Handshake getHandshake() {

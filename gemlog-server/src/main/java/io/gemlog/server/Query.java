@@ -36,8 +36,7 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
     if (session.getQueries().admitQuery()) {
       primary.confirmRead(this);
     } else {
-      session.refuse(
-          requestId, RefusalCode.OVERLOADED, "the connection has too many pending reads");
+      session.refuse(requestId, RefusalCode.OVERLOADED, session.getQueries().describeRefusal());
     }
   }
 

@@ -22,6 +22,7 @@ final class QueryScheduler {
 
   private final EventLoop loop;
   private final Connection connection;
+  private final Quota serverQuota;
   private final Deque<Runnable> waitingTasks = new ArrayDeque<>();
   private final DeferredTask resumeTask;
   private int admittedCount;
@@ -29,23 +30,34 @@ final class QueryScheduler {
   private boolean polling;
   private boolean closed;
 
-  QueryScheduler(EventLoop loop, Connection connection) {
+  QueryScheduler(EventLoop loop, Connection connection, Quota serverQuota) {
     this.loop = loop;
     this.connection = connection;
+    this.serverQuota = serverQuota;
     this.resumeTask = new DeferredTask(loop, this::runWaitingTasks);
   }
 
   /** Counts a query until {@link #releaseQuery}, or returns false if there are too many. */
   boolean admitQuery() {
-    if (admittedCount == MAX_ADMITTED_QUERIES) {
+    if (closed || admittedCount == MAX_ADMITTED_QUERIES || !serverQuota.tryAcquire()) {
       return false;
     }
     admittedCount++;
     return true;
   }
 
+  /** Names the limit for which {@link #admitQuery} has just returned false. */
+  String describeRefusal() {
+    return admittedCount == MAX_ADMITTED_QUERIES
+        ? "the connection has reached the limit of " + MAX_ADMITTED_QUERIES + " pending reads"
+        : serverQuota.describeRefusal();
+  }
+
   void releaseQuery() {
-    admittedCount--;
+    if (!closed) {
+      admittedCount--;
+      serverQuota.release(1);
+    }
   }
 
   boolean isWritable() {
@@ -89,6 +101,8 @@ final class QueryScheduler {
 
   void close() {
     closed = true;
+    serverQuota.release(admittedCount);
+    admittedCount = 0;
     waitingTasks.clear();
   }
 }

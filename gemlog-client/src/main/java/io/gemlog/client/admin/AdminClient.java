@@ -28,6 +28,7 @@ import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -39,7 +40,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Administers a cluster. Any thread may call it, and futures complete on its event loop. Each
@@ -53,7 +56,8 @@ public final class AdminClient implements AutoCloseable {
   private final Network network;
   private final List<Address> seeds;
   private final Duration timeout;
-  private final String token;
+  private final @Nullable ClientTls tls;
+  private final Supplier<String> tokenSupplier;
   private final Runnable closer;
   private final Set<Address> controllers = new LinkedHashSet<>();
   private final Set<Operation<?>> operations = new LinkedHashSet<>();
@@ -66,7 +70,7 @@ public final class AdminClient implements AutoCloseable {
    * @param timeout the time limit of each operation
    */
   public AdminClient(EventLoop loop, Network network, List<Address> seeds, Duration timeout) {
-    this(loop, network, seeds, timeout, "", () -> {});
+    this(loop, network, seeds, timeout, null, () -> "", () -> {});
   }
 
   private AdminClient(
@@ -74,27 +78,44 @@ public final class AdminClient implements AutoCloseable {
       Network network,
       List<Address> seeds,
       Duration timeout,
-      String token,
+      @Nullable ClientTls tls,
+      Supplier<String> tokenSupplier,
       Runnable closer) {
     checkArgument(!seeds.isEmpty(), "seeds must hold at least one address");
     this.loop = loop;
     this.network = network;
     this.seeds = List.copyOf(seeds);
     this.timeout = timeout;
-    this.token = token;
+    this.tls = tls;
+    this.tokenSupplier = tokenSupplier;
     this.closer = closer;
   }
 
   /** Creates a client with a thread of its own, which {@link #close} ends. */
   public static AdminClient connect(List<Address> seeds, Duration timeout) {
-    return connect(seeds, timeout, "");
+    return startClient(seeds, timeout, null, () -> "");
   }
 
-  /** Creates a client with a thread of its own, which presents {@code token} to each node. */
-  public static AdminClient connect(List<Address> seeds, Duration timeout, String token) {
+  /**
+   * Creates a client of a cluster with credentials.
+   *
+   * @param tokenSupplier returns a token with the admin operation. It runs on the client's thread
+   *     for each connection
+   */
+  public static AdminClient connect(
+      List<Address> seeds, Duration timeout, ClientTls tls, Supplier<String> tokenSupplier) {
+    return startClient(seeds, timeout, tls, tokenSupplier);
+  }
+
+  private static AdminClient startClient(
+      List<Address> seeds,
+      Duration timeout,
+      @Nullable ClientTls tls,
+      Supplier<String> tokenSupplier) {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     NettyRuntime runtime = new NettyRuntime("gemlog-admin", failure::complete);
-    AdminClient client = new AdminClient(runtime, runtime, seeds, timeout, token, runtime::close);
+    AdminClient client =
+        new AdminClient(runtime, runtime, seeds, timeout, tls, tokenSupplier, runtime::close);
     failure.thenAccept(cause -> client.failOperations("the client failed: " + cause));
     return client;
   }
@@ -296,7 +317,9 @@ public final class AdminClient implements AutoCloseable {
             result
                 .getReplies(ViewUpdate.class)
                 .forEach(update -> controllers.addAll(update.delta().controllers()));
-            if (controllers.isEmpty()) {
+            if (result.replies().isEmpty() && !result.finalRefusals().isEmpty()) {
+              fail(result.finalRefusals().get(0), false);
+            } else if (controllers.isEmpty()) {
               retryStep(() -> discoverControllers(next));
             } else {
               next.run();
@@ -317,7 +340,7 @@ public final class AdminClient implements AutoCloseable {
               loop.getRandom().nextLong(),
               0,
               loop.getClockMillis(),
-              token);
+              tokenSupplier.get());
       new Exchange(
               loop,
               isFinal,
@@ -330,7 +353,7 @@ public final class AdminClient implements AutoCloseable {
                   operations.remove(this);
                 }
               })
-          .sendRequest(network, nodes, hello, request);
+          .sendRequest(network, tls, nodes, hello, request);
     }
 
     private void recordObstacles(Exchange.Result result) {

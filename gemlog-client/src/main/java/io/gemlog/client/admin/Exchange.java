@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import io.gemlog.runtime.security.ClientTls;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one request to several nodes, each on a connection of its own. Owned by the loop. */
 final class Exchange {
@@ -27,8 +32,9 @@ final class Exchange {
   /** How long the other nodes may take after a first reply, so that a paused node costs little. */
   private static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The replies, and why each other node gave none. */
-  record Result(Map<Address, Message> replies, Map<Address, String> failures) {
+  /** The replies, why each other node gave none, and the reasons that a retry will not cure. */
+  record Result(
+      Map<Address, Message> replies, Map<Address, String> failures, List<String> finalRefusals) {
     <M extends Message> List<M> getReplies(Class<M> type) {
       return replies.values().stream().filter(type::isInstance).map(type::cast).toList();
     }
@@ -38,7 +44,8 @@ final class Exchange {
   private final Predicate<Message> isFinal;
   private final Consumer<Result> callback;
   private final Map<Address, Connection> pending = new LinkedHashMap<>();
-  private final Result result = new Result(new LinkedHashMap<>(), new LinkedHashMap<>());
+  private final Result result =
+      new Result(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
   private boolean finished;
 
   /** Creates an exchange that ends when all nodes have replied, or one reply {@code isFinal}. */
@@ -48,9 +55,14 @@ final class Exchange {
     this.callback = callback;
   }
 
-  void sendRequest(Network network, Collection<Address> addresses, Hello hello, Message request) {
+  void sendRequest(
+      Network network,
+      @Nullable ClientTls tls,
+      Collection<Address> addresses,
+      Hello hello,
+      Message request) {
     for (Address address : new LinkedHashSet<>(addresses)) {
-      Connection connection = network.connect(address, new ReplyHandler(address));
+      Connection connection = network.connect(address, tls, new ReplyHandler(address));
       connection.send(hello);
       connection.send(request);
       pending.put(address, connection);
@@ -88,7 +100,10 @@ final class Exchange {
     @Override
     public void onMessage(Message message) {
       if (message instanceof Goodbye goodbye) {
-        onClose(false, goodbye.reason());
+        handleRefusal(goodbye.reason(), /* permanent= */ true);
+      } else if (message instanceof Refusal refusal
+          && refusal.requestId() == Refusal.CONNECTION_ID) {
+        handleRefusal(refusal.message(), refusal.code() == RefusalCode.FORBIDDEN);
       } else if (!(message instanceof Hello)) {
         result.replies().put(address, message);
         closeConnection(address);
@@ -98,6 +113,13 @@ final class Exchange {
           loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishExchange);
         }
       }
+    }
+
+    private void handleRefusal(String reason, boolean permanent) {
+      if (permanent) {
+        result.finalRefusals().add(address + " failed: " + reason);
+      }
+      onClose(false, reason);
     }
 
     @Override

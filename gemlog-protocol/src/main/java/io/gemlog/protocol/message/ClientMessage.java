@@ -246,6 +246,8 @@ public sealed interface ClientMessage extends Message {
   /** Ends one attempt at a request, or a subscription, without a result. */
   record Refusal(long requestId, RefusalCode code, long value, String message)
       implements ClientMessage {
+    /** The request id with which a node refuses the whole connection, just before closing it. */
+    public static final long CONNECTION_ID = 0;
 
     @Override
     public void writeTo(ByteWriter writer) {

@@ -54,6 +54,13 @@ public sealed interface SessionMessage extends Message {
       writer.writeVarLong(incarnation).writeLong(clockMillis).writeString(token);
     }
 
+    /** Omits the token, which is a secret. */
+    @Override
+    public String toString() {
+      return "Hello[clusterId=%s, role=%s, id=%d, incarnation=%d]"
+          .formatted(clusterId, role, id, incarnation);
+    }
+
     static Hello readFrom(ByteReader reader) {
       return new Hello(
           reader.readVarInt(),

@@ -1,13 +1,16 @@
 package io.gemlog.runtime.netty;
 
-import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.OptionalSslHandler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,23 +22,30 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private final LoopThread loop;
   private final Sockets sockets;
   private final FrameBuffers buffers;
-  private final Function<Connection, ConnectionHandler> handlerFactory;
+  private final @Nullable NodeCredentials credentials;
+  private final Function<NettyConnection, ConnectionHandler> handlerFactory;
 
   ConnectionAcceptor(
       LoopThread loop,
       Sockets sockets,
       FrameBuffers buffers,
-      Function<Connection, ConnectionHandler> handlerFactory) {
+      @Nullable NodeCredentials credentials,
+      Function<NettyConnection, ConnectionHandler> handlerFactory) {
+
     this.loop = loop;
     this.sockets = sockets;
     this.buffers = buffers;
+    this.credentials = credentials;
     this.handlerFactory = handlerFactory;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     NettyConnection connection = new NettyConnection(loop, buffers);
-    if (connection.accept(sockets, (Channel) accepted)) {
+    // Plaintext gets as far as its Hello, so that the refusal is one that the sender can read.
+    ChannelHandler tls =
+        credentials == null ? null : new OptionalSslHandler(credentials.getAcceptorContext());
+    if (connection.accept(sockets, (Channel) accepted, tls)) {
       loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
     }
   }

@@ -9,6 +9,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.runtime.security.DatagramAuthenticator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,6 +29,7 @@ final class DatagramEndpoint {
   private final Sockets sockets;
   private final FrameBuffers buffers;
   private @Nullable Channel channel;
+  private @Nullable DatagramAuthenticator authenticator;
 
   DatagramEndpoint(LoopThread loop, Sockets sockets, FrameBuffers buffers) {
     this.loop = loop;
@@ -35,26 +37,39 @@ final class DatagramEndpoint {
     this.buffers = buffers;
   }
 
-  void bind(Address address, Consumer<Message> receiver) throws IOException {
+  void bind(
+      Address address, @Nullable DatagramAuthenticator authenticator, Consumer<Message> receiver)
+      throws IOException {
     checkState(channel == null, "cannot bind address=%s: a UDP port is already bound", address);
+    this.authenticator = authenticator;
     channel = sockets.bindDatagramChannel(address, new PacketHandler(receiver));
   }
 
   /** Sends at once, or drops the message if the socket is full or the send fails. */
-  void send(InetSocketAddress address, Message message) {
+  void send(Address recipient, InetSocketAddress address, Message message) {
     if (channel == null) {
       throw new IllegalStateException("sendDatagram was called before listenForDatagrams");
     }
     if (channel.isWritable()) {
       ByteWriter frame = buffers.acquireFrame();
       MessageCodec.writeMessage(message, frame);
-      Limits.checkLimit("datagram bytes", frame.getSize(), MAX_DATAGRAM_BYTES);
-      channel.writeAndFlush(new DatagramPacket(Frames.sealFrame(frame), address));
+      Limits.checkLimit(
+          "datagram bytes",
+          frame.getSize(),
+          MAX_DATAGRAM_BYTES - DatagramAuthenticator.MAX_TRAILER_BYTES);
+      ByteBuf datagram = Frames.sealFrame(frame);
+      if (authenticator != null) {
+        authenticator.appendTags(datagram, recipient);
+      }
+      channel.writeAndFlush(new DatagramPacket(datagram, address));
       buffers.releaseFrame(frame);
     }
   }
 
   private @Nullable Message decodeDatagram(ByteBuf datagram) {
+    if (authenticator != null && !authenticator.verifyAndRemoveTags(datagram)) {
+      return null;
+    }
     try {
       ByteReader payload = new FrameParser(buffers.getDecodeArray()).readPayload(datagram);
       if (payload == null) {

@@ -16,6 +16,7 @@ final class FrameParser {
   private static final byte[] EMPTY = new byte[0];
 
   private final byte[] decodeArray;
+  private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
   private long header;
   private int headerBytes;
   private byte[] partialPayload = EMPTY;
@@ -47,11 +48,29 @@ final class FrameParser {
     return partialPayloadBytes < length ? null : completeFrame(partialPayload, length);
   }
 
+  void setMaxFrameBytes(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
+  }
+
+  boolean isWithinFrame() {
+    return headerBytes > 0;
+  }
+
+  int getBufferedBytes() {
+    return partialPayload.length;
+  }
+
+  void discardFrame() {
+    headerBytes = 0;
+    partialPayload = EMPTY;
+    partialPayloadBytes = 0;
+  }
+
   private int getPayloadLength() {
     long length = header & 0xffff_ffffL;
-    if (length > Limits.MAX_FRAME_BYTES) {
+    if (length > maxFrameBytes) {
       throw new MalformedDataException(
-          "frame bytes=" + length + " exceeds the limit of " + Limits.MAX_FRAME_BYTES);
+          "frame bytes=" + length + " exceeds the limit of " + maxFrameBytes);
     }
     return (int) length;
   }
@@ -67,9 +86,7 @@ final class FrameParser {
   }
 
   private ByteReader completeFrame(byte[] payload, int length) {
-    headerBytes = 0;
-    partialPayload = EMPTY;
-    partialPayloadBytes = 0;
+    discardFrame();
     int expectedChecksum = (int) (header >>> Integer.SIZE);
     int checksum = Frames.computeChecksum(payload, 0, length);
     if (checksum != expectedChecksum) {

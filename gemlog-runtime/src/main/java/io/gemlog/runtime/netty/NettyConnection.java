@@ -14,12 +14,15 @@ import io.gemlog.runtime.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     CONNECTING,
     OPEN,
     CLOSED
+  }
+
+  /** Follows the memory and the lifetime of a connection. */
+  interface Observer {
+    /** The observer may close any connection. */
+    void onBufferChange(long bufferedBytes);
+
+    void onRelease();
   }
 
   private final LoopThread loop;
@@ -56,6 +67,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionHandler handler;
 
   private boolean closedByOwner;
+  private @Nullable Observer observer;
+
+  // Calls of countStalledTick since the last whole frame in each direction.
+  private int inputStalledTicks;
+  private int outputStalledTicks;
 
   NettyConnection(LoopThread loop, FrameBuffers buffers) {
     this.loop = loop;
@@ -67,16 +83,41 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.handler = closedByOwner ? null : handler;
   }
 
-  void connect(Sockets sockets, InetSocketAddress address) {
+  void setObserver(@Nullable Observer observer) {
+    this.observer = observer;
+  }
+
+  /** Limits the frames that the other side may send. */
+  void setMaxFrameBytes(int maxFrameBytes) {
+    parser.setMaxFrameBytes(maxFrameBytes);
+  }
+
+  boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  @Nullable SSLSession findTlsSession() {
+    SslHandler tls = requireNonNull(channel).pipeline().get(SslHandler.class);
+    return tls == null ? null : tls.engine().getSession();
+  }
+
+  /** Returns for how many consecutive calls the same frame has been partly received or sent. */
+  int countStalledTick() {
+    inputStalledTicks = readEnabled && parser.isWithinFrame() ? inputStalledTicks + 1 : 0;
+    outputStalledTicks = channelBytes > 0 ? outputStalledTicks + 1 : 0;
+    return Math.max(inputStalledTicks, outputStalledTicks);
+  }
+
+  void connect(Sockets sockets, InetSocketAddress address, @Nullable OutboundTls tls) {
     if (state == State.CLOSED) {
       return;
     }
     try {
       Channel newChannel = sockets.createStreamChannel();
-      if (attachChannel(sockets, newChannel)) {
+      if (attachChannel(sockets, newChannel, tls == null ? null : tls.createHandler())) {
         newChannel
             .connect(address)
-            .addListener(result -> loop.runGuarded(() -> completeConnect(result.cause())));
+            .addListener(result -> loop.runGuarded(() -> completeConnect(result.cause(), tls)));
       }
     } catch (ChannelException e) {
       abort(false, Sockets.describeError(e));
@@ -84,16 +125,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** Takes over an accepted channel, and returns false if it has already failed. */
-  boolean accept(Sockets sockets, Channel accepted) {
+  boolean accept(Sockets sockets, Channel accepted, @Nullable ChannelHandler tls) {
     state = State.OPEN;
-    return attachChannel(sockets, accepted);
+    return attachChannel(sockets, accepted, tls);
   }
 
-  private boolean attachChannel(Sockets sockets, Channel newChannel) {
+  private boolean attachChannel(Sockets sockets, Channel newChannel, @Nullable ChannelHandler tls) {
     Throwable cause;
     try {
       newChannel.config().setAutoRead(readEnabled);
-      cause = sockets.registerStream(newChannel, this).cause();
+      cause = sockets.registerStream(newChannel, tls, this).cause();
     } catch (ChannelException e) {
       cause = e;
     }
@@ -106,7 +147,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return true;
   }
 
-  private void completeConnect(@Nullable Throwable cause) {
+  private void completeConnect(@Nullable Throwable cause, @Nullable OutboundTls tls) {
     if (state == State.CLOSED) {
       return;
     }
@@ -118,11 +159,47 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else if (connected.isActive() && connected.localAddress().equals(connected.remoteAddress())) {
       // The kernel chose the unused target port as the source port, and connected it to itself.
       abort(true, "Connection refused");
+    } else if (tls == null) {
+      startSending();
     } else {
-      state = State.OPEN;
-      drainEventDue = getQueuedBytes() > 0;
-      requestFlush();
+      connected
+          .pipeline()
+          .get(SslHandler.class)
+          .handshakeFuture()
+          .addListener(result -> loop.runGuarded(() -> completeHandshake(result.cause(), tls)));
     }
+  }
+
+  private void completeHandshake(@Nullable Throwable cause, OutboundTls tls) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (cause != null && Sockets.isTlsMismatch(cause)) {
+      abortPermanently(Sockets.describeError(cause));
+    } else if (cause != null) {
+      abort(false, Sockets.describeError(cause));
+    } else if (tls.acceptsPeer(requireNonNull(findTlsSession()))) {
+      startSending();
+    } else {
+      abortPermanently("the certificate does not have the cluster id as its OU");
+    }
+  }
+
+  /** Aborts, and tells the handler with a Goodbye that reconnecting will not help. */
+  private void abortPermanently(String reason) {
+    loop.execute(
+        () -> {
+          if (handler != null) {
+            handler.onMessage(new SessionMessage.Goodbye(reason));
+          }
+        });
+    abort(false, reason);
+  }
+
+  private void startSending() {
+    state = State.OPEN;
+    drainEventDue = getQueuedBytes() > 0;
+    requestFlush();
   }
 
   @Override
@@ -140,6 +217,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     MessageCodec.writeMessage(message, frame);
     if (frame.getSize() >= TARGET_FRAME_BYTES) {
       sealFullFrame(frame, message, messageOffset);
+      reportBufferChange();
+    } else if (message instanceof SessionMessage.Hello) {
+      sealOpenFrame(); // A node accepts only small frames until it has seen the Hello.
     }
   }
 
@@ -190,6 +270,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         loop.execute(this::reportDrain);
       }
     }
+    reportBufferChange();
+  }
+
+  private void reportBufferChange() {
+    if (observer != null) {
+      long openFrameBytes = openFrame == null ? 0 : openFrame.getArray().length;
+      observer.onBufferChange(
+          channelBytes + sealedBytes + openFrameBytes + parser.getBufferedBytes());
+    }
   }
 
   private void writeFrames() {
@@ -207,6 +296,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void completeWrite(int frameBytes, @Nullable Throwable cause) {
     channelBytes -= frameBytes;
+    outputStalledTicks = 0;
     if (cause != null) {
       // Deferred, since Netty may call this from within writeFrames.
       loop.execute(() -> abort(false, Sockets.describeError(cause)));
@@ -243,7 +333,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Tells the other side and the handler why the connection cannot continue, and closes it. */
   private void refuse(String reason) {
-    send(new SessionMessage.Goodbye(reason));
+    closeWith(new SessionMessage.Goodbye(reason), reason);
+  }
+
+  /** Sends {@code lastMessage} if the socket accepts it at once, closes, and tells the handler. */
+  void closeWith(Message lastMessage, String reason) {
+    send(lastMessage);
     flushAndClose();
     reportClose(false, reason);
   }
@@ -269,8 +364,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     sealedFrames.forEach(ByteBuf::release);
     sealedFrames.clear();
     sealedBytes = 0;
+    parser.discardFrame();
+    if (observer != null) {
+      observer.onRelease();
+    }
     if (channel != null && channel.isOpen()) {
-      channel.close();
+      // Closes below TLS, whose closing alert would wait behind the unsent output.
+      channel.pipeline().firstContext().close();
     }
   }
 
@@ -290,6 +390,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ByteBuf input = (ByteBuf) data;
     loop.runGuarded(() -> deliverMessages(input));
     input.release();
+    loop.runGuarded(this::reportBufferChange);
   }
 
   private void deliverMessages(ByteBuf input) {
@@ -302,6 +403,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           if (payload == null) {
             return;
           }
+          inputStalledTicks = 0;
         }
         message = MessageCodec.readMessage(payload);
       } catch (MalformedDataException e) {
@@ -310,6 +412,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
       requireNonNull(handler).onMessage(message);
     }
+  }
+
+  @Override
+  public String toString() {
+    return channel == null ? "unconnected" : String.valueOf(channel.remoteAddress());
   }
 
   @Override

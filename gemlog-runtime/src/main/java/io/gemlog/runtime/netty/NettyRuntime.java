@@ -1,11 +1,18 @@
 package io.gemlog.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.ClientTls;
+import io.gemlog.runtime.security.DatagramAuthenticator;
+import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ServerChannel;
@@ -15,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link EventLoop} and {@link Network}: one daemon thread, on epoll where it is
@@ -32,6 +40,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final Sockets sockets;
   private final FrameBuffers buffers = new FrameBuffers();
   private final DatagramEndpoint datagrams;
+  private final @Nullable NodeCredentials credentials;
+
+  /** Null unless this is a node's runtime. */
+  private final @Nullable Settings nodeSettings;
 
   /**
    * Starts the loop.
@@ -43,7 +55,38 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     this(threadName, failureHandler, Transport.findBest());
   }
 
+  /** Starts a further loop of a node. Its connections present {@code credentials}, if any. */
+  public NettyRuntime(
+      String threadName,
+      Consumer<Throwable> failureHandler,
+      @Nullable NodeCredentials credentials) {
+    this(threadName, failureHandler, credentials, Settings.DEFAULTS);
+  }
+
+  /**
+   * Starts the loop of a node, whose listener enforces {@link ConnectionSettings}. With {@code
+   * credentials}, all connections use TLS, and the node gets only authorized messages.
+   */
+  public NettyRuntime(
+      String threadName,
+      Consumer<Throwable> failureHandler,
+      @Nullable NodeCredentials credentials,
+      Settings nodeSettings) {
+    this(threadName, failureHandler, Transport.findBest(), credentials, nodeSettings);
+  }
+
   NettyRuntime(String threadName, Consumer<Throwable> failureHandler, Transport transport) {
+    this(threadName, failureHandler, transport, null, null);
+  }
+
+  private NettyRuntime(
+      String threadName,
+      Consumer<Throwable> failureHandler,
+      Transport transport,
+      @Nullable NodeCredentials credentials,
+      @Nullable Settings nodeSettings) {
+    this.credentials = credentials;
+    this.nodeSettings = nodeSettings;
     this.transport = transport;
     loop = new LoopThread(threadName, transport, failureHandler);
     resolver = new AddressResolver(this, AddressResolver.SYSTEM_LOOKUP);
@@ -82,14 +125,35 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return loop.isCurrentThread();
   }
 
+  public @Nullable NodeCredentials getCredentials() {
+    return credentials;
+  }
+
   @Override
   public Connection connect(Address address, ConnectionHandler handler) {
+    return openConnection(
+        address,
+        credentials == null
+            ? null
+            : new OutboundTls(credentials.getConnectorContext(), address, credentials),
+        handler);
+  }
+
+  @Override
+  public Connection connect(Address address, @Nullable ClientTls tls, ConnectionHandler handler) {
+    return tls == null
+        ? connect(address, handler)
+        : openConnection(address, new OutboundTls(tls.getContext(), address, null), handler);
+  }
+
+  private Connection openConnection(
+      Address address, @Nullable OutboundTls tls, ConnectionHandler handler) {
     loop.checkCurrentThread();
     NettyConnection connection = new NettyConnection(loop, buffers);
     connection.setHandler(handler);
     resolver.resolveAddress(
         address,
-        socketAddress -> connection.connect(sockets, socketAddress),
+        socketAddress -> connection.connect(sockets, socketAddress, tls),
         reason -> connection.abort(false, reason));
     return connection;
   }
@@ -98,13 +162,24 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   public void listen(Address address, Function<Connection, ConnectionHandler> acceptor)
       throws IOException {
     loop.checkCurrentThread();
-    sockets.bindListener(address, new ConnectionAcceptor(loop, sockets, buffers, acceptor));
+    Function<NettyConnection, ConnectionHandler> handlerFactory = acceptor::apply;
+    if (nodeSettings != null) {
+      AcceptedConnections connections = new AcceptedConnections(this, nodeSettings, credentials);
+      handlerFactory = connection -> connections.addConnection(connection, acceptor);
+    }
+    sockets.bindListener(
+        address, new ConnectionAcceptor(loop, sockets, buffers, credentials, handlerFactory));
   }
 
   @Override
   public void listenForDatagrams(Address address, Consumer<Message> receiver) throws IOException {
     loop.checkCurrentThread();
-    datagrams.bind(address, receiver);
+    DatagramAuthenticator authenticator =
+        credentials == null
+            ? null
+            : new DatagramAuthenticator(
+                credentials::getTokenKeys, requireNonNull(nodeSettings).get(NodeSettings.ADDRESS));
+    datagrams.bind(address, authenticator, receiver);
   }
 
   @Override
@@ -112,7 +187,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     loop.checkCurrentThread();
     var socketAddress = resolver.findResolvedAddress(address);
     if (socketAddress != null) {
-      datagrams.send(socketAddress, message);
+      datagrams.send(address, socketAddress, message);
     }
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
@@ -13,12 +14,18 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, configures and registers the channels of one loop. Only the loop may call it. */
 final class Sockets {
+  static final String TLS_ERROR_PREFIX = "TLS failed: ";
+
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int DATAGRAM_SOCKET_BUFFER_BYTES = 2 << 20;
 
@@ -35,6 +42,11 @@ final class Sockets {
   private final RecvByteBufAllocator streamAllocator =
       new SharedBufferAllocator().maxMessagesPerRead(MAX_STREAM_READS_PER_ITERATION);
 
+  /** TLS keeps an incomplete record in the buffer that it was read into, so it cannot share one. */
+  private final RecvByteBufAllocator tlsAllocator =
+      new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, FrameBuffers.MAX_READ_BYTES / 4)
+          .maxMessagesPerRead(4 * MAX_STREAM_READS_PER_ITERATION);
+
   Sockets(LoopThread loop, Transport transport) {
     this.loop = loop;
     this.transport = transport;
@@ -46,12 +58,17 @@ final class Sockets {
   }
 
   /** Throws {@link io.netty.channel.ChannelException} if the socket is already unusable. */
-  ChannelFuture registerStream(Channel channel, ChannelHandler handler) {
+  ChannelFuture registerStream(
+      Channel channel, @Nullable ChannelHandler tls, ChannelHandler handler) {
     ChannelConfig config = channel.config();
-    config.setAllocator(PooledByteBufAllocator.DEFAULT).setRecvByteBufAllocator(streamAllocator);
+    config.setAllocator(PooledByteBufAllocator.DEFAULT);
+    config.setRecvByteBufAllocator(tls == null ? streamAllocator : tlsAllocator);
     config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (tls != null) {
+      channel.pipeline().addLast(tls);
+    }
     channel.pipeline().addLast(handler);
     return loop.registerChannel(channel);
   }
@@ -99,10 +116,29 @@ final class Sockets {
 
   /** Returns the message of {@code cause} without the system call that epoll puts in front. */
   static String describeError(Throwable cause) {
+    if (findCause(cause, NotSslRecordException.class) != null) {
+      return TLS_ERROR_PREFIX + "the other side does not use TLS";
+    }
+    Throwable tlsCause = findCause(cause, SSLException.class);
+    if (tlsCause != null) {
+      Throwable certificateCause = findCause(cause, CertificateException.class);
+      return TLS_ERROR_PREFIX
+          + (certificateCause == null ? tlsCause : certificateCause).getMessage();
+    }
     String message = cause.getMessage();
     return message == null
         ? cause.getClass().getSimpleName()
         : message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+  }
+
+  /** Returns whether a handshake failed because of the configuration of either side. */
+  static boolean isTlsMismatch(Throwable cause) {
+    return findCause(cause, NotSslRecordException.class) != null
+        || findCause(cause, CertificateException.class) != null;
+  }
+
+  private static @Nullable Throwable findCause(@Nullable Throwable cause, Class<?> type) {
+    return cause == null || type.isInstance(cause) ? cause : findCause(cause.getCause(), type);
   }
 
   /** Every read fills the same buffer, since each handler consumes its input before it returns. */

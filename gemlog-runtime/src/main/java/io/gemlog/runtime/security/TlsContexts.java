@@ -15,24 +15,19 @@ import java.util.function.Supplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds TLS 1.3 contexts from PEM files. They use BoringSSL if netty-tcnative is on the class
  * path, and the JDK otherwise. A connecting side always verifies the host name.
  */
-public final class TlsContexts {
+final class TlsContexts {
   private static final String PROTOCOL = "TLSv1.3";
 
   private TlsContexts() {}
 
-  /** Returns a client's context, which trusts {@code caFile}, or else the JVM's trust store. */
-  public static SslContext createClientContext(@Nullable Path caFile) throws IOException {
-    SslContextBuilder builder = startClientBuilder();
-    if (caFile != null) {
-      builder.trustManager(readCertificates(caFile));
-    }
-    return builder.protocols(PROTOCOL).build();
+  /** Returns a client's context, which trusts only {@code caFile}. */
+  static SslContext createClientContext(Path caFile) throws IOException {
+    return startClientBuilder().trustManager(readCertificates(caFile)).protocols(PROTOCOL).build();
   }
 
   /** Returns a listener's context that asks for no certificate, since a browser would prompt. */
