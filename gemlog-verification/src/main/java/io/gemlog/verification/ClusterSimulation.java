@@ -100,8 +100,10 @@ public final class ClusterSimulation {
   private void markSealedLogs() {
     for (LogHistory log : workload.getLogs()) {
       ShardConfiguration shard = cluster.getMonitor().getShardOf(log.getName());
-      if (shard.isSealed() && budget.isStranded(shard.shard())) {
-        log.markSealed();
+      if (shard.isSealed()) {
+        CONVERGENCE.check(
+            budget.isStranded(shard.shard()), "%s is sealed although a member is intact", shard);
+        log.markSealed(budget.getLossId(shard.shard()));
       }
     }
   }

@@ -32,6 +32,8 @@ public final class ClusterNode {
   private boolean down = true;
   private boolean supervised = true;
   private boolean corrupted;
+  private boolean diskLimited;
+  private boolean diskLimitedSinceStart;
 
   ClusterNode(
       Simulation simulation,
@@ -87,6 +89,13 @@ public final class ClusterNode {
     return corrupted;
   }
 
+  /** Limits the disk to {@code bytes}, which permits the node to stop for lack of space. */
+  public void setDiskCapacity(long bytes) {
+    getDisk().setCapacityBytes(bytes);
+    diskLimited = bytes < SimulatedDisk.DEFAULT_CAPACITY_BYTES;
+    diskLimitedSinceStart |= diskLimited;
+  }
+
   public void endSupervision() {
     supervised = false;
   }
@@ -102,6 +111,7 @@ public final class ClusterNode {
       if (simulation.getNowNanos() >= restartNanos) {
         LOGGER.debug("Starting {}", this);
         down = false;
+        diskLimitedSinceStart = diskLimited;
         nextDowntime = Duration.ZERO;
         machine.startNode(factory, settings);
       }
@@ -118,7 +128,7 @@ public final class ClusterNode {
     }
     LOGGER.debug("{} stopped itself: {}", this, failure.getMessage());
     NO_UNEXPECTED_STOP.check(
-        corrupted || isInjected(failure) || isDiskFull(failure),
+        corrupted || isInjected(failure) || (diskLimitedSinceStart && isDiskFull(failure)),
         "%s stopped: %s",
         this,
         failure.getMessage());

@@ -42,8 +42,8 @@ final class DiskFaults {
 
   void fillDisk(ClusterNode victim) {
     SimulatedDisk disk = victim.getDisk();
-    disk.setCapacityBytes(disk.getUsedBytes() + context.choices.drawLogUniform(1, 20_000));
-    context.scheduleRepair(() -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+    victim.setDiskCapacity(disk.getUsedBytes() + context.choices.drawLogUniform(1, 20_000));
+    context.scheduleRepair(() -> victim.setDiskCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
   }
 
   void wipe(ClusterNode victim) {

@@ -6,18 +6,17 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.ConfigurationMonitor;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fault model: which losses of synced data are permitted now, and which shards they excuse.
  *
- * <p>A shard is <i>stranded</i> once every member of its configuration has lost data. Only then may
- * it lose entries. An empty disk is always detected, so it may strand a shard. An old or corrupt
- * disk may go unnoticed, so it needs an intact fellow member, or the floor of a sole member.
+ * <p>A shard is <i>stranded</i> once every member of its configuration has lost data, until it
+ * reopens. Only then may it lose entries. An empty disk is always detected, so it may strand a
+ * shard. An old or corrupt disk may go unnoticed, so it needs an intact fellow member, or the floor
+ * of a sole member.
  */
 public final class LossBudget {
   /** How a disk loses synced data. */
@@ -31,7 +30,8 @@ public final class LossBudget {
   private final int controllerCount;
   private final boolean strandingPermitted;
   private final Map<Integer, Long> lostIncarnations = new HashMap<>();
-  private final Set<Integer> strandedShards = new HashSet<>();
+  private final Map<Integer, Long> lossIdsByStrandedShard = new HashMap<>();
+  private long lastLossId;
   private @Nullable Member oldDisk;
   private @Nullable ClusterNode corruptServer;
   private @Nullable ClusterNode lossyController;
@@ -44,7 +44,12 @@ public final class LossBudget {
   }
 
   public boolean isStranded(int shard) {
-    return strandedShards.contains(shard);
+    return lossIdsByStrandedShard.containsKey(shard);
+  }
+
+  /** Returns a number that rises while every member of {@code shard} has lost data, or 0. */
+  public long getLossId(int shard) {
+    return lossIdsByStrandedShard.getOrDefault(shard, 0L);
   }
 
   /** Returns whether the shard is stranded, or one of only two members has lost data. */
@@ -119,7 +124,9 @@ public final class LossBudget {
   private void updateStrandedShards() {
     for (ShardConfiguration shard : monitor.getShards()) {
       if (shard.members().stream().allMatch(this::isLost)) {
-        strandedShards.add(shard.shard());
+        lossIdsByStrandedShard.put(shard.shard(), ++lastLossId);
+      } else if (!shard.isSealed()) {
+        lossIdsByStrandedShard.remove(shard.shard());
       }
     }
   }

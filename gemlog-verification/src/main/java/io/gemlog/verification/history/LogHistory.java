@@ -33,8 +33,12 @@ public final class LogHistory {
   /** The {@code beforeEntryNumber} that stands for a delete. */
   public static final long DELETE = Long.MAX_VALUE;
 
-  /** What any request that begins now must see at least. */
-  public record Bounds(long firstEntryNumber, long lastEntryNumber) {}
+  /**
+   * What any request that begins now must see at least.
+   *
+   * @param lossId the latest argument of {@link #markSealed}, or 0
+   */
+  public record Bounds(long firstEntryNumber, long lastEntryNumber, long lossId) {}
 
   /** One call of a trim or a delete. */
   public static final class Removal {
@@ -56,7 +60,7 @@ public final class LogHistory {
   private long firstEntryNumber = 1;
   private boolean deleteCalled;
   private boolean appendCalled;
-  private boolean sealed;
+  private @Nullable Bounds sealedBounds;
 
   public LogHistory(String name) {
     this.name = name;
@@ -68,15 +72,19 @@ public final class LogHistory {
   }
 
   public Bounds getBounds() {
-    return sealed ? new Bounds(1, 0) : new Bounds(firstEntryNumber, entries.getLastEntryNumber());
+    return sealedBounds != null
+        ? sealedBounds
+        : new Bounds(firstEntryNumber, entries.getLastEntryNumber(), 0);
   }
 
   /**
-   * Permits answers to show any prefix of the history from now on, as a stranded and sealed shard
-   * may.
+   * Permits the log to fall back to any prefix of its history, once for each positive {@code
+   * lossId}, as a stranded and sealed shard may. What later reads show must not disappear again.
    */
-  public void markSealed() {
-    sealed = true;
+  public void markSealed(long lossId) {
+    if (getBounds().lossId != lossId) {
+      sealedBounds = new Bounds(1, 0, lossId);
+    }
   }
 
   public Append beginAppend(int clientId, int entryCount, int fillerBytes, long expectedLast) {
@@ -110,7 +118,7 @@ public final class LogHistory {
     }
     if (failure instanceof ConflictException conflict) {
       long last = conflict.getLastEntryNumber();
-      observeLastEntryNumber(last, append.lastEntryNumberAtCall);
+      observeLastEntryNumber(last, new Bounds(1, append.lastEntryNumberAtCall, 0));
       P3_CONDITION.check(
           append.isConditional()
               && (last != append.expectedLastEntryNumber || append.predecessor != null),
@@ -130,7 +138,7 @@ public final class LogHistory {
   }
 
   public void acknowledgeRemoval(Removal removal, Acknowledgment result) {
-    observeLastEntryNumber(result.lastEntryNumber(), removal.boundsAtCall.lastEntryNumber);
+    observeLastEntryNumber(result.lastEntryNumber(), removal.boundsAtCall);
     removal.beforeEntryNumber = Math.min(removal.beforeEntryNumber, result.lastEntryNumber() + 1);
     observeFirstEntryNumber(removal.beforeEntryNumber);
   }
@@ -161,14 +169,21 @@ public final class LogHistory {
   }
 
   public void observeState(LogState state, Bounds boundsAtCall) {
-    observeLastEntryNumber(state.lastEntryNumber(), boundsAtCall.lastEntryNumber);
+    observeLastEntryNumber(state.lastEntryNumber(), boundsAtCall);
     observeFirstEntryNumber(state.firstEntryNumber());
     P4_LINEARIZABILITY.check(
-        state.firstEntryNumber() >= boundsAtCall.firstEntryNumber || sealed,
+        state.firstEntryNumber() >= boundsAtCall.firstEntryNumber || precedesLoss(boundsAtCall),
         "log=%s has %s after entries below %d were removed",
         name,
         state,
         boundsAtCall.firstEntryNumber);
+    if (sealedBounds != null && !precedesLoss(boundsAtCall)) {
+      sealedBounds =
+          new Bounds(
+              Math.max(sealedBounds.firstEntryNumber, state.firstEntryNumber()),
+              Math.max(sealedBounds.lastEntryNumber, state.lastEntryNumber()),
+              sealedBounds.lossId);
+    }
     boolean empty = state.firstEntryNumber() == state.lastEntryNumber() + 1;
     INTEGRITY.check(
         state.lastEntryNumber() == 0 ? !state.exists() : state.exists() || (deleteCalled && empty),
@@ -220,20 +235,26 @@ public final class LogHistory {
   /** Checks whether a listing that has just completed includes this log. */
   public void observeListing(boolean listed, Bounds boundsAtCall) {
     P4_LINEARIZABILITY.check(
-        listed ? appendCalled : deleteCalled || sealed || boundsAtCall.lastEntryNumber == 0,
+        listed
+            ? appendCalled
+            : deleteCalled || precedesLoss(boundsAtCall) || boundsAtCall.lastEntryNumber == 0,
         "log=%s has listed=%b with %s",
         name,
         listed,
         boundsAtCall);
   }
 
-  private void observeLastEntryNumber(long number, long numberAtCall) {
+  private boolean precedesLoss(Bounds boundsAtCall) {
+    return boundsAtCall.lossId != getBounds().lossId;
+  }
+
+  private void observeLastEntryNumber(long number, Bounds boundsAtCall) {
     P4_LINEARIZABILITY.check(
-        number >= numberAtCall || sealed,
+        number >= boundsAtCall.lastEntryNumber || precedesLoss(boundsAtCall),
         "log=%s has lastEntryNumber=%d, but entry=%d was visible before the call",
         name,
         number,
-        numberAtCall);
+        boundsAtCall.lastEntryNumber);
     entries.observeLastEntryNumber(number);
   }
 

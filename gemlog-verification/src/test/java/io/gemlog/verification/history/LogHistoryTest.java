@@ -53,6 +53,20 @@ class LogHistoryTest {
   }
 
   @Test
+  void permitsSealedLogToShrinkOnlyOncePerLoss() {
+    acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 1);
+    acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 2);
+    LogHistory.Bounds boundsBeforeLoss = log.getBounds();
+    log.markSealed(1);
+    log.observeState(createState(1, 1), boundsBeforeLoss);
+    log.observeState(createState(1, 1), log.getBounds());
+    log.markSealed(1);
+
+    assertViolates(
+        Invariant.P4_LINEARIZABILITY, () -> log.observeState(createState(1, 0), log.getBounds()));
+  }
+
+  @Test
   void detectsGapInRead() {
     acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 1);
     LogSlice slice = new LogSlice(createState(1, 1), List.of());
