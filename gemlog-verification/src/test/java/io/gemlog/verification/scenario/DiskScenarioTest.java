@@ -104,12 +104,16 @@ final class DiskScenarioTest extends ShardScenario {
   void entriesInNewSegmentsSurvivePowerLoss() {
     for (int round = 0; round < 4; round++) {
       List<String> oldSegments = listFiles(primary, "wal-");
-      while (oldSegments.containsAll(listFiles(primary, "wal-"))) {
-        appendLargeEntries(1);
-      }
+      waitUntil(
+          () -> {
+            appendLargeEntries(1);
+            return !oldSegments.containsAll(listFiles(primary, "wal-"));
+          });
       appendLargeEntries(5);
+      List<String> segments = listFiles(primary, "wal-");
 
       powerOff(primary, backup1, backup2);
+      assertThat(listFiles(primary, "wal-")).containsAll(segments);
       recoverCluster();
 
       assertEntries(entries.toArray(String[]::new));

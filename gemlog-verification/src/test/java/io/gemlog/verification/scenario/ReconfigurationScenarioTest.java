@@ -4,9 +4,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
@@ -114,11 +116,14 @@ final class ReconfigurationScenarioTest extends ShardScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soleMemberCannotLeadAfterLosingData(boolean emptyDisk) {
+    // Without a reported position, only the floor reveals the old disk.
+    var reports = messages.select(Report.class).from(primary).drop();
     Snapshot oldDisk = primary.getDisk().takeSnapshot();
     append("n");
     powerOff(backup1, backup2);
     waitForMembers(primary);
     wipe(primary);
+    reports.stopDropping();
     if (!emptyDisk) {
       primary.getDisk().restoreSnapshot(oldDisk);
     }
@@ -131,6 +136,23 @@ final class ReconfigurationScenarioTest extends ShardScenario {
     assertEveryReplicaHolds("a", "n", "o");
   }
 
+  /** KIP-966: entries that only the last member held are lost, and their numbers are reissued. */
+  @Test
+  void sealedShardServesEntriesOfFormerMembersAndReusesNoNumber() {
+    append("n");
+    runFor(ofSeconds(1));
+    powerOff(backup1, backup2);
+    assertThat(append("lost")).isEqualTo(new Acknowledgment(3, 3, 1));
+    wipe(primary);
+    restart(primary, backup1, backup2);
+    assertUnavailable();
+
+    awaitResult(cluster.getAdmin().salvage(0));
+
+    assertFails(client.append(LOG, encode("o")), RejectedException.class);
+    assertEveryReplicaHolds("a", "n");
+  }
+
   /**
    * Elasticsearch #20031: a new configuration leader lacks a removal, and promotes a stale copy.
    */
@@ -141,14 +163,13 @@ final class ReconfigurationScenarioTest extends ShardScenario {
     network.partition(List.of(lagging.getMachine(), backup1.getMachine()));
     waitForMembers(primary, backup2);
     append("n");
-    var staleTakeover = selectProposals(backup1);
+    waitUntil(selectProposals(backup1)::wasSent);
 
     powerOff(leader, primary);
     network.healAllLinks();
     waitUntil(() -> !getMembers().contains(primary));
 
     assertThat(getMembers()).startsWith(backup2);
-    assertThat(staleTakeover.wasSent()).isTrue();
     assertEntries("a", "n");
   }
 }
