@@ -152,13 +152,23 @@ public final class OperatorRules {
             ? longest
             : Collections.max(
                 replicas,
-                Comparator.comparing(ReplicaStatus::commitPosition)
+                Comparator.comparing((ReplicaStatus replica) -> getSealPosition(current, replica))
                     .thenComparing(ReplicaStatus::durablePosition));
-    Position floor = reopens ? chosen.durablePosition() : chosen.commitPosition();
+    Position floor = reopens ? chosen.durablePosition() : getSealPosition(current, chosen);
     String outcome =
         "%s from %s at sequence=%d"
             .formatted(reopens ? "reopened" : "sealed", chosen.server(), floor.sequence());
     state.publishRecovery(current, chosen.server(), floor, !reopens, "salvage: " + outcome);
     return AdminResult.ofDone("shard=" + current.shard() + " is " + outcome);
+  }
+
+  /**
+   * Returns how much of {@code replica} a sealed shard may show. A tail of the last epoch is a
+   * prefix of the last primary's records, so no reader has seen other entries at its numbers. An
+   * earlier tail may have been replaced above its commit point.
+   */
+  private static Position getSealPosition(ShardConfiguration current, ReplicaStatus replica) {
+    Position tail = replica.durablePosition();
+    return tail.epoch() == current.epoch() ? tail : replica.commitPosition();
   }
 }

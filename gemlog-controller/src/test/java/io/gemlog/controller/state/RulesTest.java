@@ -227,7 +227,7 @@ class RulesTest {
     propose(FIRST, FIRST);
     applyRequest(new DeclareLost(FIRST));
     Position low = new Position(1, 5);
-    ReplicaStatus second = new ReplicaStatus(1, SECOND, low, new Position(1, 6));
+    ReplicaStatus second = new ReplicaStatus(1, SECOND, new Position(1, 4), low);
     applyRequest(new Salvage(0, 2, List.of(second)));
     propose(SECOND, SECOND, THIRD);
     propose(THIRD, THIRD, SECOND);
@@ -243,6 +243,18 @@ class RulesTest {
             getShard().version(),
             List.of(second, third, new ReplicaStatus(1, SPARE, high, TAIL))));
     assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(4, high, true));
+  }
+
+  @Test
+  void sealingExcludesUncommittedTailOfEarlierEpoch() {
+    propose(SECOND, SECOND);
+    applyRequest(new DeclareLost(SECOND));
+    Position commit = new Position(1, 4);
+
+    applyRequest(
+        new Salvage(0, 2, List.of(new ReplicaStatus(1, FIRST, commit, new Position(1, 6)))));
+
+    assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(3, commit, true));
   }
 
   @Test

@@ -1,10 +1,9 @@
 package io.gemlog.verification.scenario;
 
-
 import io.gemlog.protocol.message.Message;
 import io.gemlog.simulation.SimulatedMachine;
-import io.gemlog.simulation.SimulatedNetwork.MessageFilter;
 import io.gemlog.simulation.SimulatedNetwork;
+import io.gemlog.simulation.SimulatedNetwork.MessageFilter;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
 import java.util.List;
