@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gemlog.bench.driver.GemlogDriver;
 import io.gemlog.bench.failure.FailureBenchmark;
 import io.gemlog.bench.failure.FailureReport;
+import io.gemlog.bench.http.HttpBenchmark;
+import io.gemlog.bench.http.HttpWorkload;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.load.RateSearch;
 import io.gemlog.bench.result.HostFacts;
@@ -61,7 +63,7 @@ public final class BenchCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "WORKLOAD",
       description =
-          "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation, a"
+          "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation, http, a"
               + " workload file, or editing traces (.json, .json.gz or a directory of them). Or: failure SCENARIO [WORKLOAD].")
   private List<String> arguments = new ArrayList<>();
 
@@ -81,6 +83,9 @@ public final class BenchCommand implements Callable<Integer> {
       }
       if (arguments.getFirst().equals("failure")) {
         return runFailure();
+      }
+      if (arguments.equals(List.of("http"))) {
+        return runHttp();
       }
       List<Path> paths = arguments.stream().map(Path::of).toList();
       if (paths.stream().allMatch(BenchCommand::holdsTraces)) {
@@ -128,6 +133,23 @@ public final class BenchCommand implements Callable<Integer> {
             .runScenario(this::printProgress);
     command.commandLine().getOut().println(options.json ? report.toJson() : report.toText());
     return report.hasViolations() ? 1 : 0;
+  }
+
+  private int runHttp() throws IOException, InterruptedException {
+    checkArgument(
+        !clientOptions.hasExplicitCluster() && !options.search && options.outputFile == null,
+        "http starts its own cluster: --bootstrap, --directory, --search and --output do not apply");
+    HttpBenchmark.Result result =
+        new HttpBenchmark(HttpWorkload.of(options.getWorkloadOverrides()))
+            .runBenchmark(options.temporaryDirectory, options.serverCores, this::printProgress);
+    ObjectMapper mapper = new ObjectMapper();
+    command
+        .commandLine()
+        .getOut()
+        .println(
+            (options.json ? mapper.writer() : mapper.writerWithDefaultPrettyPrinter())
+                .writeValueAsString(result));
+    return result.violationCount() > 0 ? 1 : 0;
   }
 
   private int replayTraces(List<Path> paths) throws IOException, InterruptedException {

@@ -1,14 +1,14 @@
 package io.gemlog.client;
 
-import io.gemlog.protocol.message.RefusalCode;
-import io.gemlog.protocol.message.ClientMessage.Refusal;
 import static io.gemlog.client.ScriptedCluster.createTexts;
 import static io.gemlog.client.ScriptedCluster.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Ping;
@@ -107,25 +107,36 @@ class FailoverTest {
   }
 
   @Test
-void restampsAnExpiredWriteOnceTheFormerPrimaryHasRefusedIt() {
-  ScriptedCluster cluster = new ScriptedCluster(1);
-  GemlogClient client = cluster.createConnectedClient();
-  long horizonMillis = 5_000_000;
-  cluster.servers.get(1).script = (message, normal) -> message instanceof Write write && write.createdMillis() < horizonMillis
-     ? new Refusal(write.requestId(), RefusalCode.EXPIRED, horizonMillis, "expired") : normal.get();
-  cluster.servers.getFirst().script = (message, normal) -> message instanceof Write write
-     ? new Refusal(write.requestId(), RefusalCode.NOT_PRIMARY, 0, "handed off") : normal.get();
-  cluster.machines.getFirst().getProcess().pause();
-  var append = client.append("log", DATA);
-  cluster.runForMillis(1);
-  cluster.changePrimary(1);
-  cluster.runForMillis(100);
-  assertThat(cluster.servers.get(1).getReceived(Write.class).stream().map(Write::createdMillis).distinct()).hasSize(1);
-  cluster.machines.getFirst().getProcess().resume();
-  assertThat(cluster.awaitResult(append).lastEntryNumber()).isEqualTo(1);
-}
+  void restampsAnExpiredWriteOnceTheFormerPrimaryHasRefusedIt() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    GemlogClient client = cluster.createConnectedClient();
+    long horizonMillis = 5_000_000;
+    cluster.servers.get(1).script =
+        (message, normal) ->
+            message instanceof Write write && write.createdMillis() < horizonMillis
+                ? new Refusal(write.requestId(), RefusalCode.EXPIRED, horizonMillis, "expired")
+                : normal.get();
+    cluster.servers.getFirst().script =
+        (message, normal) ->
+            message instanceof Write write
+                ? new Refusal(write.requestId(), RefusalCode.NOT_PRIMARY, 0, "handed off")
+                : normal.get();
+    cluster.machines.getFirst().getProcess().pause();
+    var append = client.append("log", DATA);
+    cluster.runForMillis(1);
+    cluster.changePrimary(1);
+    cluster.runForMillis(100);
+    assertThat(
+            cluster.servers.get(1).getReceived(Write.class).stream()
+                .map(Write::createdMillis)
+                .distinct())
+        .hasSize(1);
+    cluster.machines.getFirst().getProcess().resume();
+    assertThat(cluster.awaitResult(append).lastEntryNumber()).isEqualTo(1);
+  }
 
-@Test void reportsUnknownOnlyForAWriteThatWasSent() {
+  @Test
+  void reportsUnknownOnlyForAWriteThatWasSent() {
     ScriptedCluster cluster = new ScriptedCluster(1);
     GemlogClient client = cluster.createConnectedClient();
     cluster.machines.getFirst().getProcess().pause();

@@ -1,9 +1,9 @@
 package io.gemlog.runtime.netty;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
@@ -75,8 +75,8 @@ final class LoopThread {
     return registration;
   }
 
-  ServerBootstrap createServerBootstrap() {
-    return new ServerBootstrap().group(nettyLoop);
+  EventLoopGroup getNettyLoop() {
+    return nettyLoop;
   }
 
   /** Any thread may call this. */

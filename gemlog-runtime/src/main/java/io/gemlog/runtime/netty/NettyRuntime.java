@@ -13,8 +13,12 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.security.ClientTls;
 import io.gemlog.runtime.security.DatagramAuthenticator;
 import io.gemlog.runtime.security.NodeCredentials;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -194,7 +198,16 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** Returns a bootstrap for a listener of another protocol, whose channels share this loop. */
   public ServerBootstrap createServerBootstrap() {
     ChannelFactory<ServerChannel> factory = transport::createListenerChannel;
-    return loop.createServerBootstrap().channelFactory(factory);
+    return new ServerBootstrap().group(loop.getNettyLoop()).channelFactory(factory);
+  }
+
+  /** Returns a bootstrap for connections of another protocol, which share this loop. */
+  public Bootstrap createBootstrap() {
+    ChannelFactory<Channel> factory = transport::createStreamChannel;
+    return new Bootstrap()
+        .group(loop.getNettyLoop())
+        .channelFactory(factory)
+        .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
   }
 
   /** Stops the loop as if {@code cause} had escaped a task. Any thread may call this. */
