@@ -1,23 +1,17 @@
 package io.gemlog.cli;
 
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.client.admin.ClusterReport;
+import io.gemlog.client.admin.ClusterReport.ControllerRow;
+import io.gemlog.client.admin.ClusterReport.ReconfigurationRow;
+import io.gemlog.client.admin.ClusterReport.ServerRow;
 import io.gemlog.cluster.ClientOptions;
-import io.gemlog.cluster.NodeId;
-import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
-import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
-import io.gemlog.protocol.cluster.ClusterStatus.DegradedShard;
-import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
-import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
-import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
-import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,30 +20,6 @@ import picocli.CommandLine.Option;
 final class AdminStatusCommand extends Subcommand {
   private static final int MAX_PRINTED_RECONFIGURATIONS = 5;
 
-  record ControllerRow(String id, @Nullable String address, String role) {}
-
-  record ServerRow(
-      String id,
-      String address,
-      String zone,
-      String state,
-      int primaryCount,
-      int memberCount,
-      int learnerCount) {}
-
-  record ReconfigurationRow(
-      long timestampMillis, int shard, long version, List<String> members, String reason) {}
-
-  record Report(
-      int shardCount,
-      int servingShardCount,
-      int movingShardCount,
-      List<ControllerRow> controllers,
-      List<ServerRow> servers,
-      List<DegradedShard> degradedShards,
-      List<BlockedShard> blockedShards,
-      List<ReconfigurationRow> reconfigurations) {}
-
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
@@ -57,21 +27,11 @@ final class AdminStatusCommand extends Subcommand {
 
   @Override
   void run(StandardStreams streams) throws IOException {
-    ClusterStatus status;
+    ClusterReport report;
     try (AdminClient admin = clientOptions.connectAdmin()) {
-      status = admin.getStatus().join();
+      report = admin.getReport().join();
     }
-    Report report =
-        new Report(
-            status.shardCount(),
-            status.servingShardCount(),
-            status.movingShardCount(),
-            status.controllers().stream().map(AdminStatusCommand::createRow).toList(),
-            status.servers().stream().map(AdminStatusCommand::createRow).toList(),
-            status.degradedShards(),
-            status.blockedShards(),
-            status.reconfigurations().stream().map(AdminStatusCommand::createRow).toList());
-    streams.printLine(json ? Json.formatValue(report) : summarizeShards(status));
+    streams.printLine(json ? Json.formatValue(report) : summarizeShards(report));
     if (!json) {
       for (Table table : createTables(report)) {
         if (!table.isEmpty()) {
@@ -82,21 +42,21 @@ final class AdminStatusCommand extends Subcommand {
     }
   }
 
-  private static String summarizeShards(ClusterStatus status) {
-    if (status.shardCount() == 0) {
+  private static String summarizeShards(ClusterReport report) {
+    if (report.shardCount() == 0) {
       return "The shards are placed once %d servers are ready."
-          .formatted(status.expectedServerCount());
+          .formatted(report.expectedServerCount());
     }
     return "%d shards: %d with every member running, %d degraded, %d blocked, %d moving"
         .formatted(
-            status.shardCount(),
-            status.servingShardCount(),
-            status.degradedShards().size(),
-            status.blockedShards().size(),
-            status.movingShardCount());
+            report.shardCount(),
+            report.servingShardCount(),
+            report.degradedShards().size(),
+            report.blockedShards().size(),
+            report.movingShardCount());
   }
 
-  private static List<Table> createTables(Report report) {
+  private static List<Table> createTables(ClusterReport report) {
     Table controllers = new Table("CONTROLLER", "ADDRESS", "ROLE");
     for (ControllerRow row : report.controllers()) {
       controllers.addRow(row.id(), Objects.toString(row.address(), "unknown"), row.role());
@@ -123,40 +83,40 @@ final class AdminStatusCommand extends Subcommand {
       Instant time = Instant.ofEpochMilli(row.timestampMillis());
       changes.addRow(time, row.shard(), row.version(), row.members(), row.reason());
     }
-    return List.of(controllers, servers, blockedShards, changes);
+    Table hotLogs = new Table("HOT LOG", "PRIMARY", "WRITES/S");
+    report
+        .hotLogs()
+        .forEach(row -> hotLogs.addRow(row.log(), row.primary(), row.writesPerSecond()));
+    return List.of(controllers, servers, createLoadTable(report), hotLogs, blockedShards, changes);
   }
 
-  private static ControllerRow createRow(ControllerStatus controller) {
-    return new ControllerRow(
-        NodeId.ofController(controller.id()).toString(),
-        controller.address() == null ? null : controller.address().toString(),
-        controller.role().name().toLowerCase(Locale.ROOT));
-  }
-
-  private static ServerRow createRow(ServerStatus server) {
-    String state = server.live() ? "up" : "down";
-    if (server.quarantined()) {
-      state += ",quarantined";
+  private static Table createLoadTable(ClusterReport report) {
+    Table table =
+        new Table(
+            "SERVER",
+            "WRITES/S",
+            "COMMIT P50",
+            "COMMIT P99",
+            "SYNC",
+            "SUBSCRIPTIONS",
+            "CATCH-UP LEFT");
+    for (ServerRow row : report.servers()) {
+      ClusterReport.Load load = row.load();
+      if (load != null) {
+        table.addRow(
+            row.id(),
+            load.writesPerSecond(),
+            formatMillis(load.commitP50Millis()),
+            formatMillis(load.commitP99Millis()),
+            formatMillis(load.syncMillis()),
+            load.subscriptionCount(),
+            load.catchUpSeconds() == 0 ? "-" : load.catchUpSeconds() + " s");
+      }
     }
-    if (server.drainState() != DrainState.ACTIVE) {
-      state += "," + server.drainState().name().toLowerCase(Locale.ROOT);
-    }
-    return new ServerRow(
-        ServerInfo.formatId(server.info().id()),
-        server.info().location().address().toString(),
-        server.info().location().zone(),
-        state,
-        server.primaryCount(),
-        server.memberCount(),
-        server.learnerCount());
+    return table;
   }
 
-  private static ReconfigurationRow createRow(Reconfiguration change) {
-    return new ReconfigurationRow(
-        change.timestampMillis(),
-        change.shard(),
-        change.version(),
-        change.members().stream().map(Member::serverId).map(ServerInfo::formatId).toList(),
-        change.reason());
+  private static String formatMillis(double millis) {
+    return millis == 0 ? "-" : String.format(Locale.ROOT, "%.2f ms", millis);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
@@ -134,6 +135,7 @@ public final class Primary implements ReplicaRole {
 
   /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
   public void confirmRead(ReadCallback read) {
+    context.metrics().add(Metric.READS_TOTAL, 1);
     reads.addRead(read);
   }
 
@@ -184,6 +186,7 @@ public final class Primary implements ReplicaRole {
     }
     while (storage.getCommitSequence() < target) {
       if (storage.commitNextRecord().change() instanceof LogChange change) {
+        context.metrics().recordCommit(change);
         context.listener().onCommit(replica.getShard(), change);
       }
     }

@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -226,6 +227,7 @@ final class Replica {
               false,
               null,
               reason);
+      context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
       context.proposals().sendUntilDecided(undecidedProposal);
     }
   }

@@ -26,4 +26,5 @@ record ReplicationContext(
     WriteAdmission admission,
     TransferClient transfers,
     TransferQueue transferQueue,
+    ServerMetrics metrics,
     CommitListener listener) {}

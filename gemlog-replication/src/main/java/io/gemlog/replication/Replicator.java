@@ -60,6 +60,7 @@ public final class Replicator {
   private final ReplicationContext context;
   private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
+  private final ReplicaGauges gauges;
   private long lastReportNanos;
   private boolean closed;
 
@@ -69,6 +70,7 @@ public final class Replicator {
       Storage storage,
       ViewTracker views,
       ControllerLink controllers,
+      ServerMetrics metrics,
       CommitListener listener) {
     EventLoop loop = node.loop();
     ReplicationSettings settings = ReplicationSettings.from(node.settings());
@@ -88,10 +90,12 @@ public final class Replicator {
             new ProposalSender(loop, self, controllers, peers::sendToAnyPeer),
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
-            new WriteAdmission(storage, settings.maxPendingBytes()),
+            new WriteAdmission(storage, metrics, settings.maxPendingBytes()),
             new TransferClient(loop, storage, settings.transferBytesPerSecond()),
             new TransferQueue(loop),
+            metrics,
             listener);
+    this.gauges = new ReplicaGauges(context);
     this.lastReportNanos = loop.getNanoTime();
     storage.setListener(events);
     views.addListener(this::onViewChanged);
@@ -189,6 +193,7 @@ public final class Replicator {
     context.transfers().onTick(nowNanos);
     if (nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
       sendReport(nowNanos);
+      gauges.updateGauges(replicas, nowNanos);
       sendAlerts();
       for (Replica replica : List.copyOf(replicas)) {
         dropIfUnusable(replica);

@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.storage.Storage;
 
 /**
@@ -9,11 +10,13 @@ final class WriteAdmission {
   private static final int SHARD_FRACTION = 4;
 
   private final Storage storage;
+  private final ServerMetrics metrics;
   private final long maxBytes;
   private long pendingBytes;
 
-  WriteAdmission(Storage storage, long maxBytes) {
+  WriteAdmission(Storage storage, ServerMetrics metrics, long maxBytes) {
     this.storage = storage;
+    this.metrics = metrics;
     this.maxBytes = maxBytes;
   }
 
@@ -30,5 +33,6 @@ final class WriteAdmission {
 
   void addPendingBytes(long bytes) {
     pendingBytes += bytes;
+    metrics.set(Metric.PENDING_WRITE_BYTES, pendingBytes);
   }
 }

@@ -4,6 +4,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
@@ -67,6 +68,11 @@ final class WriteQueue {
   private long pendingBytes;
   private long nextExpiryNanos;
 
+  /** The one uncommitted record whose latency is being measured, or 0. */
+  private long timedSequence;
+
+  private long timedStartNanos;
+
   /** The storage must have no uncommitted record that changes a log or a session. */
   WriteQueue(ReplicationContext context, Replica replica, RecordSink sink) {
     this.context = context;
@@ -80,6 +86,7 @@ final class WriteQueue {
   void submitWrite(long clientId, Write write, Connection connection) {
     long requestId = write.requestId();
     if (!context.admission().hasCapacity(pendingBytes)) {
+      context.metrics().add(Metric.OVERLOAD_REFUSALS_TOTAL, 1);
       connection.send(
           new Refusal(
               requestId, RefusalCode.OVERLOADED, 0, "the server has too many pending writes"));
@@ -164,6 +171,11 @@ final class WriteQueue {
             state.lastEntryNumber());
     ShardRecord record = sink.replicateRecord(receipt, change);
     pendingSessions.applyRecord(record);
+    context.metrics().add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
+    if (timedSequence == 0) {
+      timedSequence = record.sequence();
+      timedStartNanos = context.loop().getNanoTime();
+    }
     addAnswer(write, connection, applied, state.lastEntryNumber(), record.estimateBytes());
   }
 
@@ -231,11 +243,16 @@ final class WriteQueue {
 
   void answerCommittedWrites() {
     long commitSequence = storage.getCommitSequence();
+    if (timedSequence != 0 && timedSequence <= commitSequence) {
+      timedSequence = 0;
+      context.metrics().recordCommitLatency(context.loop().getNanoTime() - timedStartNanos);
+    }
     int copyCount = replica.getConfiguration().members().size();
     while (!answers.isEmpty() && answers.getFirst().sequence() <= commitSequence) {
       PendingAnswer answer = answers.removeFirst();
       forgetIfCommitted(answer.name());
       addPendingBytes(-answer.bytes());
+      context.metrics().add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
       answer
           .connection()
           .send(

@@ -1,15 +1,20 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
 import io.gemlog.protocol.message.ClientMessage.Write;
@@ -23,6 +28,7 @@ import io.gemlog.replication.Primary;
 import io.gemlog.replication.Replicator;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +66,8 @@ final class ClientSession implements ConnectionHandler {
       case Unsubscribe unsubscribe -> removeSubscription(unsubscribe.requestId());
       case ListLogs list -> onListLogs(list);
       case InspectReplica inspect -> onInspectReplica(inspect);
+      case FetchStatistics fetch ->
+          connection.send(new StatisticsResult(fetch.requestId(), server.getStatistics()));
       case Ping _ -> connection.send(new Pong(view.getIndex()));
       case FetchView fetch -> server.getViews().answerFetch(connection, fetch);
       case Goodbye _ -> close();
@@ -144,6 +152,7 @@ final class ClientSession implements ConnectionHandler {
       Subscription subscription = new Subscription(this, shard, primary.getStorage(), request);
       subscriptionsById.put(requestId, subscription);
       server.getSubscriptions().add(subscription);
+      server.getMetrics().add(Metric.SUBSCRIPTIONS, 1);
       if (subscription.isConditionSatisfied()) {
         subscription.addCredit(request.creditBytes());
       } else {
@@ -178,6 +187,7 @@ final class ClientSession implements ConnectionHandler {
   private void endSubscription(Subscription subscription) {
     subscription.markEnded();
     server.getSubscriptionQuota().release(1);
+    server.getMetrics().add(Metric.SUBSCRIPTIONS, -1);
     server.getSubscriptions().remove(subscription);
   }
 
@@ -211,6 +221,11 @@ final class ClientSession implements ConnectionHandler {
 
   void send(ClientMessage message) {
     connection.send(message);
+  }
+
+  void sendDelivery(long requestId, List<Entry> entries) {
+    server.getMetrics().add(Metric.DELIVERED_ENTRIES_TOTAL, entries.size());
+    connection.send(new Delivery(requestId, entries));
   }
 
   QueryScheduler getQueries() {

@@ -2,11 +2,14 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.Replicator;
+import io.gemlog.replication.ServerMetrics;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
@@ -22,6 +25,7 @@ import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageSettings;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ public final class DataServer implements Node {
   private final Subscriptions subscriptions = new Subscriptions();
   private final Quota subscriptionQuota;
   private final Quota readQuota;
+  private final ServerMetrics metrics;
   private final Handshake handshake;
   private final ControllerLink controllers;
   private final Registration registration;
@@ -50,6 +55,7 @@ public final class DataServer implements Node {
     this.storage = storage;
     this.subscriptionQuota = new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS);
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
+    this.metrics = new ServerMetrics(node.loop());
     this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
@@ -66,7 +72,7 @@ public final class DataServer implements Node {
   }
 
   private void startReplication(Member self) {
-    replicator = new Replicator(node, self, storage, views, controllers, subscriptions);
+    replicator = new Replicator(node, self, storage, views, controllers, metrics, subscriptions);
   }
 
   private void onDatagram(Message message) {
@@ -83,6 +89,21 @@ public final class DataServer implements Node {
       replicator = null;
     }
     storage.close(onStopped);
+  }
+
+  /** Returns the current measurements. Only the event loop may call this. */
+  public ServerStatistics getStatistics() {
+    metrics.set(Metric.READY, replicator == null ? 0 : 1);
+    metrics.set(Metric.CONTROLLER_CONNECTED, controllers.hasLeader() ? 1 : 0);
+    metrics.set(
+        Metric.SYNC_LATENCY_MICROSECONDS,
+        TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()));
+    return metrics.toStatistics(handshake.serverId());
+  }
+
+  /** Only the event loop may use the result. */
+  public ServerMetrics getMetrics() {
+    return metrics;
   }
 
   EventLoop getLoop() {

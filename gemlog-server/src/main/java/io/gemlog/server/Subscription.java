@@ -4,7 +4,6 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
-import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.RefusalCode;
@@ -76,7 +75,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private void deliver(List<Entry> entries, long costBytes) {
     creditBytes -= costBytes;
     nextEntryNumber += entries.size();
-    session.send(new Delivery(requestId, entries));
+    session.sendDelivery(requestId, entries);
   }
 
   private void readIfBehind() {

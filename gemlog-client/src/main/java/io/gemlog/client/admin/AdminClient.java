@@ -17,8 +17,10 @@ import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
+import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -145,6 +147,31 @@ public final class AdminClient implements AutoCloseable {
             operation.callLeader(
                 new GetStatus(),
                 reply -> operation.future.complete(((StatusResult) reply).status())));
+  }
+
+  /** Returns the status, with the measurements of each live server that answers. */
+  public CompletableFuture<ClusterReport> getReport() {
+    return getStatus()
+        .thenCompose(status -> startOperation(operation -> addStatistics(operation, status)));
+  }
+
+  private static void addStatistics(Operation<ClusterReport> operation, ClusterStatus status) {
+    List<Address> servers =
+        status.servers().stream()
+            .filter(ClusterStatus.ServerStatus::live)
+            .map(server -> server.info().location().address())
+            .toList();
+    operation.exchangeMessages(
+        servers,
+        new FetchStatistics(1),
+        reply -> false,
+        result ->
+            operation.future.complete(
+                ClusterReport.of(
+                    status,
+                    result.getReplies(StatisticsResult.class).stream()
+                        .map(StatisticsResult::statistics)
+                        .toList())));
   }
 
   /** Starts to move a server's primaries and replicas to other servers. */

@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
@@ -260,6 +261,30 @@ public sealed interface ClientMessage extends Message {
           reader.readEnum(RefusalCode.values()),
           reader.readLong(),
           reader.readString());
+    }
+  }
+
+  /** Asks any server for a {@link StatisticsResult}. */
+  record FetchStatistics(long requestId) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+    }
+
+    static FetchStatistics readFrom(ByteReader reader) {
+      return new FetchStatistics(reader.readVarLong());
+    }
+  }
+
+  /** Answers a {@link FetchStatistics}. */
+  record StatisticsResult(long requestId, ServerStatistics statistics) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      statistics.writeTo(writer.writeVarLong(requestId));
+    }
+
+    static StatisticsResult readFrom(ByteReader reader) {
+      return new StatisticsResult(reader.readVarLong(), ServerStatistics.readFrom(reader));
     }
   }
 

@@ -42,6 +42,9 @@ public final class MessageCodec {
     registerType(26, ClientMessage.Refusal.class, ClientMessage.Refusal::readFrom);
     registerType(27, ClientMessage.InspectReplica.class, ClientMessage.InspectReplica::readFrom);
     registerType(28, ClientMessage.ReplicaStatus.class, ClientMessage.ReplicaStatus::readFrom);
+    registerType(46, ClientMessage.FetchStatistics.class, ClientMessage.FetchStatistics::readFrom);
+    registerType(
+        47, ClientMessage.StatisticsResult.class, ClientMessage.StatisticsResult::readFrom);
     registerType(48, PeerMessage.Heartbeat.class, PeerMessage.Heartbeat::readFrom);
     registerType(49, PeerMessage.ViewMarker.class, PeerMessage.ViewMarker::readFrom);
     registerType(

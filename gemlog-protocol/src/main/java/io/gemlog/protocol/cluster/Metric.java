@@ -1,0 +1,41 @@
+package io.gemlog.protocol.cluster;
+
+/** What a data server measures. The order is part of the wire format: add constants at the end. */
+public enum Metric {
+  APPENDED_ENTRIES_TOTAL("Entries committed as primary."),
+  APPENDED_BYTES_TOTAL("Bytes of the entries committed as primary."),
+  CONFLICTS_TOTAL("Writes whose condition did not hold."),
+  OVERLOAD_REFUSALS_TOTAL("Writes refused because too many were pending."),
+  SINGLE_COPY_WRITES_TOTAL("Writes acknowledged with one copy."),
+  READS_TOTAL("Reads and listings received as primary."),
+  DELIVERED_ENTRIES_TOTAL("Entries sent to subscribers."),
+  PROPOSALS_TOTAL("Changes of members proposed."),
+  TRANSFERRED_BYTES_TOTAL("Bytes copied from other replicas for catch-up and repair."),
+  PRIMARY_SHARDS("Shards of which the server is the primary."),
+  BACKUP_SHARDS("Shards of which the server is a backup."),
+  CATCHING_UP_SHARDS("Shards that the server should hold, but is not a running member of."),
+  DEGRADED_SHARDS("Shards led by the server that have fewer members than targets."),
+  DAMAGED_SHARDS("Shards with stored data that failed its checksum and is not yet repaired."),
+  CATCH_UP_REMAINING_SECONDS("Estimated time until catch-up ends; 0 if there is no estimate."),
+  SUBSCRIPTIONS("Open subscriptions."),
+  PENDING_WRITE_BYTES("Size of the uncommitted writes accepted as primary."),
+  SYNC_LATENCY_MICROSECONDS("Moving average of the write-ahead log's sync time."),
+  QUARANTINED("1 while the server finds its own disk too slow to be a member."),
+  CONTROLLER_CONNECTED("1 while the server follows a controller leader."),
+  READY("1 once the server has an incarnation and may be a member.");
+
+  private final String description;
+
+  Metric(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  /** Returns whether the value only rises during the life of a process. */
+  public boolean isCounter() {
+    return name().endsWith("_TOTAL");
+  }
+}
