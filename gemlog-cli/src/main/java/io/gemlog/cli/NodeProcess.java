@@ -4,6 +4,7 @@ import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.cluster.NodeId;
 import io.gemlog.http.HttpGateway;
+import io.gemlog.http.operations.Measurements;
 import io.gemlog.runtime.LocalDisk;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeContext;
@@ -15,15 +16,16 @@ import io.gemlog.runtime.netty.ConnectionSettings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.SecuritySettings;
+import io.gemlog.server.DataServer;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,8 +69,14 @@ final class NodeProcess {
         new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
     Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
-    if (id.role() == NodeId.Role.SERVER) {
-      HttpGateway.start(settings, credentials, Map.of(), process::haltProcess);
+    if (node instanceof DataServer server) {
+      Supplier<Measurements> measure =
+          () -> new Measurements(server.getStatistics(), server.getMetrics().getCommitLatency());
+      HttpGateway.start(
+          settings,
+          credentials,
+          () -> CompletableFuture.supplyAsync(measure, runtime),
+          process::haltProcess);
     }
 
     // The hook precedes the pid file, whose reader may send SIGTERM at once.

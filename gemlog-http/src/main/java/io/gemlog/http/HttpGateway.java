@@ -1,6 +1,9 @@
 package io.gemlog.http;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.http.operations.Measurements;
+import io.gemlog.http.operations.OperationsApi;
 import io.gemlog.http.stream.StreamApi;
 import io.gemlog.http.transport.HttpListener;
 import io.gemlog.http.transport.HttpSettings;
@@ -15,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,19 +33,21 @@ public final class HttpGateway {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
   private static final int MAX_LISTING_BYTES = 8 << 20;
 
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
   private HttpGateway() {}
 
   /**
    * Listens until the process ends, unless {@code http-port} is {@code off}.
    *
    * @param credentials with these, the API is HTTPS and each route checks the bearer token
-   * @param extraRoutes routes by path, besides the API's. A path that ends in "/" is a prefix
+   * @param measurements fetches those of the data server in this process
    * @param failureHandler gets an exception that has stopped the event loop
    */
   public static void start(
       Settings settings,
       @Nullable NodeCredentials credentials,
-      Map<String, Route> extraRoutes,
+      Supplier<CompletableFuture<Measurements>> measurements,
       Consumer<Throwable> failureHandler)
       throws IOException {
     Address address = HttpSettings.findBindAddress(settings);
@@ -54,7 +61,10 @@ public final class HttpGateway {
             .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
             .maxResultBytes(MAX_LISTING_BYTES)
             .build(runtime, runtime);
-    Map<String, Route> routes = new TreeMap<>(extraRoutes);
+    AdminClient admin =
+        new AdminClient(runtime, runtime, settings.get(NodeSettings.CONTROLLERS), STATUS_TIMEOUT);
+    Map<String, Route> routes =
+        new TreeMap<>(new OperationsApi(admin, measurements).createRoutes());
     routes.putAll(new StreamApi(client, runtime, settings).createRoutes());
     new HttpListener(runtime, settings, credentials, routes).bind(address);
     LOGGER.info("The HTTP API listens on {}", address);

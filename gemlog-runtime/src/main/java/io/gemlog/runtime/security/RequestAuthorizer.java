@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
@@ -85,9 +86,9 @@ public final class RequestAuthorizer implements ConnectionHandler {
           ? null
           : createRefusal(list.requestId(), Operation.READ, "prefix=\"" + list.prefix() + "\"");
     } else if (message instanceof InspectReplica inspect) {
-      return token.permitsAdministration()
-          ? null
-          : createRefusal(inspect.requestId(), Operation.ADMIN, "the cluster");
+      return findAdministrationDenial(inspect.requestId());
+    } else if (message instanceof FetchStatistics fetch) {
+      return findAdministrationDenial(fetch.requestId());
     } else if (message instanceof AdminMessage) {
       return token.permitsAdministration()
           ? null
@@ -125,6 +126,12 @@ public final class RequestAuthorizer implements ConnectionHandler {
     return token.permits(operation, name)
         ? null
         : createRefusal(requestId, operation, "log=" + name);
+  }
+
+  private @Nullable Refusal findAdministrationDenial(long requestId) {
+    return token.permitsAdministration()
+        ? null
+        : createRefusal(requestId, Operation.ADMIN, "the cluster");
   }
 
   private Refusal createRefusal(long requestId, Operation operation, String target) {

@@ -1,0 +1,38 @@
+package io.gemlog.http.operations;
+
+import io.gemlog.protocol.cluster.LatencyHistogram;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.ServerStatistics;
+import java.util.Locale;
+
+/** What the data server in this process has measured, copied off its event loop. */
+public record Measurements(ServerStatistics statistics, LatencyHistogram commitLatency) {
+  /** Formats the measurements in the Prometheus text format, version 0.0.4. */
+  String formatForPrometheus() {
+    StringBuilder text = new StringBuilder();
+    for (Metric metric : Metric.values()) {
+      String name = "gemlog_" + metric.name().toLowerCase(Locale.ROOT);
+      appendHeader(text, name, metric.isCounter() ? "counter" : "gauge", metric.getDescription());
+      text.append(name).append(' ').append(statistics.getValue(metric)).append('\n');
+    }
+    String name = "gemlog_commit_latency_seconds";
+    appendHeader(
+        text,
+        name,
+        "histogram",
+        "Time from accepting a write to its commit, sampled in each shard.");
+    long count = 0;
+    for (int bucket = 0; bucket < LatencyHistogram.BUCKET_COUNT; bucket++) {
+      count += commitLatency.getCount(bucket);
+      boolean last = bucket == LatencyHistogram.BUCKET_COUNT - 1;
+      String bound = last ? "+Inf" : Double.toString(LatencyHistogram.getBoundMicros(bucket) / 1e6);
+      text.append(name + "_bucket{le=\"" + bound + "\"} " + count + "\n");
+    }
+    text.append(name + "_sum " + commitLatency.getSumMicros() / 1e6 + "\n");
+    return text.append(name + "_count " + count + "\n").toString();
+  }
+
+  private static void appendHeader(StringBuilder text, String name, String type, String help) {
+    text.append("# HELP " + name + " " + help + "\n# TYPE " + name + " " + type + "\n");
+  }
+}

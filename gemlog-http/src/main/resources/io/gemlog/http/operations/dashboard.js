@@ -1,0 +1,195 @@
+// Polls /status, which returns a ClusterReport. Every value reaches the page as text.
+
+/** @typedef {Record<string, any>} Row */
+/** @typedef {Record<string, (row: Row) => unknown>} Columns */
+
+const POLL_INTERVAL_MILLIS = 2000;
+const MAX_EVENT_ROWS = 12;
+
+const summary = getElement("summary");
+const tables = getElement("tables");
+const login = getElement("login");
+const token = /** @type {HTMLInputElement} */ (getElement("token"));
+
+/** @param {string} id */
+function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} tag @param {unknown} value */
+function createElement(tag, value) {
+  const element = document.createElement(tag);
+  element.textContent =
+    typeof value === "number" ? value.toLocaleString() : String(value || "–");
+  return element;
+}
+
+/** @param {number | undefined} millis */
+function formatMillis(millis) {
+  return millis ? `${millis.toFixed(2)} ms` : "";
+}
+
+/** @param {Row} server */
+function describeCatchUp(server) {
+  const seconds = server.load?.catchUpSeconds;
+  return server.learnerCount
+    ? `${server.learnerCount} shards${seconds ? `, ${seconds} s left` : ""}`
+    : "";
+}
+
+/** @param {Row} server */
+function getServerSeverity(server) {
+  if (server.state.startsWith("down")) return "error";
+  return server.state !== "up" || server.learnerCount ? "warning" : "";
+}
+
+/**
+ * @param {string} title
+ * @param {Row[]} rows
+ * @param {Columns} columns
+ * @param {(row: Row) => string} getSeverity
+ */
+function createSection(title, rows, columns, getSeverity = () => "") {
+  const table = document.createElement("table");
+  table
+    .createTHead()
+    .insertRow()
+    .append(...Object.keys(columns).map((name) => createElement("th", name)));
+  const body = table.createTBody();
+  for (const row of rows) {
+    const element = body.insertRow();
+    element.className = getSeverity(row);
+    element.append(
+      ...Object.values(columns).map((getValue) =>
+        createElement("td", getValue(row)),
+      ),
+    );
+  }
+  const section = document.createElement("section");
+  section.hidden = rows.length === 0;
+  section.append(createElement("h2", title), table);
+  return section;
+}
+
+/** @param {Row} report @returns {[string, string]} the severity and the text */
+function summarizeReport({
+  shardCount,
+  expectedServerCount,
+  blockedShards,
+  degradedShards,
+}) {
+  if (shardCount === 0)
+    return ["warning", `Waiting for ${expectedServerCount} servers`];
+  if (blockedShards.length)
+    return [
+      "error",
+      `${blockedShards.length} of ${shardCount} shards need an operator`,
+    ];
+  if (degradedShards.length)
+    return [
+      "warning",
+      `${degradedShards.length} of ${shardCount} shards are below full strength`,
+    ];
+  return ["good", `All ${shardCount} shards are at full strength`];
+}
+
+/** @param {Row} report */
+function renderReport(report) {
+  [summary.className, summary.textContent] = summarizeReport(report);
+  tables.className = "";
+  tables.replaceChildren(
+    createSection(
+      "Blocked shards",
+      report.blockedShards,
+      {
+        Shard: (row) => row.shard,
+        Reason: (row) => row.reason,
+        "Last resort": (row) => row.command,
+      },
+      () => "error",
+    ),
+    createSection(
+      "Servers",
+      report.servers,
+      {
+        Server: (row) => row.id,
+        Address: (row) => row.address,
+        Zone: (row) => row.zone,
+        State: (row) => row.state,
+        "Primary of": (row) => row.primaryCount,
+        "Member of": (row) => row.memberCount,
+        "To catch up": describeCatchUp,
+        "Writes/s": (row) => row.load?.writesPerSecond,
+        "Commit p50": (row) => formatMillis(row.load?.commitP50Millis),
+        "Commit p99": (row) => formatMillis(row.load?.commitP99Millis),
+        Sync: (row) => formatMillis(row.load?.syncMillis),
+        Subscriptions: (row) => row.load?.subscriptionCount,
+      },
+      getServerSeverity,
+    ),
+    createSection(
+      "Controllers",
+      report.controllers,
+      {
+        Controller: (row) => row.id,
+        Address: (row) => row.address,
+        Role: (row) => row.role,
+      },
+      (row) => (row.role === "unreachable" ? "error" : ""),
+    ),
+    createSection("Hottest logs", report.hotLogs, {
+      Log: (row) => row.log,
+      Primary: (row) => row.primary,
+      "Writes/s": (row) => row.writesPerSecond,
+    }),
+    createSection(
+      "Shards with the fewest copies",
+      report.degradedShards.slice(0, MAX_EVENT_ROWS),
+      {
+        Shard: (row) => row.shard,
+        Copies: (row) => `${row.runningMemberCount} of ${row.targetCount}`,
+      },
+      (row) => (row.runningMemberCount < 2 ? "error" : ""),
+    ),
+    createSection(
+      "Recent reconfigurations",
+      report.reconfigurations.slice(-MAX_EVENT_ROWS).reverse(),
+      {
+        Time: (row) => new Date(row.timestampMillis).toLocaleString(),
+        Shard: (row) => row.shard,
+        Members: (row) => row.members.join(", "),
+        Reason: (row) => row.reason,
+      },
+    ),
+  );
+}
+
+async function refreshReport() {
+  try {
+    const response = await fetch("status", {
+      headers: token.value
+        ? { Authorization: `Bearer ${token.value.trim()}` }
+        : {},
+    });
+    const body = await response.json();
+    login.hidden = response.status !== 401 && response.status !== 403;
+    if (!response.ok) throw new Error(body.message);
+    renderReport(body);
+  } catch (error) {
+    summary.className = "error";
+    summary.textContent = `No current status: ${/** @type {Error} */ (error).message}`;
+    tables.className = "stale";
+  }
+}
+
+login.addEventListener("submit", (event) => {
+  event.preventDefault();
+  refreshReport();
+});
+
+for (;;) {
+  await refreshReport();
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+}
+
+export {};
