@@ -126,3 +126,19 @@ inline salvage(s) {
     WHEN(!found) check_sealed_replica(s) END
   fi
 }
+
+#define IS_UNSETTLED_SURVIVOR(s) (IS_RESTARTED_MEMBER(s) && TRUSTED_MEMBERS == SET(s) \
+  && SIZE(CURRENT.members) == 2 && !CONTAINS(settled_members | clean_members, s))
+
+hidden byte longest;
+
+/* The last member of two answers a salvage, so the shard reopens from the highest replica. */
+inline salvage_with_survivor(s) {
+  longest = s;
+  for (j : 0 .. SERVERS - 1) {
+    longest = (incarnations[j] >= trusted_since[j] && DURABLE_POSITION(j) > DURABLE_POSITION(longest)
+      -> j : longest)
+  }
+  is_excluded = HAS(ROLLBACK_EXCLUSION) && !HAS_INTACT_DISK(s);
+  promote_alone(longest)
+}

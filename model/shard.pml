@@ -74,6 +74,7 @@ proctype server(byte s) {
 #if LOST || OLD
   :: STEP(IS_VIEW_CURRENT(s) && TRUSTED_MEMBERS == 0 && incarnations[s] >= trusted_since[s])
       salvage(s) DONE
+  :: STEP(IS_UNSETTLED_SURVIVOR(s)) salvage_with_survivor(s) DONE
 #endif
   :: STEP(!HAS(MEMBER_PROMOTION) && IS_VIEW_CURRENT(s) && IS_LEARNER(s)) promote_alone(s) DONE
   od

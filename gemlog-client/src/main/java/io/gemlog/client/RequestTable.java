@@ -15,8 +15,12 @@ final class RequestTable {
   private final Long2ObjectHashMap<Request> requests = new Long2ObjectHashMap<>();
   private long lastId;
 
+  long allocateId() {
+    return ++lastId;
+  }
+
   void assignId(Request request) {
-    request.id = ++lastId;
+    request.id = allocateId();
     requests.put(request.id, request);
   }
 

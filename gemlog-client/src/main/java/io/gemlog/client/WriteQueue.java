@@ -46,9 +46,13 @@ final class WriteQueue extends RequestQueue {
 
   void addWrite(WriteRequest write) {
     write.queue = this;
+    WriteRequest predecessor = write.predecessor;
+    if (predecessor != null && predecessor.id == 0) {
+      // It failed before the shards were known. An id of 0 would mean that there is no predecessor.
+      predecessor.id = table.allocateId();
+    }
     table.assignId(write);
     writes.addLast(write);
-    WriteRequest predecessor = write.predecessor;
     if (predecessor != null) {
       predecessor.successorCount++;
       if (predecessor.queue == null) {

@@ -148,6 +148,19 @@ class FailoverTest {
   }
 
   @Test
+  void failsASuccessorWhosePredecessorTimedOutBeforeTheFirstView() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    cluster.machines.forEach(machine -> machine.getProcess().pause());
+    GemlogClient client = cluster.createClient();
+    var first = client.withTimeout(Duration.ofMillis(100)).appendIf("log", 0, DATA);
+    var second = client.appendIf("log", 1, DATA);
+    cluster.awaitFailure(first, RejectedException.class);
+    cluster.appendEntries("log", List.of("another client's"));
+    cluster.machines.forEach(machine -> machine.getProcess().resume());
+    cluster.awaitFailure(second, ConflictException.class);
+  }
+
+  @Test
   void waitsForAClusterWithoutShards() {
     ScriptedCluster cluster = new ScriptedCluster(1);
     for (ScriptedServer server : cluster.servers) {

@@ -50,7 +50,7 @@ public record EntryBatch(int count, byte[] encoded) {
   /** Decodes the payloads as entries numbered from {@code firstEntryNumber}. */
   public List<Entry> toEntries(long firstEntryNumber, long timestampMillis) {
     ByteReader reader = new ByteReader(encoded);
-    List<Entry> entries = new ArrayList<>(count);
+    List<Entry> entries = new ArrayList<>(Math.min(count, encoded.length));
     for (int index = 0; index < count; index++) {
       entries.add(new Entry(firstEntryNumber + index, timestampMillis, reader.readBytes()));
     }

@@ -10,11 +10,15 @@ import io.gemlog.replication.peer.PeerStatus;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses a primary's proposals: it removes failed members first, then moves towards the targets.
  */
 final class MembershipPolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPolicy.class);
+
   private final ReplicationContext context;
   private final Replica replica;
   private final ReplicaSet replicaSet;
@@ -80,6 +84,10 @@ final class MembershipPolicy {
         }
       }
       if (isStuck(backup)) {
+        LOGGER.debug(
+            "Removing {} from shard={}: it acknowledges nothing",
+            backup.getMember(),
+            replica.getShard());
         requireNonNull(backup.getPeer()).disconnect();
         replica.propose(
             selectMembers(member -> !member.equals(backup.getMember())),
@@ -109,6 +117,7 @@ final class MembershipPolicy {
   /** A replica that was salvaged during a transfer cannot serve, but a copy of it can. */
   private void handOffToCopy() {
     if (!replicaSet.getBackups().isEmpty()) {
+      LOGGER.debug("Handing the sealed shard={} to a copy", replica.getShard());
       replica.propose(
           replica.getConfiguration().members().reversed(),
           "the primary holds changes beyond the sealed end");

@@ -138,7 +138,12 @@ final class Replica {
     }
     // After a truncation, the same sequence is a record of a later epoch, which is above the floor.
     Position floor = undecidedProposal.durablePosition();
-    return holdsPosition(floor) ? floor.sequence() : storage.getCommitSequence();
+    if (holdsPosition(floor)) {
+      return floor.sequence();
+    }
+    LOGGER.debug(
+        "The proposed floor={} of shard={} is no longer uncommitted here", floor, getShard());
+    return storage.getCommitSequence();
   }
 
   /** Returns whether {@code position} is the commit point or an uncommitted record here. */

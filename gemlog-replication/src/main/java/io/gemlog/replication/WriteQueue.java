@@ -96,7 +96,7 @@ final class WriteQueue {
     ClientSessions.Outcome original =
         requestId <= lastRequestId ? pendingSessions.findOutcome(clientId, requestId) : null;
     if (original != null) {
-      LOGGER.trace("Answering a retry from its receipt");
+      LOGGER.debug("Answering a retry from its receipt");
       addAnswer(write, connection, original.applied(), original.lastEntryNumber(), RETRY_BYTES);
       answerCommittedWrites();
       return;

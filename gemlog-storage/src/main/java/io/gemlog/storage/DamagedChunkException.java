@@ -1,7 +1,5 @@
 package io.gemlog.storage;
 
-import java.io.IOException;
-
 /**
  * A chunk is unreadable or fails a checksum. Unlike other disk errors, it does not stop the node.
  */
@@ -10,7 +8,7 @@ final class DamagedChunkException extends Exception {
 
   final transient Chunk chunk;
 
-  DamagedChunkException(Chunk chunk, IOException cause) {
+  DamagedChunkException(Chunk chunk, Exception cause) {
     super("damaged data in file=" + chunk.run().name() + ": " + cause.getMessage(), cause);
     this.chunk = chunk;
   }

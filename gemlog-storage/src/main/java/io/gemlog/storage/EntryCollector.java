@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.LogChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,11 @@ final class EntryCollector {
     if (!complete
         && change.containsEntry(nextEntryNumber)
         && change.decodeChange() instanceof LogChange.Append append) {
+      if (append.getLastEntryNumber() != change.key().lastEntryNumber()
+          || append.entries().count() != change.entryCount()) {
+        throw new MalformedDataException(
+            "the entry numbers of a change differ from its key=" + change.key());
+      }
       List<Entry> batch = append.toEntries();
       int index = (int) (nextEntryNumber - append.firstEntryNumber());
       for (; index < batch.size() && !complete; index++) {

@@ -3,7 +3,6 @@ package io.gemlog.storage;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.DiskFile;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -24,12 +23,11 @@ record Extent(long offset, int length, int checksum) {
 
   /** Reads and verifies the range. */
   ByteReader read(String fileName, DiskFile file) throws IOException {
-    byte[] bytes = new byte[length];
-    try {
-      file.read(offset, ByteBuffer.wrap(bytes));
-    } catch (EOFException _) {
+    if (length < 0 || offset > file.getSize() - length) {
       throw new CorruptFileException("file=" + fileName + " ends before offset=" + getEndOffset());
     }
+    byte[] bytes = new byte[length];
+    file.read(offset, ByteBuffer.wrap(bytes));
     return verify(fileName, bytes, 0);
   }
 

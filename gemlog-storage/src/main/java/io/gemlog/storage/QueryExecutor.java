@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.codec.MalformedDataException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,8 @@ final class QueryExecutor {
         store.reportDamage(e);
         callback.onUnavailable(e.getReason());
       };
+    } catch (MalformedDataException e) {
+      return () -> callback.onUnavailable("a stored change is malformed: " + e.getMessage());
     }
   }
 }

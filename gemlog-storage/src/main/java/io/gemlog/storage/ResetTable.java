@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.LogChange;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ final class ResetTable {
           while (reader.hasRemaining()) {
             table.addReset(LogName.readFrom(reader), reader.readVarLong(), reader.readVarLong());
           }
-        } catch (IOException e) {
+        } catch (IOException | MalformedDataException e) {
           LOG.warn("Ignoring the unreadable reset table of file={}: {}", run.name(), e.toString());
         }
       }

@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.codec.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -60,9 +61,7 @@ final class RunCursor implements ChangeCursor {
         current = null;
         break;
       }
-      current = EncodedChange.readAt(buffer, changeStart, lastName);
-      lastName = current.key().name();
-      changeStart += current.length();
+      current = parseNextChange();
     }
     return current;
   }
@@ -71,6 +70,21 @@ final class RunCursor implements ChangeCursor {
   public @Nullable EncodedChange next() throws DamagedChunkException {
     current = null;
     return seekFirst();
+  }
+
+  private EncodedChange parseNextChange() throws DamagedChunkException {
+    try {
+      EncodedChange change = EncodedChange.readAt(buffer, changeStart, lastName);
+      if (change.length() <= 0 || change.length() > blockEnd - changeStart) {
+        throw new MalformedDataException(
+            "length=" + change.length() + " of a change exceeds its block");
+      }
+      lastName = change.key().name();
+      changeStart += change.length();
+      return change;
+    } catch (MalformedDataException e) {
+      throw new DamagedChunkException(new Chunk(run, section, chunkIndex), e);
+    }
   }
 
   private boolean loadNextBlock(Predicate<StoreKey> isBefore) throws DamagedChunkException {
@@ -86,7 +100,7 @@ final class RunCursor implements ChangeCursor {
       }
       loadBlock(blocks.get(blockIndex).extent());
       return true;
-    } catch (IOException e) {
+    } catch (IOException | MalformedDataException e) {
       throw new DamagedChunkException(new Chunk(run, section, chunkIndex), e);
     }
   }
@@ -103,8 +117,18 @@ final class RunCursor implements ChangeCursor {
     return next;
   }
 
+  /** A chunk's directory follows its last block. */
+  private long getChunkEnd() {
+    return section.chunks().get(chunkIndex).extent().offset();
+  }
+
   /** Reads further ahead, within the chunk, for as long as the accesses are sequential. */
   private void loadBlock(Extent block) throws IOException {
+    if (block.offset() < bufferOffset
+        || block.length() == 0
+        || block.offset() > getChunkEnd() - block.length()) {
+      throw new MalformedDataException(block + " is outside its chunk");
+    }
     long bufferEnd = bufferOffset + bufferLength;
     if (block.getEndOffset() > bufferEnd) {
       boolean sequential = block.offset() - bufferEnd < bufferLength;
@@ -112,9 +136,9 @@ final class RunCursor implements ChangeCursor {
           scanning
               ? MAX_READ_AHEAD_BYTES
               : sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
-      long chunkEnd = blocks.getLast().extent().getEndOffset();
+
       bufferOffset = block.offset();
-      bufferLength = Math.clamp(readAhead, block.length(), (int) (chunkEnd - bufferOffset));
+      bufferLength = Math.clamp(readAhead, block.length(), (int) (getChunkEnd() - bufferOffset));
       if (buffer.length < bufferLength) {
         buffer = new byte[bufferLength];
       }

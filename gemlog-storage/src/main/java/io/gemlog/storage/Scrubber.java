@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Settings;
 import java.io.IOException;
@@ -69,7 +70,7 @@ final class Scrubber {
         block.extent().read(chunk.run().name(), chunk.run().file());
       }
       return Optional.empty();
-    } catch (IOException e) {
+    } catch (IOException | MalformedDataException e) {
       return Optional.of(new DamagedChunkException(chunk, e));
     }
   }

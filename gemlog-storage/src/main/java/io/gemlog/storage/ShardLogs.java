@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.StoredChange;
 import java.util.ArrayDeque;
@@ -82,13 +83,23 @@ final class ShardLogs {
           return null;
         }
         if (change.containsEntry(request.fromEntryNumber())) {
-          EntryCollector collector = new EntryCollector(request);
-          newestFirst.reversed().forEach(collector::addChange);
-          return collector.getEntries();
+          return collectEntries(request, newestFirst.reversed());
         }
       }
     }
     return null;
+  }
+
+  /** Leaves a malformed change to the worker's read, which reports it. */
+  private static @Nullable List<Entry> collectEntries(
+      EntryRequest request, List<EncodedChange> changes) {
+    EntryCollector collector = new EntryCollector(request);
+    try {
+      changes.forEach(collector::addChange);
+    } catch (MalformedDataException _) {
+      return null;
+    }
+    return collector.getEntries();
   }
 
   /** Returns the changes that no run holds yet, newest first. */

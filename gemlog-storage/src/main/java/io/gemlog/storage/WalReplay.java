@@ -45,9 +45,7 @@ final class WalReplay {
         LOG.info("The write-ahead log ends at position={}: {}", position, e.getMessage());
         break;
       }
-      while (payload.hasRemaining()) {
-        WalEntryType.replayEntry(payload, state);
-      }
+      replayEntries(payload, position, state);
       position = batch.header.getEndPosition();
     }
     if (batches.higherKey(position) != null) {
@@ -58,6 +56,21 @@ final class WalReplay {
       state.markDamaged();
     }
     return position;
+  }
+
+  /**
+   * Entries that parse but contradict the state are no disk fault, so the files stay as they are.
+   */
+  private static void replayEntries(ByteReader payload, long position, ServerState state)
+      throws IOException {
+    try {
+      while (payload.hasRemaining()) {
+        WalEntryType.replayEntry(payload, state);
+      }
+    } catch (IllegalStateException | IndexOutOfBoundsException e) {
+      throw new IOException(
+          "the write-ahead log is inconsistent at position=" + position + ": " + e.getMessage(), e);
+    }
   }
 
   private static void findBatches(WalSegments.Segment segment, long nonce, Map<Long, Batch> batches)

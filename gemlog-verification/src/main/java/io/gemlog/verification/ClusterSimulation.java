@@ -5,6 +5,7 @@ import static io.gemlog.verification.history.Invariant.CONVERGENCE;
 
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.cluster.Topology;
 import io.gemlog.verification.fault.FaultInjector;
@@ -79,7 +80,11 @@ public final class ClusterSimulation {
     cluster.start();
     cluster.getMonitor().addListener(this::markSealedLogs);
     workload.start();
-    FaultInjector faults = new FaultInjector(simulation, cluster, budget, choices);
+    Operator operator = new Operator(simulation, cluster, budget);
+    if (choices.drawBoolean(0.15)) {
+      loseControllers(operator);
+    }
+    FaultInjector faults = new FaultInjector(simulation, cluster, budget, workload, choices);
     faults.start();
     simulation.runFor(choices.drawMillis(10_000, 60_000));
 
@@ -87,7 +92,7 @@ public final class ClusterSimulation {
     faults.stop();
     simulation.runFor(choices.drawMillis(100, 5_000));
     workload.stop();
-    Operator operator = new Operator(simulation, cluster, budget);
+
     operator.waitForConvergence();
 
     LOGGER.debug("Checking that every log serves");
@@ -95,6 +100,25 @@ public final class ClusterSimulation {
     simulation.runFor(Topology.SCRUB_TIME);
     operator.waitForConvergence();
     new ReplicaAudit(simulation, cluster, workload.getLogs()).checkReplicas();
+  }
+
+  /** Empties the disks of most or all controllers while replicas move, and forces a recovery. */
+  private void loseControllers(Operator operator) {
+    cluster.getAdmin().drain(choices.drawElement(cluster.getServers()).getId());
+    simulation.runFor(choices.drawMillis(1, 3_000));
+    // A forced recovery keeps only the decisions that reached a server, so those in flight must
+    // arrive.
+    cluster.getControllers().forEach(controller -> controller.getMachine().getProcess().pause());
+    simulation.runFor(Duration.ofSeconds(1));
+    int lostCount = choices.drawInt(topology.controllerCount() / 2 + 1, topology.controllerCount());
+    for (ClusterNode controller : cluster.getControllers()) {
+      controller.getMachine().losePower();
+      if (controller.getId() <= lostCount) {
+        controller.getDisk().wipe();
+      }
+    }
+    operator.forceRecovery();
+    operator.waitForConvergence();
   }
 
   private void markSealedLogs() {

@@ -57,6 +57,17 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     throw CONVERGENCE.createViolation("shards=%s %s", cluster.getUnconvergedShards(), obstacle);
   }
 
+  /** Runs the command that the status must name after most controllers have lost their disks. */
+  void forceRecovery() {
+    String obstacle =
+        awaitResult(cluster.getAdmin().getStatus().handle((_, failure) -> String.valueOf(failure)));
+    CONVERGENCE.check(
+        obstacle.contains("force-recovery"), "the status names no command: %s", obstacle);
+    LOGGER.debug(
+        "Recovered from the loss of most controllers: {}",
+        awaitResult(cluster.getAdmin().forceRecovery()));
+  }
+
   private boolean isConverged(ClusterStatus status) {
     return status.isAtFullStrength()
         && cluster.getUnconvergedShards().isEmpty()

@@ -1,6 +1,7 @@
 package io.gemlog.verification;
 
 import static io.gemlog.verification.history.Invariant.P1_DURABILITY;
+import static io.gemlog.verification.history.Invariant.P2_AGREEMENT;
 
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
@@ -18,7 +19,9 @@ import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.history.LogHistory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +37,11 @@ record ReplicaAudit(Simulation simulation, SimulatedCluster cluster, List<LogHis
   void checkReplicas() {
     cluster.getNodes().forEach(ClusterNode::endSupervision);
     simulation.getMachines().forEach(SimulatedMachine::losePower);
-    cluster.getServers().forEach(this::checkServer);
+    Map<String, LogState> sealedStates = new HashMap<>();
+    cluster.getServers().forEach(server -> checkServer(server, sealedStates));
   }
 
-  private void checkServer(ClusterNode server) {
+  private void checkServer(ClusterNode server, Map<String, LogState> sealedStates) {
     SimulatedProcess process = server.getMachine().startProcess();
     Storage storage;
     try {
@@ -64,6 +68,17 @@ record ReplicaAudit(Simulation simulation, SimulatedCluster cluster, List<LogHis
           replica.commitNextRecord();
         }
         checkLog(server, replica, log);
+        if (shard.isSealed()) {
+          LogState state = replica.getLogState(LogName.of(log.getName()));
+          LogState expected = sealedStates.computeIfAbsent(log.getName(), _ -> state);
+          P2_AGREEMENT.check(
+              state.equals(expected),
+              "%s holds the sealed log=%s with %s, another member with %s",
+              server,
+              log.getName(),
+              state,
+              expected);
+        }
       }
     }
   }

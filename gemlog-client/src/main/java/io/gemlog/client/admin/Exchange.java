@@ -108,6 +108,9 @@ final class Exchange {
         result.replies().put(address, message);
         closeConnection(address);
         if (isFinal.test(message)) {
+          // The other nodes have not failed: their replies are merely not needed.
+          pending.values().forEach(Connection::close);
+          pending.clear();
           finishExchange();
         } else if (!(message instanceof AdminResult)) {
           loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishExchange);

@@ -60,8 +60,7 @@ final class LogStore implements RaftStore {
     if (frames.isEmpty()) {
       rewriteFile();
     } else {
-      readHeader(frames.getFirst());
-      frames.forEach(this::replayRecords);
+      replayFrames(frames);
     }
   }
 
@@ -151,6 +150,18 @@ final class LogStore implements RaftStore {
           self.writeTo(writer.writeInt(FORMAT_VERSION).writeString(clusterId));
           writer.writeVarLong(term).writeNullable(log, LogImage::writeTo);
         });
+  }
+
+  /**
+   * Frames with valid checksums that do not parse are no disk fault, so the file stays as it is.
+   */
+  private void replayFrames(List<ByteReader> frames) throws IOException {
+    try {
+      readHeader(frames.getFirst());
+      frames.forEach(this::replayRecords);
+    } catch (RuntimeException e) {
+      throw new IOException("file=" + FrameFile.NAME + " is malformed: " + e.getMessage(), e);
+    }
   }
 
   private void readHeader(ByteReader reader) throws IOException {

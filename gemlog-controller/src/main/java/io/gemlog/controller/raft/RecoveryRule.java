@@ -33,7 +33,9 @@ final class RecoveryRule {
     ProbeResult self = results.getFirst();
     ProbeResult best = Collections.max(results, Comparator.comparing(ProbeResult::logEnd));
     if (!best.hasLog()) {
-      return new Wait("the cluster is not bootstrapped: run `gemlog admin bootstrap`");
+      return new Wait(
+          "the cluster is not bootstrapped: run `gemlog admin bootstrap`, or, if the controllers of"
+              + " an existing cluster have lost their disks, `gemlog admin force-recovery`");
     }
     if (!best.hasMember(self.sender())) {
       boolean removed =

@@ -15,9 +15,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The rules for an operator's commands, and for when a shard needs one. */
 public final class OperatorRules {
+  private static final Logger LOG = LoggerFactory.getLogger(OperatorRules.class);
+
   private OperatorRules() {}
 
   static AdminResult setDrainState(ClusterState state, SetDrainState request) {
@@ -158,6 +162,13 @@ public final class OperatorRules {
     String outcome =
         "%s from %s at sequence=%d"
             .formatted(reopens ? "reopened" : "sealed", chosen.server(), floor.sequence());
+    if (reopens) {
+      LOG.info("Reopening shard={} from {}", current.shard(), chosen);
+    } else if (current.isSealed()) {
+      LOG.info("Sealing shard={} again, from {}", current.shard(), chosen);
+    } else {
+      LOG.info("Sealing shard={} from {}", current.shard(), chosen);
+    }
     state.publishRecovery(current, chosen.server(), floor, !reopens, "salvage: " + outcome);
     return AdminResult.ofDone("shard=" + current.shard() + " is " + outcome);
   }

@@ -12,9 +12,13 @@ import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The rules for compare-and-set on a shard's configuration, and for floors. */
 final class ShardRules {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardRules.class);
+
   private ShardRules() {}
 
   static void applyProposal(ClusterState state, Member proposer, Proposal proposal) {
@@ -30,6 +34,7 @@ final class ShardRules {
         state.publishRecovery(
             current, proposer, proposal.durablePosition(), current.isSealed(), proposal.reason());
       } else {
+        LOG.debug("Refused the cold recovery of shard={}: {}", current.shard(), refusal);
         state.getShardDetails(current.shard()).refusal = refusal;
       }
     } else if (current.members().contains(proposer)) {
@@ -37,6 +42,7 @@ final class ShardRules {
       if (violation == null) {
         acceptProposal(state, current, proposal);
       } else {
+        LOG.debug("Rejected a proposal for shard={}: {}", current.shard(), violation);
         state.publishMembers(
             current,
             current.members(),
@@ -94,6 +100,10 @@ final class ShardRules {
     }
     ShardDetails details = state.getShardDetails(current.shard());
     if (current.members().size() == 1) {
+      LOG.debug(
+          "Testing the tail of the sole member of shard={} against floor={}",
+          current.shard(),
+          details.floor);
       return proposal.durablePosition().compareTo(details.floor) >= 0
           ? null
           : "the tail of %s, %s, is below the floor, %s"
@@ -103,6 +113,7 @@ final class ShardRules {
     if (witness != null
         && witness.serverId() != proposer.serverId()
         && isRestartedMember(state, current, witness)) {
+      LOG.debug("Recovering shard={} from the higher of two tails", current.shard());
       return null;
     }
     return findSoleRecoveryObstacle(

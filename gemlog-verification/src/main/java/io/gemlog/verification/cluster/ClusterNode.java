@@ -34,6 +34,7 @@ public final class ClusterNode {
   private boolean corrupted;
   private boolean diskLimited;
   private boolean diskLimitedSinceStart;
+  private boolean declaredLost;
 
   ClusterNode(
       Simulation simulation,
@@ -85,6 +86,11 @@ public final class ClusterNode {
     corrupted = true;
   }
 
+  /** Permits the node to stop itself when it learns of the declaration. */
+  public void markDeclaredLost() {
+    declaredLost = true;
+  }
+
   public boolean isCorrupted() {
     return corrupted;
   }
@@ -128,7 +134,10 @@ public final class ClusterNode {
     }
     LOGGER.debug("{} stopped itself: {}", this, failure.getMessage());
     NO_UNEXPECTED_STOP.check(
-        corrupted || isInjected(failure) || (diskLimitedSinceStart && isDiskFull(failure)),
+        corrupted
+            || isInjected(failure)
+            || (diskLimitedSinceStart && isDiskFull(failure))
+            || (declaredLost && isSuperseded(failure)),
         "%s stopped: %s",
         this,
         failure.getMessage());
@@ -137,6 +146,10 @@ public final class ClusterNode {
   /** The storage stops at its reserve, before a write fails. */
   private static boolean isDiskFull(NodeFailureException failure) {
     return String.valueOf(failure.getMessage()).contains("disk is full");
+  }
+
+  private static boolean isSuperseded(NodeFailureException failure) {
+    return String.valueOf(failure.getMessage()).contains("was superseded");
   }
 
   private static boolean isInjected(Throwable failure) {

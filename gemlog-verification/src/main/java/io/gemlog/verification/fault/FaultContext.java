@@ -16,6 +16,7 @@ final class FaultContext {
   final Choices choices;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private final int maxDurationMillis;
+  private boolean stopped;
 
   FaultContext(Simulation simulation, SimulatedCluster cluster, Choices choices) {
     this.simulation = simulation;
@@ -40,9 +41,13 @@ final class FaultContext {
 
   /** Runs {@code repair} after a random time, or in {@link #repairAll} if that comes first. */
   void scheduleRepair(Runnable repair) {
+    scheduleRepair(drawDuration(), repair);
+  }
+
+  void scheduleRepair(Duration delay, Runnable repair) {
     pendingRepairs.add(repair);
     simulation.schedule(
-        drawDuration(),
+        delay,
         () -> {
           if (pendingRepairs.remove(repair)) {
             repair.run();
@@ -50,7 +55,19 @@ final class FaultContext {
         });
   }
 
+  /** Runs {@code fault} after {@code delay}, unless the faults have ended by then. */
+  void scheduleFault(Duration delay, Runnable fault) {
+    simulation.schedule(
+        delay,
+        () -> {
+          if (!stopped) {
+            fault.run();
+          }
+        });
+  }
+
   void repairAll() {
+    stopped = true;
     pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
   }

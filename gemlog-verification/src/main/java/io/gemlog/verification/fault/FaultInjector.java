@@ -8,6 +8,7 @@ import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.Choices;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
+import io.gemlog.verification.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,7 +50,11 @@ public final class FaultInjector {
   private boolean stopped;
 
   public FaultInjector(
-      Simulation simulation, SimulatedCluster cluster, LossBudget budget, Choices choices) {
+      Simulation simulation,
+      SimulatedCluster cluster,
+      LossBudget budget,
+      Workload workload,
+      Choices choices) {
     this.simulation = simulation;
     this.cluster = cluster;
     this.choices = choices;
@@ -61,6 +66,8 @@ public final class FaultInjector {
     ProcessFaults processes = new ProcessFaults(context);
     NetworkFaults network = new NetworkFaults(context, simulation.getNetwork());
     DiskFaults disks = new DiskFaults(context, budget);
+    ShardFaults shards = new ShardFaults(context, disks, network, workload);
+    OperatorFaults commands = new OperatorFaults(context, budget, disks, network);
     while (faults.isEmpty()) {
       addFault("crash", 4, processes::crash);
       addFault("power loss", 4, processes::losePower);
@@ -72,7 +79,10 @@ public final class FaultInjector {
       addFault("wall clock jump", 2, processes::jumpWallClock);
       addFault("monotonic clock drift", 1, processes::driftMonotonicClock);
       addFault("partition", 4, network::partition);
-      addFault("isolation from nodes", 3, network::isolateFromNodes);
+      addFault(
+          "isolation from nodes",
+          3,
+          victim -> network.isolateFromNodes(victim, context.drawDuration()));
       addFault("link cuts", 3, network::cutSomeLinks);
       addFault("one-way cuts", 3, network::cutOneWay);
       addFault("stream stalls", 3, network::stallStreams);
@@ -87,7 +97,13 @@ public final class FaultInjector {
       addFault("empty disks in a group", 1, disks::wipeDuringOutage);
       addFault("old disk", 3, disks::rollBack);
       addFault("bit flip", 2, disks::flipBit);
-      addFault("drain", 2, processes::drain);
+      addFault("a primary's isolation with a reader", 2, _ -> shards.isolatePrimaryWithReader());
+      addFault("a late return of the last intact disk", 1, _ -> shards.delayLastIntactDisk());
+      addFault("empty disks on all members", 1, _ -> shards.strandShard());
+      addFault("drain", 2, commands::drain);
+      addFault("decommission", 1, commands::decommission);
+      addFault("declare-lost", 1, commands::declareLost);
+      addFault("salvage", 3, _ -> commands.salvage());
     }
   }
 

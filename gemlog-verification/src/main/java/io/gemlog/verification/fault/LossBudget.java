@@ -40,6 +40,7 @@ public final class LossBudget {
     this.monitor = monitor;
     this.controllerCount = controllerCount;
     this.strandingPermitted = strandingPermitted;
+    monitor.addListener(this::recordDeclaredLosses);
     monitor.addListener(this::updateStrandedShards);
   }
 
@@ -119,6 +120,15 @@ public final class LossBudget {
 
   private boolean isLost(Member member) {
     return member.incarnation() <= lostIncarnations.getOrDefault(member.serverId(), 0L);
+  }
+
+  /** A delayed {@code declare-lost} may name a later incarnation than the one that was acquired. */
+  private void recordDeclaredLosses() {
+    for (ServerInfo server : monitor.getView().getServers()) {
+      if (!server.hasDiskOf(server.toMember())) {
+        lostIncarnations.merge(server.id(), server.incarnation(), Math::max);
+      }
+    }
   }
 
   private void updateStrandedShards() {

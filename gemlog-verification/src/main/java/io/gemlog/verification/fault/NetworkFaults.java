@@ -14,26 +14,40 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
     double probability = context.choices.drawBoolean(0.5) ? 0 : 0.4;
     List<SimulatedMachine> side = new ArrayList<>(drawOtherMachines(victim, probability));
     side.add(victim.getMachine());
-    cutLinks(side, getMachinesExcept(side), true, true);
+    separateMachines(side, context.drawDuration());
+  }
+
+  void separateMachines(List<SimulatedMachine> side, Duration duration) {
+    cutLinks(side, getMachinesExcept(side), true, true, duration);
   }
 
   /** Separates the victim from all nodes, while clients still reach it. */
-  void isolateFromNodes(ClusterNode victim) {
+  void isolateFromNodes(ClusterNode victim, Duration duration) {
     List<SimulatedMachine> others =
         context.cluster.getNodes().stream()
             .filter(node -> !node.equals(victim))
             .map(ClusterNode::getMachine)
             .toList();
-    cutLinks(List.of(victim.getMachine()), others, true, true);
+    cutLinks(List.of(victim.getMachine()), others, true, true, duration);
   }
 
   void cutSomeLinks(ClusterNode victim) {
-    cutLinks(List.of(victim.getMachine()), drawOtherMachines(victim, 0.4), true, true);
+    cutLinks(
+        List.of(victim.getMachine()),
+        drawOtherMachines(victim, 0.4),
+        true,
+        true,
+        context.drawDuration());
   }
 
   void cutOneWay(ClusterNode victim) {
     boolean outbound = context.choices.drawBoolean(0.5);
-    cutLinks(List.of(victim.getMachine()), drawOtherMachines(victim, 0.6), outbound, !outbound);
+    cutLinks(
+        List.of(victim.getMachine()),
+        drawOtherMachines(victim, 0.6),
+        outbound,
+        !outbound,
+        context.drawDuration());
   }
 
   void stallStreams(ClusterNode victim) {
@@ -66,7 +80,11 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
   }
 
   private void cutLinks(
-      List<SimulatedMachine> side, List<SimulatedMachine> others, boolean out, boolean in) {
+      List<SimulatedMachine> side,
+      List<SimulatedMachine> others,
+      boolean out,
+      boolean in,
+      Duration duration) {
     List<List<SimulatedMachine>> links = new ArrayList<>();
     for (SimulatedMachine inside : side) {
       for (SimulatedMachine outside : others) {
@@ -80,7 +98,7 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
     }
     links.forEach(link -> network.cutLink(link.getFirst(), link.getLast()));
     context.scheduleRepair(
-        () -> links.forEach(link -> network.healLink(link.getFirst(), link.getLast())));
+        duration, () -> links.forEach(link -> network.healLink(link.getFirst(), link.getLast())));
   }
 
   private List<SimulatedMachine> drawOtherMachines(ClusterNode victim, double probability) {

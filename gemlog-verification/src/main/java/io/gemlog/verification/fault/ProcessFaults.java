@@ -6,7 +6,7 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
 
-/** Crashes, power loss, clean restarts, pauses, drains and wrong clocks. */
+/** Crashes, power loss, clean restarts, pauses and wrong clocks. */
 record ProcessFaults(FaultContext context) {
   void crash(ClusterNode victim) {
     victim.setDowntime(context.drawDuration());
@@ -49,13 +49,6 @@ record ProcessFaults(FaultContext context) {
     SimulatedProcess process = victim.getMachine().getProcess();
     process.pause();
     context.scheduleRepair(process::resume);
-  }
-
-  void drain(ClusterNode victim) {
-    if (victim.isServer()) {
-      context.cluster.getAdmin().drain(victim.getId());
-      context.scheduleRepair(() -> context.cluster.getAdmin().undrain(victim.getId()));
-    }
   }
 
   void jumpWallClock(ClusterNode victim) {

@@ -14,12 +14,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Clients that call a random mix of operations on a few logs, some far busier than the rest. */
 public final class Workload {
   private static final int MAX_PENDING_REQUESTS_PER_CLIENT = 64;
   private static final int MAX_SUBSCRIPTIONS = 12;
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final List<String> PREFIXES =
       List.of("doc/", "chat/", CheckedClient.PROPERTY_LOG_PREFIX);
 
@@ -78,6 +80,19 @@ public final class Workload {
     }
   }
 
+  /** Has one client poll the state of {@code log}, and the next one append to it. */
+  public void startReaderAndWriter(LogHistory log, int readerIndex, Duration duration) {
+    int writerIndex = (readerIndex + 1) % clients.size();
+    for (long delayNanos = 0; delayNanos < duration.toNanos(); delayNanos += POLL_INTERVAL_NANOS) {
+      simulation.schedule(
+          delayNanos,
+          () -> {
+            runOperation(readerIndex, client -> client.readState(log));
+            runOperation(writerIndex, client -> append(client, log, ANY_ENTRY_NUMBER));
+          });
+    }
+  }
+
   /** Starts no further operation. Pending requests and subscriptions continue. */
   public void stop() {
     stopped = true;
@@ -116,16 +131,20 @@ public final class Workload {
   }
 
   private void runOperations(int index) {
-    if (stopped) {
-      return;
+    if (!stopped) {
+      runOperation(
+          index,
+          client ->
+              choices.drawElement(operations).accept(client, choices.drawSkewedElement(logs)));
+      simulation.schedule(choices.drawMillis(1, maxIntervalMillis), () -> runOperations(index));
     }
+  }
+
+  private void runOperation(int index, Consumer<CheckedClient> operation) {
     CheckedClient client = clients.get(index);
-    SimulatedProcess process = machines.get(index).getProcess();
-    if (client.getPendingCount() < MAX_PENDING_REQUESTS_PER_CLIENT) {
-      process.runNow(
-          () -> choices.drawElement(operations).accept(client, choices.drawSkewedElement(logs)));
+    if (!stopped && client.getPendingCount() < MAX_PENDING_REQUESTS_PER_CLIENT) {
+      machines.get(index).getProcess().runNow(() -> operation.accept(client));
     }
-    simulation.schedule(choices.drawMillis(1, maxIntervalMillis), () -> runOperations(index));
   }
 
   private int append(CheckedClient client, LogHistory log, long expectedLastEntryNumber) {
