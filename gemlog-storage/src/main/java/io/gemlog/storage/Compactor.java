@@ -108,7 +108,7 @@ final class Compactor {
 
   private void compactRuns(Checkpoint checkpoint, List<Run> inputs) {
     compacting = true;
-    RunMerge merge = new RunMerge(checkpoint, inputs, workers::isStopping);
+    RunMerge merge = new RunMerge(checkpoint, inputs, workers);
     workers.submitTask(
         workers.background,
         "compacting runs",

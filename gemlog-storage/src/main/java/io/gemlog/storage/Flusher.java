@@ -26,7 +26,8 @@ record Flusher(
               if (memtable.getSizeBytes() > 0) {
                 store.directory.checkSpace(memtable.getSizeBytes());
               }
-              return checkpoint.flushMemtable(store.directory, memtable, image, blockBytes);
+              return store.workers.runFlush(
+                  () -> checkpoint.flushMemtable(store.directory, memtable, image, blockBytes));
             },
             () -> {
               memtables.markOldestFlushed(store.reads::runAfterReads);

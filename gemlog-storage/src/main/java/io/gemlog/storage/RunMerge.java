@@ -5,10 +5,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /** One compaction: copies the changes of some runs that are not obsolete. Runs on a worker. */
-record RunMerge(Checkpoint checkpoint, List<Run> inputs, BooleanSupplier isCancelled) {
+record RunMerge(Checkpoint checkpoint, List<Run> inputs, Workers workers) {
   /** How a merge ended. Only a written run leaves a file. */
   sealed interface Outcome {
     record Written(Run output) implements Outcome {}
@@ -19,8 +18,8 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, BooleanSupplier isCance
     record Abandoned() implements Outcome {}
   }
 
-  /** Free space is checked again after copying this much. */
-  private static final long SPACE_CHECK_BYTES = 4 << 20;
+  /** After copying this much, a merge yields to a flush and checks the free space again. */
+  private static final long SLICE_BYTES = 1 << 20;
 
   Outcome writeOutput(DataDirectory directory, long blockBytes) throws IOException {
     RunWriter writer = new RunWriter(directory, blockBytes);
@@ -52,9 +51,10 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, BooleanSupplier isCance
           writer.addChange(change);
           uncheckedBytes += change.length();
         }
-        if (uncheckedBytes >= SPACE_CHECK_BYTES) {
+        if (uncheckedBytes >= SLICE_BYTES) {
           uncheckedBytes = 0;
-          if (isCancelled.getAsBoolean() || !directory.hasSpace(SPACE_CHECK_BYTES)) {
+          workers.waitForFlush();
+          if (workers.isStopping() || !directory.hasSpace(SLICE_BYTES)) {
             return new Outcome.Abandoned();
           }
         }

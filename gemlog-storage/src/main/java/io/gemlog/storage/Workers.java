@@ -6,6 +6,8 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ final class Workers {
   final Executor read;
 
   private final EventLoop loop;
+
+  /** Held during a flush. It is fair, so a merge advances even if flushes never pause. */
+  private final Lock flushLock = new ReentrantLock(/* fair= */ true);
+
   private int pendingCount;
   private volatile boolean stopping;
   private @Nullable Runnable onStopped;
@@ -69,6 +75,22 @@ final class Workers {
           return true;
         },
         _ -> onDone.run());
+  }
+
+  /** Runs {@code task} on the calling worker, and holds back {@link #waitForFlush} meanwhile. */
+  <T> T runFlush(IoTask<T> task) throws IOException {
+    flushLock.lock();
+    try {
+      return task.run();
+    } finally {
+      flushLock.unlock();
+    }
+  }
+
+  /** Blocks a worker until the current flush ends, since writes stop if flushes fall behind. */
+  void waitForFlush() {
+    flushLock.lock();
+    flushLock.unlock();
   }
 
   /** Returns whether optional work should end. Any thread may call this. */
