@@ -1,5 +1,6 @@
 package io.gemlog.runtime;
 
+import java.nio.file.FileStore;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -38,7 +39,7 @@ public final class LocalDisk implements Disk, Closeable {
 
   private final Path directory;
   private final FileChannel lockFile;
-  private final boolean directIoAligned;
+  private final FileStore fileStore;
   private final Consumer<Throwable> failureHandler;
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean failed = new AtomicBoolean();
@@ -46,9 +47,9 @@ public final class LocalDisk implements Disk, Closeable {
   private LocalDisk(
       Path directory,
       FileChannel lockFile,
-      boolean directIoAligned,
+      FileStore fileStore,
       Consumer<Throwable> failureHandler) {
-    this.directIoAligned = directIoAligned;
+    this.fileStore = fileStore;
     this.directory = directory;
     this.lockFile = lockFile;
     this.failureHandler = failureHandler;
@@ -71,9 +72,8 @@ public final class LocalDisk implements Disk, Closeable {
     try {
       createDirectories(directory.toAbsolutePath());
       Path realPath = directory.toRealPath();
-      // Java aligns direct I/O to the file system's block size, which may exceed a page.
-      boolean directIoAligned = Files.getFileStore(realPath).getBlockSize() <= DiskFile.PAGE_BYTES;
-      return new LocalDisk(realPath, lockDirectory(realPath), directIoAligned, failureHandler);
+      FileStore fileStore = Files.getFileStore(realPath);
+      return new LocalDisk(realPath, lockDirectory(realPath), fileStore, failureHandler);
     } catch (FileSystemException e) {
       throw new IOException(
           "cannot open data directory %s: %s: %s"
@@ -121,6 +121,8 @@ public final class LocalDisk implements Disk, Closeable {
   @Override
   public DiskFile openFile(String name) throws IOException {
     Path path = directory.resolve(name);
+    // Java aligns direct I/O to the file system's block size, which may exceed a page.
+    boolean directIoAligned = fileStore.getBlockSize() <= DiskFile.PAGE_BYTES;
     FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
     return new LocalDiskFile(path, channel, directIoAligned ? DirectChannel.tryOpen(path) : null);
   }
@@ -164,7 +166,7 @@ public final class LocalDisk implements Disk, Closeable {
 
   @Override
   public long getFreeBytes() throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
+    return fileStore.getUsableSpace();
   }
 
   /** The caller bounds the number of queued tasks. Tasks submitted after close are dropped. */

@@ -88,6 +88,7 @@ final class Workers {
   }
 
   /** Blocks a worker until the current flush ends, since writes stop if flushes fall behind. */
+  @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
   void waitForFlush() {
     flushLock.lock();
     flushLock.unlock();
