@@ -102,8 +102,7 @@ final class Leader {
   void handleCommand(ControlMessage message, Connection connection) {
     switch (message) {
       case Report report -> handleReport(report, connection);
-      case Register register when ServerRules.isAcceptable(state, register) ->
-          commands.submitCommand(new Request(register));
+      case Register register -> handleRegister(register, connection);
       case Propose propose -> {
         List<Proposal> undecided = propose.proposals().stream().filter(this::isUndecided).toList();
         if (!undecided.isEmpty()) {
@@ -163,6 +162,16 @@ final class Leader {
   private boolean isUndecided(Proposal proposal) {
     ShardConfiguration current = state.findShard(proposal.shard());
     return current != null && current.version() <= proposal.expectedVersion();
+  }
+
+  /**
+   * Without an answer, a server that is waiting for a large view would reconnect and start over.
+   */
+  private void handleRegister(Register register, Connection connection) {
+    connection.send(leadership);
+    if (ServerRules.isAcceptable(state, register)) {
+      commands.submitCommand(new Request(register));
+    }
   }
 
   private void handleReport(Report report, Connection connection) {

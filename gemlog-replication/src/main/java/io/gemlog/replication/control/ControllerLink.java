@@ -33,7 +33,10 @@ public final class ControllerLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerLink.class);
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** A leader answers every report. After this silence, all connections are presumed broken. */
+  /**
+   * A leader answers every registration and report. After this silence, all connections are
+   * presumed broken.
+   */
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final NodeContext node;
