@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MembershipPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPolicy.class);
+  private static final int HANDOFF_GROUPS = 13;
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -141,13 +142,19 @@ final class MembershipPolicy {
     } else if (!preferred
         && successor != null
         && replicaSet.getBackups().stream().allMatch(OutboundStream::hasAcknowledged)
-        && stableNanos >= context.settings().handoffDelayNanos()) {
+        && stableNanos >= getHandoffDelayNanos()) {
       List<Member> members =
           Stream.concat(
                   Stream.of(successor), selectMembers(member -> !member.equals(successor)).stream())
               .toList();
       replica.propose(members, "handoff to the preferred primary");
     }
+  }
+
+  /** Varies by shard, so that a server does not receive all of its primaries at one moment. */
+  private long getHandoffDelayNanos() {
+    long delayNanos = context.settings().handoffDelayNanos();
+    return delayNanos + delayNanos / 2 * (replica.getShard() % HANDOFF_GROUPS) / HANDOFF_GROUPS;
   }
 
   private boolean areBackupsHealthy() {

@@ -42,6 +42,7 @@ final class ClientSession implements ConnectionHandler {
   private final long clientId;
   private final ClusterView view;
   private final QueryScheduler queries;
+  private final InputScheduler.Input input;
   private final Long2ObjectHashMap<Subscription> subscriptionsById = new Long2ObjectHashMap<>();
 
   ClientSession(DataServer server, Connection connection, long clientId) {
@@ -50,10 +51,12 @@ final class ClientSession implements ConnectionHandler {
     this.clientId = clientId;
     this.view = server.getViews().getView();
     this.queries = new QueryScheduler(server.getLoop(), connection, server.getReadQuota());
+    this.input = server.getInputs().createInput(connection);
   }
 
   @Override
   public void onMessage(Message message) {
+    input.countRequest();
     if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       close();
       return;

@@ -43,6 +43,7 @@ public final class DataServer implements Node {
   private final Quota subscriptionQuota;
   private final Quota readQuota;
   private final ServerMetrics metrics;
+  private final InputScheduler inputs;
   private final Handshake handshake;
   private final ControllerLink controllers;
   private final Registration registration;
@@ -56,6 +57,7 @@ public final class DataServer implements Node {
     this.subscriptionQuota = new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS);
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
+    this.inputs = new InputScheduler(node.loop());
     this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
@@ -112,6 +114,10 @@ public final class DataServer implements Node {
 
   Network getNetwork() {
     return node.network();
+  }
+
+  InputScheduler getInputs() {
+    return inputs;
   }
 
   ViewTracker getViews() {

@@ -81,6 +81,18 @@ record DelayedDisk(Disk disk, FaultFile faults) implements Disk {
     }
 
     @Override
+    public void readUncached(long offset, ByteBuffer target) throws IOException {
+      owner.waitForStallEnd();
+      file.readUncached(offset, target);
+    }
+
+    @Override
+    public void writeUncached(long offset, ByteBuffer source) throws IOException {
+      owner.waitForStallEnd();
+      file.writeUncached(offset, source);
+    }
+
+    @Override
     public void sync() throws IOException {
       owner.delaySync();
       file.sync();

@@ -62,6 +62,8 @@ enum Scenario {
   Workload loadWorkload(String nameOrPath, Map<String, String> overrides) throws IOException {
     Map<String, String> values = new HashMap<>(workloadValues);
     values.putIfAbsent("durationSeconds", DEFAULT_FAULT_SECONDS);
+    // On one core, the compiler threads of a young JVM delay the event loop by tens of milliseconds.
+    values.put("cluster.coresPerServer", "0");
     values.putAll(overrides);
     return Workload.load(nameOrPath, values);
   }
@@ -74,8 +76,7 @@ enum Scenario {
     return Map.of(
         "cluster.servers",
         Integer.toString(serverCount),
-        "cluster.coresPerServer",
-        "2",
+        
         key,
         value);
   }
