@@ -61,6 +61,10 @@ public final class Replicator {
   private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final ReplicaGauges gauges;
+
+  /** The shards that were on the disk at the start, and have no replica yet. */
+  private final Set<Integer> recoveredShards;
+
   private long lastReportNanos;
   private boolean closed;
 
@@ -78,6 +82,7 @@ public final class Replicator {
     Peers peers = new Peers(node, settings, self, views, events);
     ReadConfirmer reads = new ReadConfirmer(loop);
     this.storage = storage;
+    this.recoveredShards = new HashSet<>(storage.getShards());
     this.context =
         new ReplicationContext(
             loop,
@@ -147,22 +152,32 @@ public final class Replicator {
       return;
     }
     context.peers().retireSupersededPeers(delta.servers());
-    Set<Integer> storedShards = new HashSet<>(storage.getShards());
     int serverId = context.self().serverId();
+    List<Replica> changedReplicas = new ArrayList<>();
     for (ShardConfiguration configuration : delta.shards()) {
       int shard = configuration.shard();
-      if (configuration.involvesServer(serverId) || storedShards.contains(shard)) {
-        replicasByShard.computeIfAbsent(shard, this::createReplica).install(configuration);
+      if (configuration.involvesServer(serverId)
+          || replicasByShard.containsKey(shard)
+          || recoveredShards.contains(shard)) {
+        Replica replica = replicasByShard.computeIfAbsent(shard, this::createReplica);
+        replica.install(configuration);
+        changedReplicas.add(replica);
       }
     }
-    watchPeers();
-    evaluateReplicas();
+    if (!delta.servers().isEmpty()) {
+      watchPeers();
+      evaluateReplicas();
+    } else if (!changedReplicas.isEmpty()) {
+      watchPeers();
+      changedReplicas.forEach(replica -> replica.getRole().evaluate());
+    }
     context.peers().deliverHeldMessages();
   }
 
   private Replica createReplica(int shard) {
     Replica replica = new Replica(context, shard, storage.openShard(shard));
     replicas.add(replica);
+    recoveredShards.remove(shard);
     return replica;
   }
 

@@ -4,11 +4,14 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.peer.Peers;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.StringJoiner;
 
-/** Decides which members a running member should continue with. */
+/**
+ * Decides which members a running member should continue with. Saves wait while this runs, usually
+ * for the first time in the process, so it avoids the cost of linking streams and lambdas.
+ */
 final class Survivors {
   private Survivors() {}
 
@@ -22,25 +25,33 @@ final class Survivors {
   static List<Member> selectSurvivors(
       ReplicationContext context, ShardConfiguration configuration) {
     Peers peers = context.peers();
-    List<Member> others =
-        configuration.members().stream().filter(member -> !member.equals(context.self())).toList();
+    List<Member> others = new ArrayList<>(configuration.members());
+    others.remove(context.self());
+    boolean anyHealthy = false;
+    for (Member member : others) {
+      anyHealthy |= peers.getStatus(member) == PeerStatus.HEALTHY;
+    }
     boolean confident =
-        others.stream().anyMatch(member -> peers.getStatus(member) == PeerStatus.HEALTHY)
-            && !context.detector().isQuarantined()
-            && !peers.isMajoritySuspected();
+        anyHealthy && !context.detector().isQuarantined() && !peers.isMajoritySuspected();
     PeerStatus threshold = confident ? PeerStatus.SUSPECTED : PeerStatus.FAILED;
-    return Stream.concat(
-            Stream.of(context.self()),
-            others.stream().filter(member -> !peers.getStatus(member).isAtLeast(threshold)))
-        .toList();
+    List<Member> survivors = new ArrayList<>(List.of(context.self()));
+    for (Member member : others) {
+      if (!peers.getStatus(member).isAtLeast(threshold)) {
+        survivors.add(member);
+      }
+    }
+    return survivors;
   }
 
   /** Describes why the members of {@code configuration} outside {@code survivors} are dropped. */
   static String describeFailures(
       ReplicationContext context, ShardConfiguration configuration, List<Member> survivors) {
-    return configuration.members().stream()
-        .filter(member -> !survivors.contains(member))
-        .map(context.peers()::describeFailure)
-        .collect(Collectors.joining("; "));
+    StringJoiner description = new StringJoiner("; ");
+    for (Member member : configuration.members()) {
+      if (!survivors.contains(member)) {
+        description.add(context.peers().describeFailure(member));
+      }
+    }
+    return description.toString();
   }
 }

@@ -57,7 +57,7 @@ public final class DataServer implements Node {
     this.subscriptionQuota = new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS);
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
-    this.inputs = new InputScheduler(node.loop());
+    this.inputs = new InputScheduler(node.loop(), views.getView());
     this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);

@@ -1,5 +1,7 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
@@ -7,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the client requests that one iteration of the event loop reads. Under overload the busiest
@@ -22,11 +25,16 @@ final class InputScheduler {
   /** The other iterations read peer links, each of which carries the writes of many clients. */
   private static final int ITERATIONS_PER_TURN = 4;
 
+  /** A waiting client cannot get its pings through, and would conclude that the path is broken. */
+  private static final long PONG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final EventLoop loop;
+  private final ClusterView view;
   private final DeferredTask iterationTask;
   private final List<Input> activeInputs = new ArrayList<>();
   private final Deque<Input> pausedInputs = new ArrayDeque<>();
   private int iterationsSinceTurn;
+  private long nextPongNanos;
   private boolean iterationScheduled;
 
   /** The input of one client connection. */
@@ -49,7 +57,8 @@ final class InputScheduler {
     }
   }
 
-  InputScheduler(EventLoop loop) {
+  InputScheduler(EventLoop loop, ClusterView view) {
+    this.view = view;
     this.loop = loop;
     this.iterationTask = new DeferredTask(loop, this::endIteration);
   }
@@ -94,6 +103,10 @@ final class InputScheduler {
       budget -= input.turnSize;
       input.turnSize = 0;
       input.connection.setReadEnabled(true);
+    }
+    if (loop.getNanoTime() >= nextPongNanos) {
+      nextPongNanos = loop.getNanoTime() + PONG_INTERVAL_NANOS;
+      pausedInputs.forEach(input -> input.connection.send(new Pong(view.getIndex())));
     }
   }
 }

@@ -77,7 +77,7 @@ final class Degradations {
     Thread.sleep(run.workload.duration());
   }
 
-  /** Doubles the rate until the cluster falls behind, and then offers twice the peak. */
+  /** Doubles the rate until the cluster falls behind, and then offers twice that rate. */
   static void overloadCluster(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
     double offeredRate = run.workload.rate();
@@ -88,7 +88,7 @@ final class Degradations {
       run.generator.startLoad(offeredRate, Duration.ZERO);
       achievedRate = run.generator.measure(PEAK_SEARCH_STEP).sumSeries().getRate(Latency.APPEND);
     } while (achievedRate >= SUSTAINED_SHARE * offeredRate);
-    offeredRate = 2 * Math.max(achievedRate, offeredRate / 2);
+    offeredRate *= 2;
     run.putFigure(Figure.OFFERED_RATE, offeredRate);
     run.restartPhase();
     run.generator.startLoad(offeredRate, Duration.ZERO);

@@ -13,7 +13,9 @@ enum Scenario {
   CRASH(ProcessFaults::crashServer, Map.of()),
   PAUSE(ProcessFaults::pauseServer, Map.of()),
   PAUSE_WITH_LEADER(ProcessFaults::pauseServerAndLeader, Map.of()),
-  MASS_RECONFIGURATION(ProcessFaults::crashServer, withServers(3, "cluster.shards", "15000")),
+  MASS_RECONFIGURATION(
+      ProcessFaults::crashServer,
+      withServers(3, Map.of("cluster.shards", "15000", "generator.clients", "4"))),
   DISK_STALLS(Degradations::stallDisk, withDuration(30)),
   SLOW_DISK(Degradations::slowDisk, withDuration(20)),
   SHORT_STALLS(Degradations::stallDiskBriefly, withDuration(300)),
@@ -21,13 +23,13 @@ enum Scenario {
   SHARED_STALLS(Degradations::stallAllDisks, withDuration(300)),
   PACKET_LOSS(Degradations::dropDatagrams, withDuration(300)),
   OVERLOAD(Degradations::overloadCluster, withDuration(300)),
-  REJOIN(Repairs::rejoinServer, withServers(3, "durationSeconds", "130")),
-  SERVER_LOSS(Repairs::loseServer, withServers(4, "durationSeconds", "1")),
+  REJOIN(Repairs::rejoinServer, withServers(3, withDuration(130))),
+  SERVER_LOSS(Repairs::loseServer, withServers(4, Map.of())),
   DRAIN(Repairs::drainServer, Map.of()),
   ROLLING_RESTART(ProcessFaults::restartEachServer, Map.of()),
   ADD_SERVERS(Repairs::addServers, Map.of()),
-  LARGE_RESTART(ProcessFaults::crashServer, withServers(3, "logs.count", "2000000")),
-  CLUSTER_CRASH(ProcessFaults::crashCluster, withServers(3, "logs.count", "2000000"));
+  LARGE_RESTART(ProcessFaults::crashServer, withServers(3, Map.of("logs.count", "2000000"))),
+  CLUSTER_CRASH(ProcessFaults::crashCluster, withServers(3, Map.of("logs.count", "2000000")));
 
   /** Injects the faults of one run. It must call {@link FailureRun#beginFault}. */
   interface Script {
@@ -62,7 +64,8 @@ enum Scenario {
   Workload loadWorkload(String nameOrPath, Map<String, String> overrides) throws IOException {
     Map<String, String> values = new HashMap<>(workloadValues);
     values.putIfAbsent("durationSeconds", DEFAULT_FAULT_SECONDS);
-    // On one core, the compiler threads of a young JVM delay the event loop by tens of milliseconds.
+    // On one core, the compiler threads of a young JVM delay the event loop by tens of
+    // milliseconds.
     values.put("cluster.coresPerServer", "0");
     values.putAll(overrides);
     return Workload.load(nameOrPath, values);
@@ -72,13 +75,15 @@ enum Scenario {
     return Map.of("durationSeconds", Integer.toString(seconds));
   }
 
-  private static Map<String, String> withServers(int serverCount, String key, String value) {
-    return Map.of(
-        "cluster.servers",
-        Integer.toString(serverCount),
-        
-        key,
-        value);
+  /** Keeps the density of {@code fleet} on fewer servers, apart from {@code otherValues}. */
+  private static Map<String, String> withServers(int serverCount, Map<String, String> otherValues) {
+    Map<String, String> values = new HashMap<>();
+    values.put("cluster.servers", Integer.toString(serverCount));
+    values.put("rate", Integer.toString(375 * serverCount));
+    values.put("logs.count", Integer.toString(5000 * serverCount));
+    values.put("logs.activeCount", Integer.toString(125 * serverCount));
+    values.putAll(otherValues);
+    return values;
   }
 
   @Override

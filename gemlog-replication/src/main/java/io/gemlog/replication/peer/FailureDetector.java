@@ -7,12 +7,15 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges UDP heartbeats with the watched peers. A heartbeat echoes the recipient's counter and
  * is handled on the event loop, so a one-way cut or a stuck loop counts as silence on both sides.
  */
 public final class FailureDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final int TICKS_PER_HEARTBEAT = 4;
 
   private final NodeContext node;
@@ -53,6 +56,9 @@ public final class FailureDetector {
     long pauseNanos = Math.max(0, nowNanos - lastTickNanos - 2 * tickNanos);
     diskMonitor.onTick(nowNanos, nowNanos - lastTickNanos - pauseNanos, peers.getWatchedPeers());
     lastTickNanos = nowNanos;
+    if (pauseNanos > 2 * TICKS_PER_HEARTBEAT * tickNanos) {
+      LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));
+    }
     boolean heartbeatDue = ++tickCount % TICKS_PER_HEARTBEAT == 0;
     for (Peer peer : peers.getWatchedPeers()) {
       PeerHealth health = peer.getHealth();

@@ -196,7 +196,10 @@ public final class Peer {
     }
     health.setStopped(false);
     dialDelayNanos = MIN_DIAL_DELAY_NANOS;
-    nextDialNanos = 0;
+    if (dialingLink == null) {
+      // An attempt in progress keeps its timeout: the peer may already be answering on that link.
+      nextDialNanos = 0;
+    }
     links.add(link);
     if (links.size() == 1) {
       resumeSending();

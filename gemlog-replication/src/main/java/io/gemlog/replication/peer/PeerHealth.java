@@ -6,10 +6,17 @@ import java.util.concurrent.TimeUnit;
 
 /** The evidence about one incarnation of a peer, and the status that follows from it. */
 final class PeerHealth {
+  /** The timeout allows for this multiple of the longest recent delay of a heartbeat. */
+  private static final int DELAY_FACTOR = 3;
+
+  /** Each heartbeat reduces that delay by this fraction, which halves it in 9 s by default. */
+  private static final int DELAY_DECAY_DIVISOR = 128;
+
   private final ReplicationSettings settings;
   private long receivedCounter;
   private long echoedCounter;
   private long roundTripNanos;
+  private long recentDelayNanos;
   private long stallNanos;
   private long syncNanos;
   private boolean quarantined;
@@ -38,6 +45,14 @@ final class PeerHealth {
     syncNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.syncMicros());
     quarantined = heartbeat.quarantined();
     if (heartbeat.echoedCounter() > echoedCounter) {
+      // The first heartbeat may follow a start, and a silence past the timeout was a failure.
+      long silenceNanos = getSilenceNanos(nowNanos);
+      if (echoedCounter > 0 && silenceNanos < getTimeoutNanos()) {
+        recentDelayNanos =
+            Math.max(
+                silenceNanos - settings.getHeartbeatIntervalNanos(),
+                recentDelayNanos - recentDelayNanos / DELAY_DECAY_DIVISOR);
+      }
       echoedCounter = heartbeat.echoedCounter();
       roundTripNanos = nowNanos;
     }
@@ -64,6 +79,16 @@ final class PeerHealth {
     return nowNanos - roundTripNanos;
   }
 
+  /**
+   * Returns the silence that makes the peer a suspect. It grows for a peer that has been late and
+   * has come back, as an overloaded one does before its pauses reach the configured timeout.
+   */
+  private long getTimeoutNanos() {
+    return Math.max(
+        settings.failureTimeoutNanos(),
+        settings.getHeartbeatIntervalNanos() + DELAY_FACTOR * recentDelayNanos);
+  }
+
   PeerStatus getStatus(long nowNanos) {
     long silenceNanos = getSilenceNanos(nowNanos);
     if (stopped
@@ -71,7 +96,7 @@ final class PeerHealth {
         || (quarantined && stallNanos >= settings.soleStallTimeoutNanos())) {
       return PeerStatus.FAILED;
     }
-    if (quarantined || silenceNanos >= settings.failureTimeoutNanos()) {
+    if (quarantined || silenceNanos >= getTimeoutNanos()) {
       return PeerStatus.SUSPECTED;
     }
     return silenceNanos >= settings.failureTimeoutNanos() / 2

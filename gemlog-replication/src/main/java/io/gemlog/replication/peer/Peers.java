@@ -113,11 +113,11 @@ public final class Peers {
    * Returns whether most peers are suspected, which suggests that this server is the one cut off.
    */
   public boolean isMajoritySuspected() {
-    return 2
-            * watchedPeers.stream()
-                .filter(peer -> peer.getStatus().isAtLeast(PeerStatus.SUSPECTED))
-                .count()
-        > watchedPeers.size();
+    int suspectedCount = 0;
+    for (Peer peer : watchedPeers) {
+      suspectedCount += peer.getStatus().isAtLeast(PeerStatus.SUSPECTED) ? 1 : 0;
+    }
+    return 2 * suspectedCount > watchedPeers.size();
   }
 
   /** Sends {@code message} to a random healthy peer, if there is one. */

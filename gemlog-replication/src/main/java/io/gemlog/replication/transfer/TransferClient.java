@@ -14,7 +14,7 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,18 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches committed state from other replicas, at a bounded rate that yields to live traffic. */
 public final class TransferClient {
-  private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(16);
+  private static final int TIMEOUT_FACTOR = 4;
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private record Request(Peer source, long deadlineNanos, Consumer<@Nullable Message> onReply) {}
+  private record Request(Peer source, long sentNanos, Consumer<@Nullable Message> onReply) {}
 
   private final EventLoop loop;
   private final Storage storage;
   private final long bytesPerSecond;
-  private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
   private long lastRequestId;
   private long nextFetchNanos;
   private long receivedBytes;
+
+  /** Short, since a closing link can lose a reply unnoticed, unless replies have been slow. */
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
   public TransferClient(EventLoop loop, Storage storage, long bytesPerSecond) {
     this.loop = loop;
@@ -79,8 +84,7 @@ public final class TransferClient {
   }
 
   private long addRequest(Peer source, Consumer<@Nullable Message> onReply) {
-    requests.put(
-        ++lastRequestId, new Request(source, loop.getNanoTime() + REQUEST_TIMEOUT_NANOS, onReply));
+    requests.put(++lastRequestId, new Request(source, loop.getNanoTime(), onReply));
     return lastRequestId;
   }
 
@@ -95,14 +99,24 @@ public final class TransferClient {
   public void onReply(long requestId, Message reply) {
     Request request = requests.remove(requestId);
     if (request != null) {
+      long observedNanos = TIMEOUT_FACTOR * (loop.getNanoTime() - request.sentNanos());
+      setTimeout(Math.max(observedNanos, timeoutNanos - timeoutNanos / 8));
       request.onReply().accept(reply);
     }
   }
 
+  private void setTimeout(long nanos) {
+    timeoutNanos = Math.clamp(nanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  }
+
   public void onTick(long nowNanos) {
+    long expiredNanos = nowNanos - timeoutNanos;
+    if (!requests.isEmpty() && requests.firstEntry().getValue().sentNanos() <= expiredNanos) {
+      setTimeout(TIMEOUT_FACTOR * timeoutNanos);
+    }
     failRequests(
         request ->
-            nowNanos >= request.deadlineNanos()
+            request.sentNanos() <= expiredNanos
                 || !request.source().isConnected()
                 || request.source().getStatus() == PeerStatus.FAILED);
   }
