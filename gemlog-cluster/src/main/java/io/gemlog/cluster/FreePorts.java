@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 
 /** Finds unused loopback ports for temporary clusters. */
 public final class FreePorts {
-  private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int DEFAULT_END_PORT = 32_768;
   private static final int MIN_END_PORT = 8192;
   private static final int MAX_ATTEMPTS = 200;
