@@ -209,7 +209,9 @@ components:
       schema: { type: boolean }
   headers:
     Stream-Next-Offset:
-      description: The position after the entries written or returned.
+      description: >-
+        The position after the entries written or returned. A producer's duplicate without If-Match
+        gets the log's current end.
       schema: { type: string, example: "0000000000000000_0000000000000002" }
     Stream-Closed:
       description: Present if the log is closed.

@@ -22,5 +22,9 @@
       <groupId>io.gemlog</groupId>
       <artifactId>gemlog-cluster</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

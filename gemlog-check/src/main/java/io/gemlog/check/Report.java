@@ -64,14 +64,14 @@ record Report(History history, Instant startTime, List<Violation> violations) {
   }
 
   private void printCounts(PrintWriter output) {
-    output.printf("%n%-10s %s%n", "REQUEST", "OUTCOMES");
+    output.printf("%n%-14s %s%n", "REQUEST", "OUTCOMES");
     history.operations().stream()
         .collect(
             groupingBy(
-                operation -> operation.request().getClass().getSimpleName(),
+                Report::getRequestName,
                 TreeMap::new,
                 groupingBy(Report::getOutcomeName, TreeMap::new, counting())))
-        .forEach((request, counts) -> output.printf("%-10s %s%n", request, counts));
+        .forEach((request, counts) -> output.printf("%-14s %s%n", request, counts));
     output.printf(
         "%,d subscriptions received %,d entries.%n",
         history.subscriptions().size(),
@@ -146,6 +146,10 @@ record Report(History history, Instant startTime, List<Violation> violations) {
 
   private static long countOutcomes(List<Operation> operations, Class<? extends Outcome> type) {
     return operations.stream().map(Operation::outcome).filter(type::isInstance).count();
+  }
+
+  private static String getRequestName(Operation operation) {
+    return (operation.isHttp() ? "HTTP " : "") + operation.request().getClass().getSimpleName();
   }
 
   private static String getOutcomeName(Operation operation) {

@@ -6,11 +6,13 @@ import io.gemlog.check.fault.FaultInjector;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.workload.Workload;
+import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.ClientOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.TemporaryCluster;
+import io.gemlog.protocol.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -71,6 +73,11 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Load an existing cluster for this long, while you inject the faults.")
   private @Nullable Integer durationSeconds;
 
+  @Option(
+      names = "--no-http",
+      description = "Omit the HTTP clients, which need plain HTTP on each server's port plus 1.")
+  private boolean httpDisabled;
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
 
   @Override
@@ -96,7 +103,9 @@ public final class VerifyCommand implements Callable<Integer> {
     try (GemlogClient client = clientOptions.connect()) {
       client.getLastEntryNumber("verify").join(); // Fails at once if the addresses are wrong.
     }
-    try (Workload workload = new Workload(clientOptions.createClientBuilder(), seed)) {
+    try (Workload workload =
+        createWorkload(
+            clientOptions.createClientBuilder(), clientOptions.getBootstrapAddresses())) {
       workload.startUsers(logCount);
       printProgress("Recording for %d s with seed=%d", duration.toSeconds(), seed);
       Thread.sleep(duration);
@@ -105,13 +114,17 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private int verifyLocalCluster(LocalCluster cluster) throws IOException, InterruptedException {
-    try (Workload workload =
-            new Workload(GemlogClient.builder(cluster.getBootstrapAddresses()), seed);
+    List<Address> servers = cluster.getBootstrapAddresses();
+    try (Workload workload = createWorkload(GemlogClient.builder(servers), servers);
         FaultInjector injector = new FaultInjector(cluster, workload, new Random(seed))) {
       workload.startUsers(logCount);
       printProgress("Recording with seed=%d", seed);
       return checkHistory(workload, injectFaults(injector), cluster.getNodes());
     }
+  }
+
+  private Workload createWorkload(ClientBuilder clientBuilder, List<Address> servers) {
+    return new Workload(clientBuilder, httpDisabled ? List.of() : servers, seed);
   }
 
   /** Stops at the first fault from which the cluster does not recover. */

@@ -73,6 +73,16 @@ record AppendCheck(LogHistory log, EntryAssignment assignment) {
     }
     for (Operation operation : log.operations()) {
       if (operation.request() instanceof Append append
+          && operation.outcome() instanceof Outcome.Duplicate(long last)) {
+        AppliedAppend applied = assignment.findApplied(operation);
+        if (applied == null
+            || applied.getLastEntryNumber() > last
+            || finalValues.getOrDefault(applied.firstEntryNumber(), ObservedEntry.CORRUPT)
+                != append.firstValue()) {
+          log.addViolation(Promise.DURABILITY, "the final read lacks the entry of %s", operation);
+        }
+      }
+      if (operation.request() instanceof Append append
           && operation.outcome() instanceof Outcome.Acknowledged(long first, long last)) {
         for (long number = Math.max(first, state.firstEntryNumber()); number <= last; number++) {
           long expectedValue = append.firstValue() + number - first;

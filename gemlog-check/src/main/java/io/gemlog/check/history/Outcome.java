@@ -6,6 +6,9 @@ import java.util.List;
 public sealed interface Outcome {
   record Acknowledged(long firstEntryNumber, long lastEntryNumber) implements Outcome {}
 
+  /** An earlier attempt stored the append, at or below the log's {@code lastEntryNumber}. */
+  record Duplicate(long lastEntryNumber) implements Outcome {}
+
   record Conflict(long lastEntryNumber) implements Outcome {}
 
   record Rejected(String message) implements Outcome {}

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -21,6 +22,7 @@ public final class Recorder {
 
   private final long originNanos = System.nanoTime();
   private final AtomicLong nextValue = new AtomicLong();
+  private final AtomicInteger lastHttpClientId = new AtomicInteger();
   private final Queue<CompletableFuture<Operation>> operations = new ConcurrentLinkedQueue<>();
   private final Queue<RecordingSubscriber> subscribers = new ConcurrentLinkedQueue<>();
 
@@ -32,6 +34,11 @@ public final class Recorder {
   Request.Append createAppend(int entryCount, long expectedLastEntryNumber, boolean chained) {
     return new Request.Append(
         nextValue.getAndAdd(entryCount), entryCount, expectedLastEntryNumber, chained);
+  }
+
+  /** HTTP promises no order after an unknown outcome, so each call counts as a separate client. */
+  int createHttpClientId() {
+    return lastHttpClientId.decrementAndGet();
   }
 
   /** Makes {@code call} and records it. The result never completes exceptionally. */

@@ -13,6 +13,7 @@ import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
 import io.gemlog.check.workload.LogUser.Action;
 import io.gemlog.client.ClientBuilder;
+import io.gemlog.protocol.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,7 +32,10 @@ import java.util.random.RandomGenerator;
  * thread controls the workload.
  */
 public final class Workload implements AutoCloseable {
-  /** The users of a log, one for each client. The logs cycle through these combinations. */
+  /**
+   * The users of a log, one for each client. The logs cycle through these combinations. HTTP users
+   * join the first.
+   */
   private static final List<List<Profile>> LOG_TYPES =
       List.of(
           List.of(CONTENDER, CONTENDER, CONTENDER, READER),
@@ -45,6 +49,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration BASE_PAUSE = Duration.ofMillis(3);
 
   private static final Duration SHORT_LOG_PAUSE = Duration.ofMillis(30);
+  private static final Duration HTTP_PAUSE = Duration.ofMillis(20);
   private static final Duration LISTING_PAUSE = Duration.ofMillis(300);
   private static final Duration OVERSIZED_BATCH_PAUSE = Duration.ofSeconds(2);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -58,10 +63,16 @@ public final class Workload implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final List<CompletableFuture<?>> loops = new ArrayList<>();
   private final RecordingClient probeClient;
+  private final HttpTransport http;
+  private final boolean usesHttp;
+  private volatile boolean closed;
   private volatile boolean stopped;
   private volatile boolean atPeak;
 
-  public Workload(ClientBuilder clientBuilder, long seed) {
+  /** HTTP users connect to {@code httpServers}, at their ports plus 1, unless there are none. */
+  public Workload(ClientBuilder clientBuilder, List<Address> httpServers, long seed) {
+    this.http = new HttpTransport(httpServers);
+    this.usesHttp = !httpServers.isEmpty();
     this.clientBuilder = clientBuilder;
     this.seeds = new SplittableRandom(seed);
     while (clients.size() < CLIENT_COUNT) {
@@ -75,6 +86,9 @@ public final class Workload implements AutoCloseable {
     for (int logIndex = 0; logIndex < logCount; logIndex++) {
       String log = prefix + logIndex;
       logs.add(log);
+      if (usesHttp && logIndex % LOG_TYPES.size() == 0) {
+        startHttpUsers(log);
+      }
       int clientIndex = logIndex / LOG_TYPES.size();
       for (Profile profile : LOG_TYPES.get(logIndex % LOG_TYPES.size())) {
         LogUser user = new LogUser(clients.get(clientIndex++ % CLIENT_COUNT), log, seeds.split());
@@ -151,12 +165,29 @@ public final class Workload implements AutoCloseable {
   @Override
   public void close() {
     stopUsers();
+    closed = true;
+    http.close();
     clients.forEach(client -> client.client().close());
   }
 
   private RecordingClient addClient() {
     clients.add(new RecordingClient(clients.size(), clientBuilder.build(), recorder));
     return clients.getLast();
+  }
+
+  private void startHttpUsers(String log) {
+    HttpUser user = new HttpUser(http, recorder, log, seeds.split());
+    startLoop(HTTP_PAUSE, _ -> user.readAndAppend());
+    EventStreamReader reader = new EventStreamReader(http, recorder.createSubscriber(log, 1));
+    RandomGenerator random = seeds.split();
+    // It outlives the users, since it must reach the final end of the log.
+    Thread.startVirtualThread(
+        () -> {
+          while (!closed) {
+            reader.readOneConnection(random);
+            LockSupport.parkNanos(HTTP_PAUSE.toNanos());
+          }
+        });
   }
 
   private void useShortLog(String log, RandomGenerator random) {

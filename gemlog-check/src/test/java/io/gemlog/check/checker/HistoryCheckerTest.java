@@ -61,6 +61,24 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsDuplicateOfAnEarlierEntry() {
+    history.addAppend(1, new Outcome.Duplicate(2)).overlapPrevious().switchClient().addAppend(2, 2);
+    assertThat(history.checkWithFinalValues(1, 2)).isEmpty();
+  }
+
+  @Test
+  void detectsDuplicateThatWasNeverStored() {
+    history.addAppend(1, 1).addAppend(2, new Outcome.Duplicate(1));
+    assertThat(history.checkWithFinalValues(1)).containsExactly(Promise.DURABILITY);
+  }
+
+  @Test
+  void detectsDuplicateThatWasStoredAfterItsAnswer() {
+    history.addAppend(1, 1).addAppend(2, new Outcome.Duplicate(1));
+    assertThat(history.checkWithFinalValues(1, 2)).containsExactly(Promise.DURABILITY);
+  }
+
+  @Test
   void detectsReusedEntryNumber() {
     history.addAppend(1, UNKNOWN).addRead(createSlice(1, 1)).addAppend(2, UNKNOWN);
     assertThat(history.checkWithFinalValues(2)).contains(Promise.AGREEMENT);

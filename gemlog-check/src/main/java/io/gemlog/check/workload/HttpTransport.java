@@ -1,0 +1,138 @@
+package io.gemlog.check.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gemlog.check.history.Outcome;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Entry;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Sends HTTP requests to random servers, and translates the answers. Thread-safe. */
+final class HttpTransport implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final int STATUS_NOT_FOUND = 404;
+  private static final int STATUS_PRECONDITION_FAILED = 412;
+
+  private final ObjectMapper mapper = new ObjectMapper();
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+  private final List<Address> servers;
+
+  /** Each of {@code servers} must serve HTTP on its port plus 1. */
+  HttpTransport(List<Address> servers) {
+    this.servers = servers;
+  }
+
+  HttpRequest.Builder createRequest(String logAndQuery, RandomGenerator random) {
+    Address server = servers.get(random.nextInt(servers.size()));
+    Address address = new Address(server.host(), server.port() + 1);
+    return HttpRequest.newBuilder(URI.create("http://" + address + "/v1/stream/" + logAndQuery))
+        .timeout(REQUEST_TIMEOUT);
+  }
+
+  <T> HttpResponse<T> sendRequest(HttpRequest request, BodyHandler<T> handler) throws IOException {
+    try {
+      return client.send(request, handler);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted during request=" + request, e);
+    }
+  }
+
+  /** Makes one attempt to append a single entry. */
+  Outcome sendAppend(HttpRequest request) {
+    try {
+      HttpResponse<String> response = sendRequest(request, BodyHandlers.ofString());
+      return switch (response.statusCode()) {
+        case 204 -> convertNoContent(request, parseOffset(response));
+        case 200 -> new Outcome.Acknowledged(parseOffset(response), parseOffset(response));
+        case STATUS_PRECONDITION_FAILED -> new Outcome.Conflict(parseOffset(response));
+        default -> convertError(response);
+      };
+    } catch (ConnectException notSent) {
+      return new Outcome.Rejected(notSent.toString());
+    } catch (IOException lostConnection) {
+      return new Outcome.Unknown(lostConnection.toString());
+    }
+  }
+
+  /** Reads the end of a log that is never trimmed or deleted. */
+  Outcome sendRead(HttpRequest request) {
+    HttpResponse<String> response;
+    try {
+      response = sendRequest(request, BodyHandlers.ofString());
+    } catch (IOException lostConnection) {
+      return new Outcome.Rejected(lostConnection.toString());
+    }
+    return switch (response.statusCode()) {
+      case 200 ->
+          new Outcome.Slice(
+              true,
+              1,
+              parseOffset(response),
+              parseEntries(response.body()).stream().map(JavaTransport::convertEntry).toList());
+      case STATUS_NOT_FOUND -> new Outcome.Slice(false, 1, 0, List.of());
+      default -> convertError(response);
+    };
+  }
+
+  /** Parses {@code format=entries}. */
+  List<Entry> parseEntries(String json) {
+    try {
+      List<Entry> entries = new ArrayList<>();
+      for (JsonNode entry : mapper.readTree(json)) {
+        entries.add(
+            new Entry(
+                entry.required("number").asLong(),
+                entry.required("timestampMillis").asLong(),
+                entry.required("base64").binaryValue()));
+      }
+      return entries;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("malformed entries=" + json, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  /** Only a condition tells a producer's duplicate at which number its entry is. */
+  private static Outcome convertNoContent(HttpRequest request, long offset) {
+    return request.headers().firstValue("Producer-Id").isPresent()
+            && request.headers().firstValue("If-Match").isEmpty()
+        ? new Outcome.Duplicate(offset)
+        : new Outcome.Acknowledged(offset, offset);
+  }
+
+  private static long parseOffset(HttpResponse<String> response) {
+    String offset = response.headers().firstValue("Stream-Next-Offset").orElseThrow();
+    return Long.parseLong(offset.substring(offset.indexOf('_') + 1));
+  }
+
+  /** The requests are valid, so only an absent log or an outage may refuse one. */
+  private static Outcome convertError(HttpResponse<String> response) {
+    String message = response.statusCode() + " " + response.body();
+    String outcome = response.headers().firstValue("Gemlog-Outcome").orElse("");
+    return switch (response.statusCode() + " " + outcome) {
+      case "404 rejected", "503 rejected" -> new Outcome.Rejected(message);
+      case "500 unknown", "504 unknown" -> new Outcome.Unknown(message);
+      default -> new Outcome.Undocumented(message);
+    };
+  }
+}

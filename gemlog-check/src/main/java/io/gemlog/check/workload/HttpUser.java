@@ -1,0 +1,107 @@
+package io.gemlog.check.workload;
+
+import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+
+import io.gemlog.check.history.Outcome;
+import io.gemlog.check.history.Request;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Reads and appends to one log through HTTP, on one thread. The log is never trimmed or deleted.
+ */
+final class HttpUser {
+  private static final int MAX_READ_SIZE = 8;
+  private static final int MAX_ATTEMPTS = 20;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private final HttpTransport transport;
+  private final Recorder recorder;
+  private final String log;
+  private final RandomGenerator random;
+  private long producerEpoch;
+  private long producerSequence;
+
+  HttpUser(HttpTransport transport, Recorder recorder, String log, RandomGenerator random) {
+    this.transport = transport;
+    this.recorder = recorder;
+    this.log = log;
+    this.random = random;
+  }
+
+  /** Reads the end of the log, then appends with or without a condition and producer headers. */
+  void readAndAppend() {
+    int readSize = 1 + random.nextInt(MAX_READ_SIZE);
+    HttpRequest read =
+        transport.createRequest(log + "?format=entries&last=" + readSize, random).build();
+    long expected =
+        recordCall(new Request.ReadLast(readSize), () -> transport.sendRead(read))
+                    instanceof Outcome.Slice slice
+                && random.nextBoolean()
+            ? slice.lastEntryNumber()
+            : UNCONDITIONAL;
+    Request.Append append = recorder.createAppend(1, expected, false);
+    boolean asProducer = random.nextBoolean();
+    recordCall(
+        append,
+        () ->
+            asProducer
+                ? appendAsProducer(append)
+                : transport.sendAppend(createPost(append).build()));
+  }
+
+  /** Repeats the request on any server after an unknown outcome. It must be stored at most once. */
+  private Outcome appendAsProducer(Request.Append append) {
+    Outcome outcome = sendAsProducer(append);
+    for (int count = 1; outcome instanceof Outcome.Unknown && count < MAX_ATTEMPTS; count++) {
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      Outcome retryOutcome = sendAsProducer(append);
+      if (!(retryOutcome instanceof Outcome.Rejected)) {
+        outcome = retryOutcome;
+      }
+    }
+    if (outcome instanceof Outcome.Acknowledged || outcome instanceof Outcome.Duplicate) {
+      producerSequence++;
+    } else if (outcome instanceof Outcome.Unknown) {
+      producerEpoch++;
+      producerSequence = 0;
+    }
+    return outcome;
+  }
+
+  private Outcome sendAsProducer(Request.Append append) {
+    return transport.sendAppend(
+        createPost(append)
+            .header("Producer-Id", "verify")
+            .header("Producer-Epoch", Long.toString(producerEpoch))
+            .header("Producer-Seq", Long.toString(producerSequence))
+            .build());
+  }
+
+  private HttpRequest.Builder createPost(Request.Append append) {
+    HttpRequest.Builder request =
+        transport
+            .createRequest(log, random)
+            .header("Content-Type", "application/octet-stream")
+            .POST(BodyPublishers.ofByteArray(Payloads.encodeValue(append.firstValue())));
+    return append.isConditional()
+        ? request.header("If-Match", "\"" + append.expectedLastEntryNumber() + "\"")
+        : request;
+  }
+
+  private Outcome recordCall(Request request, Supplier<Outcome> call) {
+    return recorder
+        .recordCall(
+            recorder.createHttpClientId(),
+            log,
+            request,
+            () -> CompletableFuture.supplyAsync(call, Runnable::run))
+        .join()
+        .outcome();
+  }
+}
