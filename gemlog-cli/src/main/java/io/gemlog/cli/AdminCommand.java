@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       AdminStatusCommand.class,
       AdminDescribeCommand.class,
+      AdminWaitCommand.class,
       AdminCommand.BootstrapCommand.class,
       AdminCommand.DrainCommand.class,
       AdminCommand.UndrainCommand.class,

@@ -39,6 +39,19 @@ final class OperatorCommandsTest {
   }
 
   @Test
+  void waitFailsWhileAServerIsDownAndSucceedsOnceItHasCaughtUp() throws IOException {
+    CLUSTER.getCluster().getServer(3).kill();
+    assertThat(CLUSTER.runCommand("admin", "wait", "--limit=0").error())
+        .contains("limit=0 s has passed", "shards degraded");
+
+    CLUSTER.runCommand("cluster", "start", "--node=server-3").assertSuccess();
+
+    assertThat(CLUSTER.runCommand("admin", "wait").assertSuccess()).contains("at full strength");
+    assertThat(CLUSTER.runCommand("admin", "status").assertSuccess())
+        .contains("0 degraded", "COMMIT P99");
+  }
+
+  @Test
   void stopIsCleanAndKeepsTheData() throws IOException {
     CLUSTER.runCommand("append", "kept", "a").assertSuccess();
     CLUSTER.getCluster().getServer(1).pause();

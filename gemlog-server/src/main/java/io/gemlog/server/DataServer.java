@@ -95,6 +95,7 @@ public final class DataServer implements Node {
 
   /** Returns the current measurements. Only the event loop may call this. */
   public ServerStatistics getStatistics() {
+    metrics.set(Metric.CLUSTER_SHARDS, views.getView().getShardCount());
     metrics.set(Metric.READY, replicator == null ? 0 : 1);
     metrics.set(Metric.CONTROLLER_CONNECTED, controllers.hasLeader() ? 1 : 0);
     metrics.set(

@@ -11,6 +11,7 @@ public enum Metric {
   DELIVERED_ENTRIES_TOTAL("Entries sent to subscribers."),
   PROPOSALS_TOTAL("Changes of members proposed."),
   TRANSFERRED_BYTES_TOTAL("Bytes copied from other replicas for catch-up and repair."),
+  CLUSTER_SHARDS("Shards in the whole cluster."),
   PRIMARY_SHARDS("Shards of which the server is the primary."),
   BACKUP_SHARDS("Shards of which the server is a backup."),
   CATCHING_UP_SHARDS("Shards that the server should hold, but is not a running member of."),

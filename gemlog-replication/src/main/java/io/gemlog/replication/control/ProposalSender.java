@@ -9,11 +9,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends a server's proposals in batches, and repeats each until its outcome is certain. */
 public final class ProposalSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProposalSender.class);
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final int MAX_BATCH_SIZE = 4096;
 
@@ -75,6 +80,11 @@ public final class ProposalSender {
   }
 
   private void sendUnsent() {
+    unsent.stream()
+        .collect(Collectors.groupingBy(Proposal::reason, TreeMap::new, Collectors.counting()))
+        .forEach(
+            (reason, count) ->
+                LOGGER.info("Proposing to reconfigure shardCount={}: {}", count, reason));
     sendBatches(unsent, controllers.hasLeader() ? controllers::send : relay);
     unsent.clear();
   }

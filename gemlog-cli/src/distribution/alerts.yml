@@ -1,0 +1,44 @@
+# Prometheus alert rules for Gemlog's data servers. docs/runbooks.md has the response to each.
+groups:
+  - name: gemlog
+    rules:
+      - alert: GemlogServerDown
+        expr: up{job="gemlog"} == 0 or gemlog_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is down or has not registered" }
+      - alert: GemlogShardsWithoutPrimary
+        expr: sum(gemlog_primary_shards) < max(gemlog_cluster_shards)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Some shards have no primary, so their logs are unavailable" }
+      - alert: GemlogSingleCopyWrites
+        expr: sum(rate(gemlog_single_copy_writes_total[1m])) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Writes are being acknowledged with one copy" }
+      - alert: GemlogShardsDegraded
+        expr: sum(gemlog_degraded_shards) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} shards are below full strength" }
+      - alert: GemlogNoController
+        expr: avg(gemlog_controller_connected) < 0.5
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The controllers have no leader, so no failure can be handled" }
+      - alert: GemlogSlowDisk
+        expr: gemlog_quarantined == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is quarantined for a slow disk" }
+      - alert: GemlogDamagedData
+        expr: gemlog_damaged_shards > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has corrupt data that no replica has repaired" }
+      - alert: GemlogOverload
+        expr: rate(gemlog_overload_refusals_total[5m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is refusing writes" }
