@@ -3,12 +3,15 @@ package io.gemlog.cli;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LogName;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,9 +32,15 @@ final class ClusterExtension
 
   private final int serverCount;
   private final int controllerCount;
+  private final LaunchOptions options;
   private TemporaryCluster temporary;
 
   ClusterExtension(int serverCount, int controllerCount) {
+    this(serverCount, controllerCount, new LaunchOptions());
+  }
+
+  ClusterExtension(int serverCount, int controllerCount, LaunchOptions options) {
+    this.options = options;
     this.serverCount = serverCount;
     this.controllerCount = controllerCount;
   }
@@ -46,7 +55,7 @@ final class ClusterExtension
 
   /** Returns the members of the log's shard, primary first. */
   List<LocalNode> getMembers(String log) throws IOException {
-    try (AdminClient admin = AdminClient.connect(getCluster().getControllerAddresses(), TIMEOUT)) {
+    try (AdminClient admin = getCluster().connectAdmin(TIMEOUT)) {
       return AdminDescribeCommand.getConfiguration(admin, LogName.of(log)).members().stream()
           .map(member -> getCluster().getServer(member.serverId()))
           .toList();
@@ -70,7 +79,11 @@ final class ClusterExtension
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
-    temporary = TemporaryCluster.start(serverCount, controllerCount);
+    temporary =
+        TemporaryCluster.start(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            ClusterLayout.onFreePorts(serverCount, controllerCount),
+            options);
   }
 
   @Override

@@ -50,7 +50,7 @@ final class ClientSession implements ConnectionHandler {
     this.connection = connection;
     this.clientId = clientId;
     this.view = server.getViews().getView();
-    this.queries = new QueryScheduler(server.getLoop(), connection, server.getReadQuota());
+    this.queries = server.createQueryScheduler(connection);
     this.input = server.getInputs().createInput(connection);
   }
 

@@ -14,6 +14,7 @@ import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
 import io.gemlog.replication.control.ViewTracker;
+import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.Node;
@@ -43,6 +44,7 @@ public final class DataServer implements Node {
   private final Quota subscriptionQuota;
   private final Quota readQuota;
   private final ServerMetrics metrics;
+  private final RunningReads runningReads;
   private final InputScheduler inputs;
   private final Handshake handshake;
   private final ControllerLink controllers;
@@ -57,6 +59,8 @@ public final class DataServer implements Node {
     this.subscriptionQuota = new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS);
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
+    this.runningReads =
+        new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS));
     this.inputs = new InputScheduler(node.loop(), views.getView());
     this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
@@ -133,8 +137,8 @@ public final class DataServer implements Node {
     return subscriptionQuota;
   }
 
-  Quota getReadQuota() {
-    return readQuota;
+  QueryScheduler createQueryScheduler(Connection connection) {
+    return new QueryScheduler(node.loop(), connection, readQuota, runningReads);
   }
 
   Handshake getHandshake() {

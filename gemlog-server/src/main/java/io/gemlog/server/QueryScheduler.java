@@ -23,6 +23,7 @@ final class QueryScheduler {
   private final EventLoop loop;
   private final Connection connection;
   private final Quota serverQuota;
+  private final RunningReads runningReads;
   private final Deque<Runnable> waitingTasks = new ArrayDeque<>();
   private final DeferredTask resumeTask;
   private int admittedCount;
@@ -30,10 +31,12 @@ final class QueryScheduler {
   private boolean polling;
   private boolean closed;
 
-  QueryScheduler(EventLoop loop, Connection connection, Quota serverQuota) {
+  QueryScheduler(
+      EventLoop loop, Connection connection, Quota serverQuota, RunningReads runningReads) {
     this.loop = loop;
     this.connection = connection;
     this.serverQuota = serverQuota;
+    this.runningReads = runningReads;
     this.resumeTask = new DeferredTask(loop, this::runWaitingTasks);
   }
 
@@ -77,13 +80,17 @@ final class QueryScheduler {
 
   void finishTask() {
     runningCount--;
+    runningReads.finishRead();
     if (!waitingTasks.isEmpty()) {
       resumeTask.request();
     }
   }
 
   void runWaitingTasks() {
-    while (!waitingTasks.isEmpty() && runningCount < MAX_RUNNING_TASKS && isWritable()) {
+    while (!waitingTasks.isEmpty()
+        && runningCount < MAX_RUNNING_TASKS
+        && isWritable()
+        && runningReads.tryStart(this)) {
       runningCount++;
       waitingTasks.removeFirst().run();
     }

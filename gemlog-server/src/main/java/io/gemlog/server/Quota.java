@@ -16,7 +16,13 @@ final class Quota {
           "max-pending-reads",
           "262144",
           "Reads and listings of all clients beyond this many are refused, and retried.");
-  static final List<Setting<?>> SETTINGS = List.of(MAX_SUBSCRIPTIONS, MAX_PENDING_READS);
+  static final Setting<Integer> MAX_RUNNING_READS =
+      Setting.ofCount(
+          "max-running-reads",
+          "128",
+          "Storage reads for clients beyond this many wait. Each may hold 2 MiB.");
+  static final List<Setting<?>> SETTINGS =
+      List.of(MAX_SUBSCRIPTIONS, MAX_PENDING_READS, MAX_RUNNING_READS);
 
   private final String name;
   private final int limit;
@@ -27,9 +33,13 @@ final class Quota {
     this.limit = settings.get(setting);
   }
 
+  boolean isExhausted() {
+    return count == limit;
+  }
+
   /** Counts one more, or returns false at the limit. */
   boolean tryAcquire() {
-    if (count == limit) {
+    if (isExhausted()) {
       return false;
     }
     count++;

@@ -1,5 +1,6 @@
 package io.gemlog.runtime.security;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.netty.handler.ssl.SslContext;
@@ -32,11 +33,12 @@ public final class NodeCredentials implements AutoCloseable {
     Path keyFile = Path.of(settings.get(SecuritySettings.TLS_KEY_FILE));
     Path caFile = Path.of(settings.get(SecuritySettings.TLS_CA_FILE));
     Path tokenKeyFile = Path.of(settings.get(SecuritySettings.TOKEN_KEY_FILE));
+    Address address = settings.get(NodeSettings.ADDRESS);
     clusterId = id;
     contexts =
         new Reloadable<>(
             List.of(certificateFile, keyFile, caFile),
-            () -> loadContexts(id, certificateFile, keyFile, caFile));
+            () -> loadContexts(id, address, certificateFile, keyFile, caFile));
     tokenKeys = new Reloadable<>(List.of(tokenKeyFile), () -> TokenKeys.readFrom(tokenKeyFile));
     reloader = Executors.newSingleThreadScheduledExecutor(NodeCredentials::createThread);
     for (Reloadable<?> value : List.of(contexts, tokenKeys)) {
@@ -50,17 +52,27 @@ public final class NodeCredentials implements AutoCloseable {
   }
 
   private static Contexts loadContexts(
-      String clusterId, Path certificateFile, Path keyFile, Path caFile) throws IOException {
+      String clusterId, Address address, Path certificateFile, Path keyFile, Path caFile)
+      throws IOException {
     X509Certificate certificate = TlsContexts.readCertificates(certificateFile).get(0);
     if (!TlsContexts.hasOrganizationalUnit(certificate, clusterId)) {
       throw new IOException(
           "certificate file=%s has subject=\"%s\", which lacks OU=%s, the cluster id"
               .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
     }
-    return new Contexts(
-        TlsContexts.createAcceptorContext(certificateFile, keyFile, caFile),
-        TlsContexts.createConnectorContext(certificateFile, keyFile, caFile),
-        TlsContexts.createHttpContext(certificateFile, keyFile));
+    Contexts loaded =
+        new Contexts(
+            TlsContexts.createAcceptorContext(certificateFile, keyFile, caFile),
+            TlsContexts.createConnectorContext(certificateFile, keyFile, caFile),
+            TlsContexts.createHttpContext(certificateFile, keyFile));
+    Throwable failure = HandshakeCheck.findFailure(loaded.connector(), loaded.acceptor(), address);
+    if (failure != null) {
+      throw new IOException(
+          "certificate file=%s, key file=%s and CA file=%s fail a handshake for host=%s: %s"
+              .formatted(certificateFile, keyFile, caFile, address.host(), failure.getMessage()),
+          failure);
+    }
+    return loaded;
   }
 
   private static Thread createThread(Runnable task) {
