@@ -1,0 +1,67 @@
+package io.gemlog.replication.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.runtime.Settings;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeerHealthTest {
+  private final PeerHealth health = new PeerHealth(ReplicationSettings.from(Settings.DEFAULTS));
+  private long nowNanos;
+  private long counter;
+
+  @BeforeEach
+  void receiveFirstHeartbeats() {
+    receiveHeartbeats(10, 100);
+  }
+
+  @Test
+  void punctualPeerHasTheConfiguredTimeout() {
+    assertSuspectedAfter(400);
+  }
+
+  @Test
+  void latePeerGetsALongerTimeoutUntilItIsPunctualAgain() {
+    receiveHeartbeats(1, 350);
+    assertSuspectedAfter(850);
+    receiveHeartbeats(200, 100);
+    assertSuspectedAfter(400);
+  }
+
+  @Test
+  void silencePastTheTimeoutDoesNotExtendIt() {
+    receiveHeartbeats(1, 500);
+    assertSuspectedAfter(400);
+  }
+
+  @Test
+  void soleFailureTimeoutBoundsTheExtension() {
+    receiveHeartbeats(1, 350);
+    receiveHeartbeats(1, 800);
+    assertThat(getStatusAfter(1499)).isEqualTo(PeerStatus.LATE);
+    assertThat(getStatusAfter(1500)).isEqualTo(PeerStatus.FAILED);
+  }
+
+  private void receiveHeartbeats(int count, long intervalMillis) {
+    for (int index = 0; index < count; index++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+      counter++;
+      health.recordHeartbeat(
+          new Heartbeat(0, new Member(2, 1), counter, counter, false, 0, 0, false), nowNanos);
+    }
+  }
+
+  private void assertSuspectedAfter(long silenceMillis) {
+    assertThat(getStatusAfter(silenceMillis - 1)).isEqualTo(PeerStatus.LATE);
+    assertThat(getStatusAfter(silenceMillis)).isEqualTo(PeerStatus.SUSPECTED);
+  }
+
+  private PeerStatus getStatusAfter(long silenceMillis) {
+    return health.getStatus(nowNanos + TimeUnit.MILLISECONDS.toNanos(silenceMillis));
+  }
+}
