@@ -149,7 +149,7 @@ public final class LocalCluster {
         id,
         layout.serverCount(),
         layout.controllerCount());
-    return new LocalNode(id, layout.getAddress(id), directory.resolve(id.toString()));
+    return new LocalNode(id, layout.getAddress(id), directory.resolve(id.toString()), isSecure());
   }
 
   public LocalNode getServer(int serverId) {

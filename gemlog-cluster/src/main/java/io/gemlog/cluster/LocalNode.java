@@ -33,8 +33,10 @@ public final class LocalNode {
   private final NodeId id;
   private final Address address;
   private final Path directory;
+  private final boolean secure;
 
-  LocalNode(NodeId id, Address address, Path directory) {
+  LocalNode(NodeId id, Address address, Path directory, boolean secure) {
+    this.secure = secure;
     this.id = id;
     this.address = address;
     this.directory = directory;
@@ -50,7 +52,7 @@ public final class LocalNode {
 
   /** Returns the base URL of a server's HTTP API, at the default {@code http-port}. */
   public String getHttpUrl() {
-    return "http://" + new Address(address.host(), address.port() + 1);
+    return (secure ? "https://" : "http://") + new Address(address.host(), address.port() + 1);
   }
 
   public Path getDataDirectory() {

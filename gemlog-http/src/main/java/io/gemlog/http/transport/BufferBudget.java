@@ -23,7 +23,11 @@ final class BufferBudget {
     return usedBytes + bytes <= limitBytes + reserveBytes;
   }
 
-  HttpError createRefusal(long bytes) {
+  boolean isExhausted() {
+return usedBytes > limitBytes;
+}
+
+HttpError createRefusal(long bytes) {
     return HttpError.ofOverloaded(
         "buffered bytes=" + (usedBytes + bytes) + " exceeds http-buffer-size=" + limitBytes);
   }

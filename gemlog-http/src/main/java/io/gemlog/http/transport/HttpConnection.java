@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
+private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
 
   /** Closing a socket with unread input resets it, which can destroy the response in transit. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -76,13 +77,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (state == State.RESPONDING) {
-      pipelinedInput.add(message);
-      channel.config().setAutoRead(false);
-    } else {
-      processInput(message);
-    }
-  }
+    if (!channel.isActive()) {
+ReferenceCountUtil.release(message);
+} else if (state == State.RESPONDING) {
+queueInput(message);
+} else {
+processInput(message);
+}
+}
+
+/** Stops reading, but the bytes already read may still decode to many messages. */
+private void queueInput(Object message) {
+pipelinedInput.add(message);
+channel.config().setAutoRead(false);
+listener.budget.addUsage(estimateBytes(message));
+if (listener.budget.isExhausted()) {
+discardQueuedInput();
+channel.close();
+}
+}
+
+private Object takeQueuedInput() {
+Object message = pipelinedInput.remove();
+listener.budget.addUsage(-estimateBytes(message));
+return message;
+}
+
+private void discardQueuedInput() {
+while (!pipelinedInput.isEmpty()) {
+ReferenceCountUtil.release(takeQueuedInput());
+}
+}
+
+private static int estimateBytes(Object message) {
+return MESSAGE_OVERHEAD_BYTES + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+}
 
   private void processInput(Object message) {
     try {
@@ -108,9 +137,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (request.decoderResult().isFailure()) {
       throw RequestDecoder.translateFailure(request.decoderResult().cause());
     }
-    if (!HttpUtil.isTransferEncodingChunked(request)) {
-      exchange.body.expectLength(HttpUtil.getContentLength(request, 0L));
-    }
+    long contentLength = HttpUtil.isTransferEncodingChunked(request) ? -1 : HttpUtil.getContentLength(request, 0L);
+if (contentLength != 0) {
+exchange.getAuthorization(); // A client without a valid token gets no buffer.
+}
+if (contentLength >= 0) {
+exchange.body.expectLength(contentLength);
+}
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -177,7 +210,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!draining && !pipelinedInput.isEmpty()) {
       draining = true;
       while (state != State.RESPONDING && !pipelinedInput.isEmpty()) {
-        processInput(pipelinedInput.remove());
+        processInput(takeQueuedInput());
       }
       draining = false;
       channel.config().setAutoRead(pipelinedInput.isEmpty());
@@ -207,8 +240,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     boolean routed = state == State.RESPONDING;
     state = State.CLOSING;
-    pipelinedInput.forEach(ReferenceCountUtil::release);
-    pipelinedInput.clear();
+    discardQueuedInput();
     if (exchange != null && routed) {
       exchange.notifyDisconnected();
     } else if (exchange != null) {

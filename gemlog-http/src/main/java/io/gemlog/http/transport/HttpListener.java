@@ -3,6 +3,7 @@ package io.gemlog.http.transport;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.gemlog.protocol.Address;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
@@ -14,6 +15,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -61,7 +63,15 @@ public final class HttpListener {
     this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));
     this.transferTimeoutNanos = settings.get(HttpSettings.TRANSFER_TIMEOUT);
     this.idleTimeoutNanos = settings.get(HttpSettings.IDLE_TIMEOUT);
-    this.maxConnections = settings.get(HttpSettings.MAX_CONNECTIONS);
+    this.maxConnections =
+        Math.clamp(getDescriptorAllowance(), 1, settings.get(HttpSettings.MAX_CONNECTIONS));
+  }
+
+  /** Leaves an eighth of the file descriptors to the node, which halts if it cannot open a file. */
+  private static long getDescriptorAllowance() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? system.getMaxFileDescriptorCount() / 8 * 7 - MAX_EXCESS_CONNECTIONS
+        : Long.MAX_VALUE;
   }
 
   /** Blocks until the listener is bound, so the loop must not call it. */

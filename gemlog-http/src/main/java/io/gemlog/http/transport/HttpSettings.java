@@ -50,7 +50,10 @@ public final class HttpSettings {
           "2m",
           "An HTTP connection without a request is closed after this long.");
   static final Setting<Integer> MAX_CONNECTIONS =
-      Setting.ofCount("http-max-connections", "30000", "Open HTTP connections.");
+      Setting.ofCount(
+          "http-max-connections",
+          "30000",
+          "Open HTTP connections. The limit is lowered to fit in 7/8 of the file descriptor limit.");
   public static final Setting<Integer> MAX_LIVE_READERS =
       Setting.ofCount("http-max-live-readers", "25000", "Open SSE and long-poll requests.");
   static final Setting<Long> BUFFER_SIZE =

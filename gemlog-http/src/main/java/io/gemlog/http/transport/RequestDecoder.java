@@ -1,5 +1,6 @@
 package io.gemlog.http.transport;
 
+import io.netty.handler.codec.http.HttpMessage;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_URI_TOO_LONG;
 
@@ -15,9 +16,11 @@ import java.util.List;
 final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_LINE_BYTES = 4 << 10;
   private static final int MAX_HEADER_BYTES = 8 << 10;
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_HEADER_COUNT = 100;
+private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   private final Runnable inputListener;
+private int headerCount;
 
   RequestDecoder(Runnable inputListener) {
     super(
@@ -35,7 +38,22 @@ final class RequestDecoder extends HttpRequestDecoder {
     super.decode(context, input, output);
   }
 
-  /** Returns the response to a request that failed to decode. */
+  @Override
+protected HttpMessage createMessage(String[] initialLine) throws Exception {
+headerCount = 0;
+return super.createMessage(initialLine);
+}
+
+/** Counts the headers, since a decoded header takes far more memory than its bytes. */
+@Override
+protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+if (++headerCount > MAX_HEADER_COUNT) {
+throw new TooLongHttpHeaderException();
+}
+return super.splitHeaderName(line, start, length);
+}
+
+/** Returns the response to a request that failed to decode. */
   static HttpError translateFailure(Throwable cause) {
     return switch (cause) {
       case TooLongHttpLineException _ ->
@@ -47,7 +65,7 @@ final class RequestDecoder extends HttpRequestDecoder {
           new HttpError(
               REQUEST_HEADER_FIELDS_TOO_LARGE,
               "too-large",
-              "header bytes exceed the limit of " + MAX_HEADER_BYTES);
+              "the headers exceed the limit of %d bytes or of %d fields".formatted(MAX_HEADER_BYTES, MAX_HEADER_COUNT));
       default -> HttpError.ofInvalid("the request is not valid HTTP/1.1: " + cause.getMessage());
     };
   }

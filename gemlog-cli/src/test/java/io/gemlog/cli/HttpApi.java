@@ -1,0 +1,47 @@
+package io.gemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Sends requests to one server. {@code headers} alternate between names and values. */
+record HttpApi(HttpClient client, String baseUrl) {
+  HttpResponse<String> send(String method, String path, String body, String... headers) {
+    return sendAsync(method, path, body, headers).join();
+  }
+
+  CompletableFuture<HttpResponse<String>> sendAsync(
+      String method, String path, String body, String... headers) {
+    return client.sendAsync(createRequest(method, path, body, headers), BodyHandlers.ofString());
+  }
+
+  /** Returns once the response has started, with its lines as they arrive. */
+  HttpResponse<Stream<String>> openStream(String path, String... headers) {
+    return client.sendAsync(createRequest("GET", path, "", headers), BodyHandlers.ofLines()).join();
+  }
+
+  private HttpRequest createRequest(String method, String path, String body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(baseUrl + path))
+            .version(HttpClient.Version.HTTP_1_1)
+            .timeout(ClusterExtension.TIMEOUT)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    return (headers.length == 0 ? request : request.headers(headers)).build();
+  }
+
+  static String getHeader(HttpResponse<?> response, String name) {
+    return response.headers().firstValue(name).orElse("");
+  }
+
+  static void assertError(HttpResponse<String> response, int status, String... messageParts) {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    assertThat(getHeader(response, "Gemlog-Outcome")).isEqualTo("rejected");
+    assertThat(response.body()).contains(messageParts);
+  }
+}

@@ -1,0 +1,124 @@
+package io.gemlog.cli;
+
+import static io.gemlog.cli.HttpApi.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.runtime.security.AccessToken;
+import io.gemlog.runtime.security.Operation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A secure cluster serves HTTPS, and each request gets what its token permits and no more. */
+@Timeout(120)
+final class HttpSecurityAcceptanceTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
+
+  private HttpApi api;
+
+  @BeforeEach
+  void connectClient() throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream file =
+        Files.newInputStream(CLUSTER.getCluster().getCredentials().getCaFile())) {
+      authorities.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(file));
+    }
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    api =
+        new HttpApi(
+            HttpClient.newBuilder().sslContext(context).build(),
+            CLUSTER.getCluster().getServer(1).getHttpUrl());
+  }
+
+  @AfterEach
+  void closeClient() {
+    api.client().shutdownNow();
+  }
+
+  @Test
+  void requestWithoutValidTokenIsUnauthorized() {
+    String expired = issueToken(Duration.ofMinutes(-1), Operation.READ);
+    for (String path :
+        List.of(
+            "/v1/stream/doc/1", "/v1/stream/doc/1?offset=snapshot", "/v1/streams?prefix=doc/")) {
+      assertError(api.send("GET", path, ""), 401, "token");
+      assertError(api.send("GET", path, "", "Authorization", "Bearer nonsense"), 401, "token");
+      assertError(api.send("GET", path, "", "Authorization", expired), 401, "expired");
+    }
+  }
+
+  @Test
+  void tokenIsLimitedToItsOperationsAndPrefix() {
+    String path = "/v1/stream/doc/2";
+    String reader = issueToken(Duration.ofHours(1), Operation.READ);
+    String writer = issueToken(Duration.ofHours(1), Operation.APPEND);
+    String manager = issueToken(Duration.ofHours(1), Operation.MANAGE);
+
+    assertError(api.send("PUT", path, "a", "Authorization", reader), 403, "append");
+    assertError(api.send("PUT", "/v1/stream/other", "a", "Authorization", writer), 403, "other");
+    assertError(
+        api.send("PUT", path, "a", "Authorization", writer, "Stream-TTL", "1"), 403, "manage");
+    assertThat(api.send("PUT", path, "a", "Authorization", writer).statusCode()).isEqualTo(201);
+    assertError(api.send("GET", path, "", "Authorization", writer), 403, "read");
+    assertError(
+        api.send("POST", path, "", "Authorization", writer, "Stream-Closed", "true"),
+        403,
+        "manage");
+    assertError(
+        api.send("POST", "/v1/trim/doc/2?before=2", "", "Authorization", writer), 403, "manage");
+    assertError(api.send("DELETE", path, "", "Authorization", writer), 403, "manage");
+    assertError(
+        api.send("GET", "/v1/streams?prefix=do", "", "Authorization", reader), 403, "prefix=do");
+    assertThat(api.send("GET", "/v1/streams?prefix=doc/2", "", "Authorization", reader).body())
+        .isEqualTo("[\"doc/2\"]");
+    assertThat(api.send("GET", path, "", "Authorization", reader).body()).isEqualTo("a");
+    assertThat(api.send("DELETE", path, "", "Authorization", manager).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void eventStreamEndsWhenItsTokenExpires() {
+    api.send(
+        "PUT",
+        "/v1/stream/doc/3",
+        "",
+        "Authorization",
+        issueToken(Duration.ofHours(1), Operation.APPEND));
+    String token = issueToken(Duration.ofSeconds(5), Operation.READ);
+
+    var events =
+        api.sendAsync("GET", "/v1/stream/doc/3?offset=now&live=sse", "", "Authorization", token);
+
+    // Without the expiry, the response would last at least three quarters of sse-lifetime.
+    assertThat(events.orTimeout(40, TimeUnit.SECONDS).join().body()).startsWith("event: control");
+  }
+
+  private static String issueToken(Duration lifetime, Operation operation) {
+    AccessToken token =
+        new AccessToken("test", List.of(operation), List.of("doc/"), Instant.now().plus(lifetime));
+    return "Bearer " + CLUSTER.getCluster().getCredentials().issueToken(token);
+  }
+}
