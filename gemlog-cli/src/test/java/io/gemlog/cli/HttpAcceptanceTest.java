@@ -1,6 +1,5 @@
 package io.gemlog.cli;
 
-import org.junit.jupiter.api.AfterEach;
 import static io.gemlog.cli.HttpApi.assertError;
 import static io.gemlog.cli.HttpApi.getHeader;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -26,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,7 +43,6 @@ final class HttpAcceptanceTest {
   private final String log = "é " + UUID.randomUUID();
   private final String path = "/v1/stream/" + log.replace("é ", "%C3%A9%20");
 
-  
   private final HttpClient httpClient = HttpClient.newHttpClient();
 
   private GemlogClient client;
@@ -58,13 +56,13 @@ final class HttpAcceptanceTest {
   }
 
   @AfterEach
-void closeClients() {
-client.close();
-httpClient.shutdownNow();
-}
+  void closeClients() {
+    client.close();
+    httpClient.shutdownNow();
+  }
 
-@Test
-void logIsTheSameThroughEveryClient() {
+  @Test
+  void logIsTheSameThroughEveryClient() {
     CLUSTER.runCommand("append", log, "a").assertSuccess();
     client.append(log, "b".getBytes(UTF_8)).join();
 

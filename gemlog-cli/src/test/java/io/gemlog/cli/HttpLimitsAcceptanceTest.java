@@ -79,8 +79,9 @@ final class HttpLimitsAcceptanceTest {
     assertError(sendAppend("x".repeat(Limits.MAX_ENTRY_BYTES + 1)), 413, "1048577", "1048576");
     assertError(api.send("GET", path + "?a=" + "x".repeat(5000), ""), 414, "4096");
     assertError(api.send("GET", path, "", "Padding", "x".repeat(9000)), 431, "8192");
-    assertThat(readToEnd(sendText("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(101) + "\r\n"))).contains(" 431 ", "100 fields");
-assertThat(readToEnd(sendText(formatPostHeaders(1L << 40)))).contains(" 413 ", "8388608");
+    assertThat(readToEnd(sendText("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(101) + "\r\n")))
+        .contains(" 431 ", "100 fields");
+    assertThat(readToEnd(sendText(formatPostHeaders(1L << 40)))).contains(" 413 ", "8388608");
     assertThat(readToEnd(sendText("\u0016\u0003 garbage\r\n\r\n"))).contains(" 400 ");
   }
 

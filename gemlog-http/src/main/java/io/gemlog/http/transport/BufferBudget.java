@@ -24,10 +24,10 @@ final class BufferBudget {
   }
 
   boolean isExhausted() {
-return usedBytes > limitBytes;
-}
+    return usedBytes > limitBytes;
+  }
 
-HttpError createRefusal(long bytes) {
+  HttpError createRefusal(long bytes) {
     return HttpError.ofOverloaded(
         "buffered bytes=" + (usedBytes + bytes) + " exceeds http-buffer-size=" + limitBytes);
   }

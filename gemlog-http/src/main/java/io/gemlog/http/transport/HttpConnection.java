@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
-private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
+  private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
 
   /** Closing a socket with unread input resets it, which can destroy the response in transit. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -51,6 +51,9 @@ private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
   private long deadlineNanos;
   private @Nullable Exchange exchange;
   private boolean draining;
+
+  /** Whether pipelined requests were dropped, which makes the current response the last. */
+  private boolean inputDiscarded;
 
   /** With an {@code admissionRefusal}, the connection only answers its first request with that. */
   HttpConnection(HttpListener listener, Channel channel, @Nullable HttpError admissionRefusal) {
@@ -77,41 +80,43 @@ private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!channel.isActive()) {
-ReferenceCountUtil.release(message);
-} else if (state == State.RESPONDING) {
-queueInput(message);
-} else {
-processInput(message);
-}
-}
+    if (inputDiscarded) {
+      ReferenceCountUtil.release(message);
+    } else if (state == State.RESPONDING) {
+      queueInput(message);
+    } else {
+      processInput(message);
+    }
+  }
 
-/** Stops reading, but the bytes already read may still decode to many messages. */
-private void queueInput(Object message) {
-pipelinedInput.add(message);
-channel.config().setAutoRead(false);
-listener.budget.addUsage(estimateBytes(message));
-if (listener.budget.isExhausted()) {
-discardQueuedInput();
-channel.close();
-}
-}
+  /** Stops reading, but the bytes already read may still decode to many messages. */
+  private void queueInput(Object message) {
+    pipelinedInput.add(message);
+    channel.config().setAutoRead(false);
+    listener.budget.addUsage(estimateBytes(message));
+    if (listener.budget.isExhausted()) {
+      inputDiscarded = true;
+      discardQueuedInput();
+      requireNonNull(exchange).disableKeepAlive();
+    }
+  }
 
-private Object takeQueuedInput() {
-Object message = pipelinedInput.remove();
-listener.budget.addUsage(-estimateBytes(message));
-return message;
-}
+  private Object takeQueuedInput() {
+    Object message = pipelinedInput.remove();
+    listener.budget.addUsage(-estimateBytes(message));
+    return message;
+  }
 
-private void discardQueuedInput() {
-while (!pipelinedInput.isEmpty()) {
-ReferenceCountUtil.release(takeQueuedInput());
-}
-}
+  private void discardQueuedInput() {
+    while (!pipelinedInput.isEmpty()) {
+      ReferenceCountUtil.release(takeQueuedInput());
+    }
+  }
 
-private static int estimateBytes(Object message) {
-return MESSAGE_OVERHEAD_BYTES + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
-}
+  private static int estimateBytes(Object message) {
+    return MESSAGE_OVERHEAD_BYTES
+        + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+  }
 
   private void processInput(Object message) {
     try {
@@ -137,13 +142,14 @@ return MESSAGE_OVERHEAD_BYTES + (message instanceof HttpContent content ? conten
     if (request.decoderResult().isFailure()) {
       throw RequestDecoder.translateFailure(request.decoderResult().cause());
     }
-    long contentLength = HttpUtil.isTransferEncodingChunked(request) ? -1 : HttpUtil.getContentLength(request, 0L);
-if (contentLength != 0) {
-exchange.getAuthorization(); // A client without a valid token gets no buffer.
-}
-if (contentLength >= 0) {
-exchange.body.expectLength(contentLength);
-}
+    long contentLength =
+        HttpUtil.isTransferEncodingChunked(request) ? -1 : HttpUtil.getContentLength(request, 0L);
+    if (contentLength != 0) {
+      exchange.getAuthorization(); // A client without a valid token gets no buffer.
+    }
+    if (contentLength >= 0) {
+      exchange.body.expectLength(contentLength);
+    }
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -201,8 +207,9 @@ exchange.body.expectLength(contentLength);
     exchange = null;
     if (keepAlive) {
       transitionTo(State.IDLE, listener.idleTimeoutNanos);
-    } else if (state == State.CLOSING) {
+    } else if (state == State.CLOSING || inputDiscarded) {
       transitionTo(State.CLOSING, LINGER_NANOS);
+      channel.config().setAutoRead(true);
     } else {
       state = State.CLOSING;
       channel.close();
