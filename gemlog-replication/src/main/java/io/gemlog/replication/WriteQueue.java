@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.Metric;
@@ -147,8 +148,10 @@ final class WriteQueue {
             && hasPredecessorApplied(clientId, write);
     Change change = applied ? write.operation().toChange(name, state, clockMillis) : Change.NONE;
     if (change instanceof LogChange logChange) {
+      LogProperties previous = state.properties();
       state = logChange.applyTo(state);
-      int propertiesBytes = state.properties().estimateBytes();
+      int propertiesBytes =
+          state.properties().equals(previous) ? 0 : state.properties().estimateBytes();
       if (propertiesBytes > Limits.MAX_PROPERTIES_BYTES) {
         String message =
             "log properties bytes="

@@ -125,6 +125,20 @@ class FailureDetectionTest {
   }
 
   @Test
+  void removesNobodyWhenAllServersPauseDuringAReadConfirmation() {
+    backup.getMachine().getProcess().pause();
+    var read = client.getLastEntryNumber("doc");
+    simulation.runFor(ofMillis(5));
+    cluster.getServers().forEach(server -> server.getMachine().getProcess().pause());
+    simulation.runFor(ofSeconds(8));
+    cluster.getServers().forEach(server -> server.getMachine().getProcess().resume());
+
+    assertThat(simulation.awaitResult(read, ofSeconds(5))).isEqualTo(lastEntryNumber);
+    appendFor(ofSeconds(2));
+    assertThat(getShard().version()).isEqualTo(initialVersion);
+  }
+
+  @Test
   void stopsReadmittingServerThatKeepsPausing() {
     int delayedRoundCount = 0;
     for (int round = 0; round < 20; round++) {

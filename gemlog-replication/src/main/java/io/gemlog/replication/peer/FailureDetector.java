@@ -62,7 +62,7 @@ public final class FailureDetector {
     boolean heartbeatDue = ++tickCount % TICKS_PER_HEARTBEAT == 0;
     for (Peer peer : peers.getWatchedPeers()) {
       PeerHealth health = peer.getHealth();
-      health.discountPause(pauseNanos, nowNanos);
+      peer.discountPause(pauseNanos, nowNanos);
       // Probing on every tick keeps a few lost datagrams from looking like a failure.
       boolean overdue = health.getSilenceNanos(nowNanos) > (TICKS_PER_HEARTBEAT + 1) * tickNanos;
       boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;

@@ -144,6 +144,12 @@ public final class Peer {
     maintainLinks(nowNanos);
   }
 
+  /** Discounts time during which this server was itself paused. */
+  void discountPause(long pauseNanos, long nowNanos) {
+    health.discountPause(pauseNanos, nowNanos);
+    watchedNanos = Math.min(nowNanos, Math.max(requestNanos, watchedNanos) + pauseNanos);
+  }
+
   /** Recomputes the status, and returns whether it changed. */
   boolean updateStatus(long nowNanos, ReplicationSettings settings) {
     PeerStatus previous = status;
