@@ -95,6 +95,7 @@ record Report(History history, Instant startTime, List<Violation> violations) {
 
   /**
    * Prints each period in which writes stalled, for comparison with the times of outside faults.
+   * HTTP writes are omitted, since one also stalls when its own server fails.
    */
   private void printStalls(PrintWriter output) {
     output.printf("%n%-24s %8s %8s %8s %8s%n", "STALL", "MILLIS", "WRITES", "UNKNOWN", "REJECTED");
@@ -102,7 +103,7 @@ record Report(History history, Instant startTime, List<Violation> violations) {
     long endNanos = 0;
     for (Operation write :
         history.operations().stream()
-            .filter(operation -> operation.isWrite() && isStalled(operation))
+            .filter(operation -> operation.isWrite() && !operation.isHttp() && isStalled(operation))
             .sorted(Comparator.comparingLong(Operation::startNanos))
             .toList()) {
       if (write.startNanos() > endNanos) {

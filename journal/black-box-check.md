@@ -1,0 +1,43 @@
+# The black-box check
+
+## Problem
+
+The simulator and the model come from the authors of the protocol, and replace the sockets, disks and processes. Nothing had tested the promises as a user reads them, on real processes, and nothing had tested `fsync`. This check was written from the requirements, the user documents and the client's public API alone.
+
+## Design
+
+**Deciding linearizability.** A general checker searches over interleavings, which grows exponentially with concurrent and unknown outcomes, and a run has tens of thousands of unknown ones. It was not tried. With a unique value in each entry, the entry numbers are the order, and an unknown append is decided as soon as anybody reads it. What remains is that two counters, the first and the last entry number, never fall in real time: a sort and one pass.
+
+**Trims hide evidence.** An unknown append can be trimmed before anybody sees it, and a lost prefix looks like a trim. So each first entry number must be explained by a trim or a delete that had started, and the numbers that nobody saw must not outnumber the unknown entries. An unknown delete explains any later first entry number, which weakens the check on the quarter of the logs that are deleted. Half of the logs are never trimmed.
+
+**Hitting writes in flight.** The history is in memory, so the users pause between actions, and a fault could find a shard idle. They stop pausing 150 ms before each fault. A run in which a fault finds no write is inconclusive, not passed.
+
+**Wiping is only legal from the right state.** If a busy machine has just shrunk a configuration to the victims, wiping them is outside P1. The injector reads the configurations after the kill, keeps the disks in that case, and says so.
+
+**Faults from outside** have no exact time. Instead of a file of fault times, the report lists the periods in which writes stalled. Each injected fault had to appear there.
+
+## Findings
+
+| Finding | Verdict |
+|---|---|
+| The first run with HTTP users failed with 18 violations: an acknowledged entry seemed to be at two numbers. All were producer retries without `If-Match`, whose 204 carries the log's current end in `Stream-Next-Offset`. The documents said "the position after the entries written". | No entry was lost or doubled. The documents now state the answer. The checker records it as a duplicate, whose entry must be in the final read, once, at or below that offset. Conditional duplicates are still checked for their exact number. |
+| A server's HTTP port is its port plus 1. A controller on that port keeps the server from starting. | An error in the test's setup. |
+| A first plan of power losses and partitions ran against no load, because the client machine lacked the build. | Discarded. |
+
+## Can it fail?
+
+Each promise has a violating history in `HistoryCheckerTest`. For the power loss itself, the servers ran once with `fsync` and `fdatasync` replaced by functions that do nothing (`LD_PRELOAD`), and then all lost power. The expected result was lost entries. Instead each server found a checkpoint with a wrong checksum and started as a new disk, all 200 shards were blocked, and the check failed with 176 unreadable logs. So the power loss does drop unsynced writes, and the servers gave no wrong answer even then. It does not show that a single missing sync would be caught.
+
+## Runs
+
+Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines are those in [the manual](../docs/verification.md#results), which has the latest runs.
+
+| Commit | Where | Faults | Operations | Writes hit per fault | Result |
+|---|---|---|---|---|---|
+| Before the first commit, on `bfbbec0` | Local | 17, each once | 659,443 | 36 to 127 in flight | Passed |
+| `09c708c`, before a rebase | Local | Drains and overlapping faults, 16 in all | 1,192,825 | 45 to 108 in flight | Passed |
+| `683be03` | Separate machines | 4 power losses, 5 partitions | 514,542 | 78 to 484 stalled | Passed |
+| `683be03` | Separate machines, disks capped at 400 IOPS | 4 power losses of the whole cluster: one during recovery, one just after two single ones | 111,341 | 167 to 805 stalled | Passed |
+| First with HTTP users | Local | 20, each once | 780,881 | 31 to 119 in flight | Failed, see above |
+| `1423e51`, before a rebase | Local | 20, each once | 728,240 | 23 to 124 in flight | Passed |
+| `1423e51` | Separate machines, with HTTP users | 4 power losses, 5 partitions | 437,120 | 68 to 985 stalled | Passed |
