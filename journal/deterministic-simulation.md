@@ -29,7 +29,7 @@ Each was applied to a copy of the source and run on seeds 0 to 79.
 | Executing a retry again | 59 | `EXACTLY_ONCE` 38, `OUTCOME_HONESTY` 16, `P2_DENSITY` 5 |
 | Resuming a subscription one entry late | 60 | `P4_SUBSCRIPTION_ORDER` 59, `CONVERGENCE` 1 |
 
-The trusted empty disk went unnoticed at first, probably because the floor and the comparison of two tails mask it. It was caught after adding a fault that empties several disks while their group is without power. That bug and the skipped confirmation are the weakest detections.
+The trusted empty disk went unnoticed at first, probably because the floor and the comparison of two tails mask it. It was caught after adding a fault that empties several disks while their group is without power. That bug and the skipped confirmation were the weakest detections, because each needs three independent faults to coincide. Two faults now build those situations on purpose: a primary cut off together with a polling reader, and empty disks that return before the intact one. On seeds 0 to 79 the skipped confirmation then failed 16 seeds instead of 2, and the trusted disk 12 instead of 2, all by `P4_LINEARIZABILITY`.
 
 ## Bugs found in the product
 
@@ -41,6 +41,28 @@ The trusted empty disk went unnoticed at first, probably because the floor and t
 | A sealed shard stayed at two members | 4 of 1,000 | A learner's transfer was aimed at a snapshot beyond the sealed end. Every source refused it, and the learner resumed it for ever. |
 | A shard stayed at one member, and the status named no command | 4 of 3,000 | Bits were flipped in the runs of a server that ended as the sole member. It refuses the learners' fetches, and repair reads only from members. |
 | An append to a healthy cluster had an unknown outcome | 1 of 3,000 | The shard's horizon was 200 s ahead of the clocks. During a handoff the client resent the write before the old primary's refusal arrived, and so could not restamp it after `EXPIRED`. |
+
+The last three are fixed; [Recovery points](recovery-points.md) covers the first two. For the third, the client remembers which connection still owes an answer to an abandoned attempt, and keeps retrying an expired write until that answer removes the doubt.
+
+Adding operator commands and aimed faults found these:
+
+| Symptom | Share of seeds | Cause |
+|---|---|---|
+| After all controllers lost their disks, the status advised only `bootstrap` | 47 of 500 | An empty controller cannot tell a new cluster from a lost one. The message now names both commands. |
+| The status said "no reply" for controllers that had named `force-recovery` | 3 of 500 | The administration client recorded a failure for every node that a quicker answer had made unnecessary. |
+| A pipelined conditional append took effect although its predecessor was rejected | 2 of 20,000 | The predecessor timed out before the client's first view, so it had no request id, and id 0 means "no predecessor". The successor landed after another client's entry. |
+
+## Fuzzing behind the checksums
+
+Flipped bits only ever test the checksums. Rewriting each format's checksums in the test would have duplicated every format. Instead the fuzzer adds a CRC32C codeword, which changes 5 to 7 bytes and no enclosing checksum. It cannot change one field alone, so most mutations fail early in a parser.
+
+| Input | Before | Now |
+|---|---|---|
+| A batch header with a negative length | `NegativeArraySizeException` | The log ends there |
+| A stored change that does not parse, or contradicts its key | The node stopped at every read of it | The query is refused; a chunk whose keys do not parse is repaired |
+| An unknown record type in `raft.log` | An unchecked exception | A refusal to start that names the file |
+
+After the fixes, 10,000 mutations of each of five kinds of storage file and 5,000 of `raft.log` passed.
 
 ## Wrong guesses in the simulator
 

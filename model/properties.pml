@@ -56,12 +56,15 @@ inline check_visible_records() {
   skip
 }
 
+/* A sealed shard ends at a tail that the last primary wrote, or else at the commit point. */
+#define SEALED_END(s) (logs[s].epochs[logs[s].durable] == CURRENT.epoch -> logs[s].durable : logs[s].commit)
+
 /* A sealed replica stores every record that P1 covers, but may not know that it committed. */
 inline check_sealed_replica(s) {
   for (i : 1 .. RECORDS) {
-    p1_holds = guarantors[i] == 0 || (HOLDS(s, i) && (HAS(SEALED_EXCLUSION) || i <= logs[s].commit));
+    p1_holds = guarantors[i] == 0 || (HOLDS(s, i) && (HAS(SEALED_EXCLUSION) || i <= SEALED_END(s)));
     assert(p1_holds);
-    p2_holds = i > logs[s].commit || HOLDS(s, i);
+    p2_holds = i > SEALED_END(s) || i > visible_tail || HOLDS(s, i);
     assert(p2_holds)
   }
   skip

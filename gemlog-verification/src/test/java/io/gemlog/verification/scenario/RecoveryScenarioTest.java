@@ -1,0 +1,205 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.storage.StorageSettings;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Bugs in floors, salvage and repair that the model and the simulation found. */
+final class RecoveryScenarioTest extends ShardScenario {
+  private final List<String> entries = new ArrayList<>(List.of("a"));
+
+  RecoveryScenarioTest() {
+    super(
+        /* serverCount= */ 4,
+        SERVER_SETTINGS
+            .with(StorageSettings.MEMTABLE_SIZE, "32KiB")
+            .with(StorageSettings.SCRUB_INTERVAL, "2s")
+            .with(ReplicationSettings.TRANSFER_PAGE_SIZE, "1KiB"));
+  }
+
+  @Test
+  void undecidedSoleProposalCapsAcknowledgmentsByPosition() {
+    storeUncommitted(List.of("divergent"), backup2);
+    var records = messages.select(Replicate.class).from(backup2).drop();
+    failOver(backup2);
+    waitUntil(records::wasSent);
+    long divergentSequence = records.getSent().getFirst().record().sequence();
+    messages.select(Propose.class).drop();
+    var proposals = selectProposals(backup1);
+    cutLinks(backup1, List.of(backup2));
+    waitUntil(proposals::wasSent);
+    assertThat(proposals.getSent().getLast().proposals().getFirst().durablePosition().sequence())
+        .isEqualTo(divergentSequence);
+
+    var acknowledgments = messages.select(Acknowledge.class).from(backup1);
+    records.stopDropping();
+    network.healAllLinks();
+    waitUntil(() -> wasLogged("Truncating a divergent suffix"));
+    runFor(ofSeconds(1));
+
+    assertThat(acknowledgments.getSent())
+        .isNotEmpty()
+        .allMatch(sent -> sent.durableSequence() < divergentSequence);
+  }
+
+  @Test
+  void lastMemberOfTwoReopensWithEveryEntry() {
+    messages.select(Report.class).where(report -> !report.settledShards().isEmpty()).drop();
+    removeBackup2();
+    append("n");
+    wipe(primary);
+    powerOff(backup1);
+    restart(primary, backup1);
+
+    salvageAsAdvised();
+
+    append("o");
+    assertEveryReplicaHolds("a", "n", "o");
+  }
+
+  @Test
+  void sealedEndSurvivesARestartThatLosesTheCommitPoint() {
+    append("n");
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    append("lost");
+    messages.select(FetchChanges.class).drop();
+    wipe(primary);
+    restart(primary, backup1);
+    salvageAsAdvised();
+    assertEntries("a", "n");
+
+    powerOff(backup1);
+    restart(backup1);
+
+    assertEntries("a", "n");
+    assertEveryReplicaHolds("a", "n");
+  }
+
+  @Test
+  void sealedShardLeavesOutAPartialTransfer() {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    appendLargeEntries(10);
+    var pages = messages.select(ChangesResult.class).to(backup1);
+    restart(backup1);
+    waitUntil(() -> pages.getSent().size() >= 3);
+    wipe(primary);
+    restart(primary);
+
+    salvageAsAdvised();
+
+    assertEntries("a");
+    assertEveryReplicaHolds("a");
+    assertThat(wasLogged("Handing the sealed shard")).isTrue();
+    assertThat(wasLogged("which holds changes that")).isTrue();
+  }
+
+  @Test
+  void replicaThatMissedTheSalvageExtendsTheSealedShard() {
+    removeBackup2();
+    appendLargeEntries(2);
+    append("makes the commit point durable");
+    powerOff(backup1);
+    waitForMembers(primary);
+    append("lost");
+    wipe(primary);
+    restart(primary, backup2);
+    salvageAsAdvised();
+    assertEntries("a");
+
+    restart(backup1);
+    salvageAsAdvised();
+
+    assertEveryReplicaHolds(entries.toArray(String[]::new));
+  }
+
+  @Test
+  void soleMemberRepairsFromARetiredReplicaAndIsReportedUntilThen() {
+    appendLargeEntries(80);
+    runFor(ofSeconds(1));
+    messages.select(ChangesResult.class).from(primary).drop();
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    cluster.getAdmin().drain(backup1.getId());
+    waitUntil(() -> !getConfiguration().involvesServer(backup1.getId()));
+    String run =
+        primary.getDisk().listFiles().stream()
+            .filter(name -> name.startsWith("run-"))
+            .findFirst()
+            .orElseThrow();
+    primary.getDisk().flipBit(run, /* bitIndex= */ 1_000);
+
+    assertThat(waitForBlockedShard().command()).endsWith("declare-lost " + primary);
+
+    restart(backup1);
+    waitUntil(() -> wasLogged("The source of the repair, {}, is not a member"));
+    assertEntries(entries.toArray(String[]::new));
+    runFor(ofSeconds(5));
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).blockedShards()).isEmpty();
+  }
+
+  /**
+   * Outside the fault model: two disks are declared lost, and the third is rolled back unnoticed.
+   */
+  @Test
+  void replicaOfAnAbandonedHistoryStartsOver() {
+    var reports = messages.select(Report.class).from(primary).drop();
+    Snapshot oldDisk = primary.getDisk().takeSnapshot();
+    append("abandoned-2");
+    append("abandoned-3");
+    append("abandoned-4");
+    powerOff(primary, backup1, backup2);
+    primary.getDisk().restoreSnapshot(oldDisk);
+    reports.stopDropping();
+    runFor(ofSeconds(5));
+    for (ClusterNode backup : List.of(backup1, backup2)) {
+      awaitResult(cluster.getAdmin().declareLost(backup.getId()));
+    }
+    restart(primary);
+    List.of("n", "o", "p").forEach(this::append);
+
+    restart(backup1, backup2);
+
+    assertEveryReplicaHolds("a", "n", "o", "p");
+    assertThat(wasLogged("which holds changes that")).isTrue();
+  }
+
+  private BlockedShard waitForBlockedShard() {
+    waitUntil(() -> !getBlockedShards().isEmpty());
+    return getBlockedShards().getFirst();
+  }
+
+  private List<BlockedShard> getBlockedShards() {
+    runFor(ofMillis(500));
+    return awaitResult(cluster.getAdmin().getStatus()).blockedShards();
+  }
+
+  private void salvageAsAdvised() {
+    runFor(ofSeconds(1));
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
+    awaitResult(cluster.getAdmin().salvage(0));
+  }
+
+  private void appendLargeEntries(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      entries.add(entries.size() + ".".repeat(1_000));
+      append(entries.getLast());
+    }
+  }
+}
