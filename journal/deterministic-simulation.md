@@ -51,6 +51,8 @@ Adding operator commands and aimed faults found these:
 | After all controllers lost their disks, the status advised only `bootstrap` | 47 of 500 | An empty controller cannot tell a new cluster from a lost one. The message now names both commands. |
 | The status said "no reply" for controllers that had named `force-recovery` | 3 of 500 | The administration client recorded a failure for every node that a quicker answer had made unnecessary. |
 | A pipelined conditional append took effect although its predecessor was rejected | 2 of 20,000 | The predecessor timed out before the client's first view, so it had no request id, and id 0 means "no predecessor". The successor landed after another client's entry. |
+| A forced recovery adopted a view without shards | 1 of 100,000 | Without a leader the servers reconnect every 3 s, and the single request for their views fell into that gap. The surviving controller's older log won. The request is now repeated for 2 s. |
+| Members of a sealed shard differed, or could not read entries that a log's state named | 9 of 100,000 | See [Recovery points](recovery-points.md). |
 
 ## Fuzzing behind the checksums
 
@@ -71,6 +73,7 @@ After the fixes, 10,000 mutations of each of five kinds of storage file and 5,00
 - A full disk was expected to surface as a failed write. The storage stops earlier, at its reserve.
 - Only a shard without any intact member was expected to need an operator. The design also stops a pair with one lost disk and no settled report. Permitting the command there, but no loss, exposed the salvage bug above.
 - Subscriptions had 60 s to catch up, but one with a buffer of about 100 bytes gets one or two entries per round trip. The check now fails after 60 s without progress.
+- The forced-recovery step first waited for full convergence under load. In 1 of 100,000 seeds the writes outran a transfer with tiny pages for ten minutes. No promise covers that, so the step now waits only for the controllers, and convergence is still required after the load ends.
 - The supervisor first replaced any corrupt disk whose node had stopped, which could hide a crash loop. It now only restarts the node.
 
 ## Speed

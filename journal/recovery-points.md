@@ -8,7 +8,7 @@ Four bugs had one cause: after a cold recovery or a salvage, only the chosen rep
 |---|---|
 | A sealed primary took its end from its commit point, which a restart or a takeover moves back. Readers saw entries vanish. | Reading the model's assumptions against the code |
 | A learner resumed for ever a transfer that was aimed beyond the sealed end. | 4 of 1,000 seeds |
-| A replica that was salvaged in the middle of a transfer showed changes that its copies lacked. | Reasoning about the second; 4 of 500 seeds now reach it |
+| A replica that was salvaged in the middle of a transfer showed changes that its copies lacked. | Reasoning about the second |
 | After an unnoticed rollback with all other disks lost, a returning replica kept its own committed records under numbers that had been reused. | The model |
 
 ## Options
@@ -22,11 +22,15 @@ Four bugs had one cause: after a cold recovery or a salvage, only the chosen rep
 
 A replica that sleeps through two recoveries is compared only with the second. That matters only after an unnoticed rollback, which is outside the fault model.
 
-For the replica that is salvaged during a transfer, three designs were considered and one was built.
+## What a sealed shard contains
 
-- Ranking it below complete replicas could prefer an empty one.
-- Declaring the partial transfer complete makes one position stand for two different states.
-- Chosen: it serves nothing, supplies copies up to its commit point, and hands off. The new primary removes it, and it starts over.
+The first design let a replica that was salvaged during a transfer serve nothing, supply copies up to its commit point, and hand off. Targets below the sealed tail kept their data. It passed 20,000 seeds, and then failed 9 of 100,000 once the simulation compared the members of sealed shards and demanded monotonic reads.
+
+The wrong assumption was that a commit position identifies a state. A transfer omits changes that a *later* trim has made obsolete, and relies on that trim to follow. In a sealed shard it never does. Two replicas at one position then differed by whole logs, and a log's state could name entries that nobody stored.
+
+The second design is shorter. The chosen replica, as it is, defines the shard: it moves to a position that no record has, and a target that is not at that position copies from scratch. The hand-off and its special cases are gone. Applying a trim now also skips entries that the replica never received.
+
+The cost is a whole copy for each target, and that a target drops data while the shard has one member. So targets drop one at a time, and only while the primary is healthy.
 
 Dropping every replica beyond the sealed end was the first plan. A replica that has *committed* beyond it may hold the only copy of acknowledged entries, so it stays out and the status asks for another salvage. For the same reason a salvage is refused while a member with a trusted disk is silent.
 

@@ -32,7 +32,10 @@ final class GroupFormation {
   /** A forced recovery starts only after this long without a leader. */
   private static final long MIN_LEADERLESS_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long VIEW_COLLECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long VIEW_COLLECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Without a leader the servers keep reconnecting, so a single request may reach none. */
+  private static final long VIEW_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** A generation is its first view index: a multiple of this, which no earlier index reaches. */
   private static final long GENERATION_STEP = 1L << 32;
@@ -93,16 +96,23 @@ final class GroupFormation {
                 && isCoordinator(group.getAnsweringControllers()));
     if (responsible && collectedView == null) {
       collectedView = new ClusterView();
-      serverBroadcast.accept(new FetchView(0, false));
+      requestViews();
       loop.schedule(VIEW_COLLECTION_NANOS, () -> formNextGeneration(rolledBack));
     }
     return AdminResult.ofRetry(
         responsible ? "collecting the servers' views" : group.describeRole());
   }
 
-  /** Takes a whole view that a server sent. */
+  private void requestViews() {
+    if (collectedView != null) {
+      serverBroadcast.accept(new FetchView(collectedView.getIndex(), false));
+      loop.schedule(VIEW_REQUEST_INTERVAL_NANOS, this::requestViews);
+    }
+  }
+
+  /** Takes the part of its view that a server sent. */
   void handleView(ClusterDelta view) {
-    if (collectedView != null && view.afterIndex() == 0) {
+    if (collectedView != null) {
       collectedView.applyDelta(view);
     }
   }

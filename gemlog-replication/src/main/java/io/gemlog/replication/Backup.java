@@ -35,10 +35,7 @@ final class Backup implements ReplicaRole {
 
   @Override
   public void onMessage(Peer sender, ShardMessage message) {
-    // By acknowledging nothing, it has the primary remove it.
-    if (!(replica.getConfiguration().isSealed() && replica.hasExcludedChanges())) {
-      follower.onMessage(sender, message);
-    }
+    follower.onMessage(sender, message);
   }
 
   @Override

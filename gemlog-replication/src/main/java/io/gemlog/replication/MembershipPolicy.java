@@ -54,8 +54,6 @@ final class MembershipPolicy {
     }
     if (replicaSet.hasLearners()) {
       addLearners();
-    } else if (replica.getConfiguration().isSealed() && replica.hasExcludedChanges()) {
-      handOffToCopy();
     } else {
       moveToTargets();
     }
@@ -115,16 +113,6 @@ final class MembershipPolicy {
     }
   }
 
-  /** A replica that was salvaged during a transfer cannot serve, but a copy of it can. */
-  private void handOffToCopy() {
-    if (!replicaSet.getBackups().isEmpty()) {
-      LOGGER.debug("Handing the sealed shard={} to a copy", replica.getShard());
-      replica.propose(
-          replica.getConfiguration().members().reversed(),
-          "the primary holds changes beyond the sealed end");
-    }
-  }
-
   private void moveToTargets() {
     ShardConfiguration configuration = replica.getConfiguration();
     List<Integer> targets = configuration.targets();
@@ -139,10 +127,8 @@ final class MembershipPolicy {
     long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
     if (retained.size() < configuration.members().size() && configuration.getLearners().isEmpty()) {
       replica.propose(retained, "every target is a member");
-    } else if (!preferred
-        && successor != null
-        && replicaSet.getBackups().stream().allMatch(OutboundStream::hasAcknowledged)
-        && stableNanos >= getHandoffDelayNanos()) {
+    } else if (!preferred && successor != null && stableNanos >= getHandoffDelayNanos()) {
+
       List<Member> members =
           Stream.concat(
                   Stream.of(successor), selectMembers(member -> !member.equals(successor)).stream())

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
@@ -12,17 +13,25 @@ import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.runtime.Connection;
 import io.gemlog.storage.ShardStorage;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The member that orders a shard's writes, commits them and answers its reads, for one epoch. */
 public final class Primary implements ReplicaRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
+
   /**
    * After a cold recovery, the other restarted members get this long to join before writes resume.
    */
@@ -53,7 +62,7 @@ public final class Primary implements ReplicaRole {
     this.soleWritesAllowedNanos =
         afterColdRecovery ? context.loop().getNanoTime() + REJOIN_WAIT_NANOS : 0;
     if (isSealed()) {
-      this.epochStartSequence = replica.getConfiguration().recovery().tail().sequence();
+      this.epochStartSequence = sealStorage(replica.getConfiguration().recovery());
     } else {
       this.epochStartSequence = storage.getLastSequence() + 1;
       storage.appendRecord(new ShardRecord(epoch, epochStartSequence, null, Change.NONE));
@@ -156,6 +165,22 @@ public final class Primary implements ReplicaRole {
     return count;
   }
 
+  /**
+   * Moves the commit point to the sealed position, with the logs as they are, and returns its
+   * sequence.
+   */
+  private long sealStorage(RecoveryPoint recovery) {
+    Position position = recovery.getSealedPosition();
+    if (storage.getCommitSequence() < position.sequence()) {
+      if (storage.getTransfer() != null) {
+        LOGGER.debug("Sealing shard={} in the middle of a transfer", replica.getShard());
+      }
+      storage.beginTransfer(new ShardSnapshot(position, storage.getSessions().encode()));
+      storage.addTransferPage(new ChangePage(List.of(), /* last= */ true));
+    }
+    return position.sequence();
+  }
+
   private boolean isSealed() {
     return replica.getConfiguration().isSealed();
   }
@@ -173,9 +198,7 @@ public final class Primary implements ReplicaRole {
   }
 
   private void advanceCommit() {
-    if (isSealed() && replica.hasExcludedChanges()) {
-      return;
-    }
+
     long target =
         isSealed()
             ? Math.min(storage.getDurableSequence(), storage.getCommitSequence())

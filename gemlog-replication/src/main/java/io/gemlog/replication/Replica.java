@@ -76,20 +76,34 @@ final class Replica {
 
   /** Returns the durable tail, which in a sealed shard includes no uncommitted record. */
   Position getDurablePosition() {
+    if (isSealing()) {
+      return configuration.recovery().tail();
+    }
     return configuration.isSealed() || storage.getDurableSequence() < storage.getCommitSequence()
         ? getCommitPosition()
         : storage.getPosition(storage.getDurableSequence());
   }
 
-  /**
-   * Returns whether the storage shows committed changes that the latest recovery left out. Such a
-   * replica must not answer reads or join a stream, since it would differ from the others.
-   */
-  boolean hasExcludedChanges() {
+  /** Returns whether this primary has reached the sealed position, but not yet durably. */
+  private boolean isSealing() {
+    return configuration.isSealed()
+        && configuration.getPrimary().equals(context.self())
+        && storage.getDurableSequence() < storage.getCommitSequence();
+  }
+
+  /** Returns whether catching up would make this replica equal to the members. */
+  private boolean canCatchUp() {
     ShardStorage.Transfer transfer = storage.getTransfer();
     return configuration
         .recovery()
-        .excludesPosition(transfer == null ? getCommitPosition() : transfer.snapshot().position());
+        .admitsPosition(transfer == null ? getCommitPosition() : transfer.snapshot().position());
+  }
+
+  /**
+   * Returns whether others may copy from this replica: not if the shard has abandoned its history.
+   */
+  boolean isValidSource() {
+    return configuration.isSealed() ? !isSealing() : !(role instanceof Retired) || canCatchUp();
   }
 
   /** Returns whether a salvage could extend the sealed shard from this replica. */
@@ -98,11 +112,21 @@ final class Replica {
         && configuration.recovery().excludesPosition(getCommitPosition());
   }
 
-  /** Returns whether this target can join only after dropping its storage. */
+  /** Returns whether this target must drop its storage now, in order to join. */
   boolean needsReset() {
-    return role instanceof Retired
-        && configuration.targets().contains(context.self().serverId())
-        && !extendsSealedShard();
+    int serverId = context.self().serverId();
+    if (!(role instanceof Retired)
+        || !configuration.targets().contains(serverId)
+        || extendsSealedShard()
+        || context.peers().getStatus(configuration.getPrimary()) != PeerStatus.HEALTHY) {
+      return false;
+    }
+    // One running learner at a time, so that a sole member is not left as the only copy.
+    return configuration.members().size() > 1
+        || configuration.getLearners().stream()
+            .takeWhile(learnerId -> learnerId != serverId)
+            .map(context.peers()::findLatestPeer)
+            .noneMatch(peer -> peer != null && peer.getStatus() == PeerStatus.HEALTHY);
   }
 
   /** Returns what this replica needs from an operator, or null. */
@@ -113,7 +137,9 @@ final class Replica {
           getShard(),
           "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
               .formatted(
-                  server, storage.getCommitSequence(), configuration.recovery().tail().sequence()),
+                  server,
+                  RecoveryPoint.getRecordSequence(getCommitPosition()),
+                  configuration.recovery().tail().sequence()),
           "gemlog admin salvage " + getShard());
     }
     if (configuration.members().contains(context.self()) && damageRepair.isStalled()) {
@@ -197,7 +223,7 @@ final class Replica {
     Member self = context.self();
     Member member = configuration.findMember(self.serverId());
     if (member == null) {
-      return configuration.targets().contains(self.serverId()) && !hasExcludedChanges()
+      return configuration.targets().contains(self.serverId()) && canCatchUp()
           ? Learner.class
           : Retired.class;
     }

@@ -260,7 +260,7 @@ public final class Replicator {
       dropReplica(replica);
     } else if (replica.needsReset()) {
       LOGGER.warn(
-          "Dropping shard={}, which holds changes that {} left out",
+          "Dropping shard={}, which cannot catch up after {}",
           shard,
           replica.getConfiguration().recovery());
       dropReplica(replica);
@@ -277,14 +277,8 @@ public final class Replicator {
     storage.dropShard(replica.getShard());
   }
 
-  /** Returns the storage of {@code replica}, unless the shard has continued on another history. */
   private static @Nullable ShardStorage findSource(@Nullable Replica replica) {
-    boolean diverged =
-        replica != null
-            && replica.getRole() instanceof Retired
-            && !replica.getConfiguration().isSealed()
-            && replica.hasExcludedChanges();
-    return replica == null || diverged ? null : replica.getStorage();
+    return replica != null && replica.isValidSource() ? replica.getStorage() : null;
   }
 
   private void onShardMessage(Peer sender, ShardMessage message) {

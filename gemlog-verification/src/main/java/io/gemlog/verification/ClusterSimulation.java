@@ -118,7 +118,7 @@ public final class ClusterSimulation {
       }
     }
     operator.forceRecovery();
-    operator.waitForConvergence();
+    operator.waitForControllers();
   }
 
   private void markSealedLogs() {

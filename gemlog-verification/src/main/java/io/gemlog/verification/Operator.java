@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,15 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
 
   /** Runs until every shard has three running members and every controller votes. */
   void waitForConvergence() {
+    waitForStatus(this::isConverged);
+  }
+
+  /** Runs until every controller votes. Replicas need not catch up while the workload runs. */
+  void waitForControllers() {
+    waitForStatus(this::areNodesActive);
+  }
+
+  private void waitForStatus(Predicate<ClusterStatus> condition) {
     long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     long repairDeadlineNanos = simulation.getNowNanos() + REPAIR_TIMEOUT.toNanos();
     String obstacle = "";
@@ -42,7 +52,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
       simulation.runFor(POLL_INTERVAL);
       try {
         ClusterStatus status = awaitResult(cluster.getAdmin().getStatus());
-        if (isConverged(status)) {
+        if (condition.test(status)) {
           return;
         }
         obstacle =
@@ -71,7 +81,11 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   private boolean isConverged(ClusterStatus status) {
     return status.isAtFullStrength()
         && cluster.getUnconvergedShards().isEmpty()
-        && cluster.getNodes().stream().allMatch(node -> node.getMachine().isRunning())
+        && areNodesActive(status);
+  }
+
+  private boolean areNodesActive(ClusterStatus status) {
+    return cluster.getNodes().stream().allMatch(node -> node.getMachine().isRunning())
         && status.servers().stream()
             .allMatch(server -> server.live() && server.drainState() == DrainState.ACTIVE)
         && status.controllers().size() == cluster.getControllers().size()

@@ -61,7 +61,9 @@ record ReplicaAudit(Simulation simulation, SimulatedCluster cluster, List<LogHis
       if (shard.findMember(server.getId()) != null) {
         ShardStorage replica = storage.openShard(shard.shard());
         long endSequence =
-            shard.isSealed() ? shard.recovery().tail().sequence() : replica.getLastSequence();
+            shard.isSealed()
+                ? shard.recovery().getSealedPosition().sequence()
+                : replica.getLastSequence();
         P1_DURABILITY.check(
             endSequence <= replica.getLastSequence(), "%s ends before %s", server, shard);
         while (replica.getCommitSequence() < endSequence) {

@@ -126,10 +126,13 @@ public final class ClusterState {
 
   /** Begins an epoch in which {@code member} continues alone from {@code tail}. */
   void publishRecovery(
-      ShardConfiguration current, Member member, Position tail, boolean sealed, String reason) {
-    long epoch = current.epoch() + 1;
-    publishVersion(
-        current, epoch, List.of(member), tail, new RecoveryPoint(epoch, tail, sealed), reason);
+      ShardConfiguration current,
+      Member member,
+      Position tail,
+      RecoveryPoint recovery,
+      String reason) {
+
+    publishVersion(current, current.epoch() + 1, List.of(member), tail, recovery, reason);
   }
 
   private void publishVersion(

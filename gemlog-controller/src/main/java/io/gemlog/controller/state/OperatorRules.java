@@ -3,6 +3,7 @@ package io.gemlog.controller.state;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -156,12 +157,18 @@ public final class OperatorRules {
             ? longest
             : Collections.max(
                 replicas,
-                Comparator.comparing((ReplicaStatus replica) -> getSealPosition(current, replica))
+                Comparator.comparingLong(
+                        (ReplicaStatus replica) ->
+                            RecoveryPoint.getRecordSequence(getSealPosition(current, replica)))
                     .thenComparing(ReplicaStatus::durablePosition));
     Position floor = reopens ? chosen.durablePosition() : getSealPosition(current, chosen);
+    long epoch = current.epoch() + 1;
+    RecoveryPoint recovery =
+        reopens ? new RecoveryPoint(epoch, floor, false) : RecoveryPoint.createSealed(epoch, floor);
     String outcome =
         "%s from %s at sequence=%d"
-            .formatted(reopens ? "reopened" : "sealed", chosen.server(), floor.sequence());
+            .formatted(
+                reopens ? "reopened" : "sealed", chosen.server(), recovery.tail().sequence());
     if (reopens) {
       LOG.info("Reopening shard={} from {}", current.shard(), chosen);
     } else if (current.isSealed()) {
@@ -169,7 +176,7 @@ public final class OperatorRules {
     } else {
       LOG.info("Sealing shard={} from {}", current.shard(), chosen);
     }
-    state.publishRecovery(current, chosen.server(), floor, !reopens, "salvage: " + outcome);
+    state.publishRecovery(current, chosen.server(), floor, recovery, "salvage: " + outcome);
     return AdminResult.ofDone("shard=" + current.shard() + " is " + outcome);
   }
 

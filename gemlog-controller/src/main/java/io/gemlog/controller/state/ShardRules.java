@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Floor;
 import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
@@ -31,8 +32,12 @@ final class ShardRules {
     if (proposal.coldRecovery()) {
       String refusal = findColdRecoveryRefusal(state, current, proposer, proposal);
       if (refusal == null) {
-        state.publishRecovery(
-            current, proposer, proposal.durablePosition(), current.isSealed(), proposal.reason());
+        Position tail = proposal.durablePosition();
+        RecoveryPoint recovery =
+            current.isSealed()
+                ? current.recovery()
+                : new RecoveryPoint(current.epoch() + 1, tail, false);
+        state.publishRecovery(current, proposer, tail, recovery, proposal.reason());
       } else {
         LOG.debug("Refused the cold recovery of shard={}: {}", current.shard(), refusal);
         state.getShardDetails(current.shard()).refusal = refusal;

@@ -91,7 +91,14 @@ public sealed interface LogChange extends Change {
 
     @Override
     public LogState applyTo(LogState previous) {
-      return state;
+      // A transfer may have omitted entries that only a later Reset trims.
+      long firstStored =
+          previous.lastEntryNumber() < state.lastEntryNumber()
+              ? state.lastEntryNumber() + 1
+              : previous.firstEntryNumber();
+      return firstStored <= state.firstEntryNumber()
+          ? state
+          : new LogState(state.exists(), firstStored, state.lastEntryNumber(), state.properties());
     }
 
     @Override

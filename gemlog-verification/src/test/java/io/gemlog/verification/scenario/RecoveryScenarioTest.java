@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.storage.StorageSettings;
@@ -92,7 +93,7 @@ final class RecoveryScenarioTest extends ShardScenario {
   }
 
   @Test
-  void sealedShardLeavesOutAPartialTransfer() {
+  void shardSealedDuringATransferIsTheSameOnEveryMember() {
     powerOff(backup1, backup2);
     waitForMembers(primary);
     appendLargeEntries(10);
@@ -104,10 +105,10 @@ final class RecoveryScenarioTest extends ShardScenario {
 
     salvageAsAdvised();
 
-    assertEntries("a");
-    assertEveryReplicaHolds("a");
-    assertThat(wasLogged("Handing the sealed shard")).isTrue();
-    assertThat(wasLogged("which holds changes that")).isTrue();
+    int entryCount = awaitResult(client.getLastEntryNumber(LOG)).intValue();
+    assertThat(entryCount).isBetween(2, entries.size() - 1);
+    assertEveryReplicaHolds(entries.subList(0, entryCount).toArray(String[]::new));
+    assertThat(wasLogged("in the middle of a transfer")).isTrue();
   }
 
   @Test
@@ -177,7 +178,24 @@ final class RecoveryScenarioTest extends ShardScenario {
     restart(backup1, backup2);
 
     assertEveryReplicaHolds("a", "n", "o", "p");
-    assertThat(wasLogged("which holds changes that")).isTrue();
+    assertThat(wasLogged("cannot catch up")).isTrue();
+  }
+
+  @Test
+  void forcedRecoveryCollectsTheViewsOfReconnectingServers() {
+    ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+    wipe(controllers);
+    restart(controllers);
+    runFor(ofSeconds(4));
+    var requests = messages.select(FetchView.class).from(controllers[0]).drop();
+    var recovery = cluster.getAdmin().forceRecovery();
+    waitUntil(requests::wasSent);
+    requests.stopDropping();
+    runFor(ofMillis(2_500));
+
+    assertThat(recovery).isCompleted();
+    append("n");
+    assertEveryReplicaHolds("a", "n");
   }
 
   private BlockedShard waitForBlockedShard() {
