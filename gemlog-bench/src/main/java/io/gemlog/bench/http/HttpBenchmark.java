@@ -72,7 +72,11 @@ public final class HttpBenchmark {
     // The subscribers do not reconnect.
     LaunchOptions options =
         new LaunchOptions().putSetting(NodeId.Role.SERVER, "sse-lifetime", "24h");
-    Workload.Cluster shape = Workload.load("append-only", Map.of()).cluster();
+    Workload.Cluster shape =
+        Workload.load(
+                "append-only",
+                Map.of("cluster.coresPerServer", Integer.toString(workload.coresPerServer())))
+            .cluster();
     try (BenchCluster cluster =
             BenchCluster.startTemporary(shape, parentDirectory, serverCores, options);
         GemlogClient client =

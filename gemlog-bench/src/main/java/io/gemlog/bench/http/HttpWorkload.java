@@ -19,7 +19,8 @@ public record HttpWorkload(
     int connectionCount,
     int logCount,
     int subscriberCount,
-    int threadCount) {
+    int threadCount,
+    int coresPerServer) {
   private static final int MAX_VALUE = 1_000_000;
 
   /** Returns the defaults with {@code overrides}, or throws {@link IllegalArgumentException}. */
@@ -33,7 +34,8 @@ public record HttpWorkload(
             takeValue(values, "connections", 1500, 1),
             takeValue(values, "logs", 10_000, 1),
             takeValue(values, "subscribers", 0, 0),
-            takeValue(values, "threads", 2, 1));
+            takeValue(values, "threads", 2, 1),
+            takeValue(values, "coresPerServer", 2, 1));
     checkArgument(values.isEmpty(), "the workload http has no keys %s", values.keySet());
     checkArgument(
         workload.connectionCount >= workload.threadCount,
