@@ -43,3 +43,15 @@ A pid alone is wrong after pid reuse, and Java reports a zombie as alive. A star
 The controllers' status lags behind a crash, so `cluster start` also reads one log in every shard, which every member must confirm.
 
 **A wrong guess:** that a shard at full strength has three members. On two cores, the test that kills two of three members found four copies. The test before it had left shards with one member, repair had added replicas on other servers, and the old members had returned. A moving shard gains its new member before it drops the old one. `waitUntilSettled` now also waits until nothing moves, and each acceptance test starts from there. The assertion of exactly three copies is unchanged.
+
+## Class archives
+
+Five runs each of `gemlog append` with one entry, on a machine with a load average of 44:
+
+| Variant | Wall time |
+|---|---|
+| None | 1.07-1.35 s |
+| `-XX:AOTCache`, trained on one append (27 MB) | 0.65-0.84 s |
+| `-XX:SharedArchiveFile` | 0.77-0.93 s, and errors on standard error about `--add-opens` |
+
+Neither is used. Training needs a running cluster, which the launcher does not have when it builds.
