@@ -27,6 +27,7 @@
     <module>gemlog-controller</module>
     <module>gemlog-server</module>
     <module>gemlog-http</module>
+    <module>gemlog-backup</module>
     <module>gemlog-cluster</module>
     <module>gemlog-bench</module>
     <module>gemlog-check</module>
@@ -89,6 +90,11 @@
       <dependency>
         <groupId>io.gemlog</groupId>
         <artifactId>gemlog-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gemlog</groupId>
+        <artifactId>gemlog-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

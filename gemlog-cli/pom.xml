@@ -32,6 +32,10 @@
     </dependency>
     <dependency>
       <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
       <artifactId>gemlog-cluster</artifactId>
     </dependency>
     <dependency>

@@ -36,6 +36,7 @@ public final class GemlogCommand {
           "delete",
           "list",
           "admin",
+          "backup",
           "token",
           "bench",
           "verify",
@@ -109,6 +110,7 @@ public final class GemlogCommand {
       case "delete" -> new DeleteCommand();
       case "list" -> new ListCommand();
       case "admin" -> new AdminCommand();
+      case "backup" -> new BackupCommand();
       case "token" -> new TokenCommand();
       case "bench" -> new BenchCommand();
       case FaultInjector.SERVER_COMMAND -> NodeCommand.createBenchServerCommand();

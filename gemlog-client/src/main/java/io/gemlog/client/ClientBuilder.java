@@ -107,6 +107,11 @@ public final class ClientBuilder {
 
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
+    return buildBackupClient();
+  }
+
+  /** Creates a client like {@link #build()}, with the operations that backup tools need. */
+  public BackupClient buildBackupClient() {
     ClientOptions options = toOptions();
     CompletableFuture<Throwable> loopFailure = new CompletableFuture<>();
     NettyRuntime runtime = new NettyRuntime("gemlog-client", loopFailure::complete);

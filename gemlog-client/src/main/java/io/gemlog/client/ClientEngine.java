@@ -52,6 +52,11 @@ final class ClientEngine implements ServerConnection.Listener {
     this.inbox = new Inbox(loop, options, this::startRequest);
   }
 
+  /** Returns the id of the cluster that has answered. Only the loop may call this. */
+  String getClusterId() {
+    return pool.getClusterId();
+  }
+
   private void startRequest(Request request) {
     if (closeMessage != null) {
       request.abort(Reason.CLOSED, closeMessage);

@@ -104,4 +104,8 @@ final class ConnectionPool {
   void close() {
     connections.values().forEach(ServerConnection::close);
   }
+
+  String getClusterId() {
+    return clusterId;
+  }
 }

@@ -16,9 +16,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and encodes each call on the caller's thread, and submits it to the engine. */
-final class DefaultClient implements GemlogClient {
+final class DefaultClient implements BackupClient {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
 
   private final ClientEngine engine;
@@ -163,6 +164,26 @@ final class DefaultClient implements GemlogClient {
               new Listing(engine.inbox, engine.router, computeDeadline(), prefix, maxBytes);
           submitRequest(listing.firstQuery);
           return listing.future;
+        });
+  }
+
+  @Override
+  public CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName) {
+    NamePageQuery query = new NamePageQuery(engine, computeDeadline(), shard, afterName);
+    submitRequest(query);
+    return query.future;
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> importEntries(
+      String log, long firstEntryNumber, long timestampMillis, List<byte[]> entries) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("firstEntryNumber", firstEntryNumber, 1);
+          return submitWrite(
+              log,
+              WriteCondition.NONE,
+              new WriteOperation.Import(firstEntryNumber, timestampMillis, EntryBatch.of(entries)));
         });
   }
 

@@ -81,7 +81,7 @@ final class Listing {
 
     @Override
     Message createAttempt() {
-      return new ListLogs(id, shard, prefix, lastName, MAX_PAGE_NAMES);
+      return new ListLogs(id, shard, prefix, lastName, MAX_PAGE_NAMES, /* includeDeleted= */ false);
     }
 
     @Override

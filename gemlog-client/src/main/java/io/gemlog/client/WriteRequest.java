@@ -68,6 +68,9 @@ final class WriteRequest extends Request {
       bytes += measureProperties("property updates bytes", append.propertyUpdates());
       bytes += append.entries().encoded().length;
       entryCount = append.entries().count();
+    } else if (operation instanceof WriteOperation.Import imported) {
+      bytes += imported.entries().encoded().length;
+      entryCount = imported.entries().count();
     } else {
       entryCount = 0;
     }

@@ -28,6 +28,8 @@ public sealed interface WriteOperation {
       case Append.TAG -> new Append(EntryBatch.readFrom(reader), LogProperties.readFrom(reader));
       case Trim.TAG -> new Trim(reader.readVarLong());
       case Delete.TAG -> new Delete();
+      case Import.TAG ->
+          new Import(reader.readVarLong(), reader.readLong(), EntryBatch.readFrom(reader));
       default -> throw new MalformedDataException("unknown write operation tag=" + tag);
     };
   }
@@ -88,6 +90,43 @@ public sealed interface WriteOperation {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG);
+    }
+  }
+
+  /**
+   * Appends zero or more entries of a backup with their original numbers and timestamp. They must
+   * continue the log, unless it was never written: then the earlier numbers count as trimmed.
+   */
+  record Import(long firstEntryNumber, long timestampMillis, EntryBatch entries)
+      implements WriteOperation {
+    private static final int TAG = 4;
+
+    /** Keeps later entry numbers from overflowing. */
+    private static final long MAX_FIRST_ENTRY_NUMBER = 1L << 62;
+
+    /** Throws {@link IllegalArgumentException} if the batch is malformed or a limit is exceeded. */
+    public void validate() {
+      Limits.checkLimit("firstEntryNumber", firstEntryNumber, MAX_FIRST_ENTRY_NUMBER);
+      entries.validate();
+    }
+
+    @Override
+    public boolean isApplicableTo(LogState state) {
+      return state.equals(LogState.NEVER_WRITTEN)
+          ? firstEntryNumber >= 1
+          : firstEntryNumber == state.lastEntryNumber() + 1 && !LifecycleProperties.isClosed(state);
+    }
+
+    @Override
+    public Change toChange(LogName name, LogState state, long clockMillis) {
+      return new LogChange.Append(
+          name, firstEntryNumber, timestampMillis, entries, LogProperties.EMPTY);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      entries.writeTo(
+          writer.writeByte(TAG).writeVarLong(firstEntryNumber).writeLong(timestampMillis));
     }
   }
 }

@@ -91,6 +91,8 @@ final class ClientSession implements ConnectionHandler {
             "property update bytes",
             append.propertyUpdates().estimateBytes(),
             Limits.MAX_PROPERTIES_BYTES);
+      } else if (write.operation() instanceof WriteOperation.Import imported) {
+        imported.validate();
       }
     } catch (IllegalArgumentException e) {
       refuse(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));

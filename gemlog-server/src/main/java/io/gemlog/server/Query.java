@@ -134,7 +134,11 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
     @Override
     void readStorage(ShardStorage storage) {
-      storage.listLogs(request.prefix(), request.afterName(), maxNames, this);
+      if (request.includeDeleted()) {
+        storage.listNames(request.prefix(), request.afterName(), maxNames, this);
+      } else {
+        storage.listLogs(request.prefix(), request.afterName(), maxNames, this);
+      }
     }
 
     @Override

@@ -124,6 +124,12 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public void listNames(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback) {
+    submitQuery(view -> view.listNames(prefix, afterName, maxNames), callback);
+  }
+
+  @Override
   public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
     submitQuery(view -> view.readChanges(range, maxBytes), callback);
   }

@@ -84,6 +84,10 @@ public interface ShardStorage {
   void listLogs(
       String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);
 
+  /** Lists like {@link #listLogs}, and includes the names of deleted logs. */
+  void listNames(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);
+
   /**
    * Reads the first changes of {@code range}, which ends at or below the commit sequence, until
    * they reach {@code maxBytes}. Changes that a committed reset has made obsolete may be missing.

@@ -139,17 +139,23 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /**
-   * Lists the existing logs of one shard that start with {@code prefix}, in {@link LogName} order.
-   */
+  /** Lists the logs of one shard that start with {@code prefix}, in {@link LogName} order. */
   record ListLogs(
-      long requestId, int shard, String prefix, @Nullable LogName afterName, int maxNames)
+      long requestId,
+      int shard,
+      String prefix,
+      @Nullable LogName afterName,
+      int maxNames,
+      boolean includeDeleted)
       implements ClientMessage {
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId).writeVarLong(shard).writeString(prefix);
-      writer.writeNullable(afterName, LogName::writeTo).writeVarLong(maxNames);
+      writer
+          .writeNullable(afterName, LogName::writeTo)
+          .writeVarLong(maxNames)
+          .writeBoolean(includeDeleted);
     }
 
     static ListLogs readFrom(ByteReader reader) {
@@ -158,7 +164,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarInt(),
           reader.readString(),
           reader.readNullable(LogName::readFrom),
-          reader.readVarInt());
+          reader.readVarInt(),
+          reader.readBoolean());
     }
   }
 

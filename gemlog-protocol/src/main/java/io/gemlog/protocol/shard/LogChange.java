@@ -60,7 +60,7 @@ public sealed interface LogChange extends Change {
     @Override
     public LogState applyTo(LogState state) {
       // A transfer omits entries that its source has discarded. The Reset that trimmed them
-      // follows.
+      // follows. An import may start a log at any number.
       boolean contiguous = firstEntryNumber == state.lastEntryNumber() + 1;
       return new LogState(
           true,

@@ -107,8 +107,13 @@ public final class RequestAuthorizer implements ConnectionHandler {
         || message instanceof Goodbye;
   }
 
-  /** An append that also updates properties needs both operations. */
+  /**
+   * An append that also updates properties needs both operations. An import needs admin and manage.
+   */
   private @Nullable Refusal findWriteDenial(Write write) {
+    if (write.operation() instanceof WriteOperation.Import && !token.permitsAdministration()) {
+      return findAdministrationDenial(write.requestId());
+    }
     if (write.operation() instanceof WriteOperation.Append append) {
       boolean hasUpdates = !append.propertyUpdates().isEmpty();
       Refusal denial =

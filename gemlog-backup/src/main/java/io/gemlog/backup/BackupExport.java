@@ -1,0 +1,69 @@
+package io.gemlog.backup;
+
+import io.gemlog.client.BackupClient;
+import io.gemlog.client.NamePage;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a snapshot of a running cluster to a directory, fetching only the new entries. */
+public record BackupExport(BackupClient client, BackupDirectory directory, Progress progress) {
+  public Snapshot exportCluster() throws IOException, InterruptedException {
+    NamePage cluster = client.listNames(0, null).join();
+    try (Closeable _ = directory.lockForExport()) {
+      Snapshot previous = directory.findLatestSnapshot();
+      if (previous != null
+          && !(previous.clusterId().equals(cluster.clusterId())
+              && previous.shards().size() == cluster.shardCount())) {
+        throw new IOException(
+            "directory=%s holds a backup of clusterId=%s with %d shards, not of clusterId=%s with %d"
+                .formatted(
+                    directory.root(),
+                    previous.clusterId(),
+                    previous.shards().size(),
+                    cluster.clusterId(),
+                    cluster.shardCount()));
+      }
+      Snapshot.Shard[] shards = new Snapshot.Shard[cluster.shardCount()];
+      progress.runShards(shards.length, shard -> shards[shard] = exportShard(shard, previous));
+      Snapshot snapshot =
+          new Snapshot(
+              previous == null ? 1 : previous.number() + 1, cluster.clusterId(), List.of(shards));
+      directory.commitSnapshot(snapshot);
+      return snapshot;
+    }
+  }
+
+  /** Joins the shard's names with the previous index, which has the same order. */
+  private Snapshot.Shard exportShard(int shard, @Nullable Snapshot previous) throws IOException {
+    Snapshot.Shard retained =
+        previous == null ? Snapshot.Shard.EMPTY : previous.shards().get(shard);
+    try (ShardReader previousLogs =
+            previous == null ? null : new ShardReader(directory, previous, shard);
+        FrameWriter data = new FrameWriter(directory.getDataFile(shard), retained.dataBytes());
+        FrameWriter index = new FrameWriter(directory.getPendingIndexFile(shard), 0)) {
+      LogCopier copier = new LogCopier(client, data, index, progress);
+      NameScanner names = new NameScanner(client, shard);
+      LogImage previousLog = previousLogs == null ? null : previousLogs.readLog();
+      long logCount = 0;
+      for (LogName name = names.readName(); name != null; name = names.readName(), logCount++) {
+        if (previousLogs != null && previousLog != null && previousLog.name().equals(name)) {
+          copier.addLog(previousLog);
+          previousLog = previousLogs.readLog();
+        } else {
+          copier.addLog(new LogImage(name, LogState.NEVER_WRITTEN, List.of()));
+        }
+      }
+      if (previousLog != null) {
+        throw LogCopier.createRegressionError(previousLog, LogState.NEVER_WRITTEN);
+      }
+      copier.finishLogs();
+      data.sync();
+      index.sync();
+      return new Snapshot.Shard(logCount, data.getOffset());
+    }
+  }
+}

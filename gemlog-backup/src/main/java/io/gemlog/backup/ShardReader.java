@@ -1,0 +1,73 @@
+package io.gemlog.backup;
+
+import io.gemlog.protocol.Entry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the logs of one shard of a snapshot, in {@link LogName} order. Not thread-safe. */
+final class ShardReader implements Closeable {
+  private final FrameReader index;
+  private final FrameReader data;
+  private long remainingLogCount;
+
+  ShardReader(BackupDirectory directory, Snapshot snapshot, int shard) throws IOException {
+    index = new FrameReader(directory.getIndexFile(snapshot, shard));
+    try {
+      data = new FrameReader(directory.getDataFile(shard));
+    } catch (IOException e) {
+      index.close();
+      throw e;
+    }
+    remainingLogCount = snapshot.shards().get(shard).logCount();
+  }
+
+  /** Returns the next log, or null after the last. */
+  @Nullable LogImage readLog() throws IOException {
+    if (remainingLogCount == 0) {
+      return null;
+    }
+    remainingLogCount--;
+    return index.readFrame(LogImage::readFrom);
+  }
+
+  /** Passes the retained entries of {@code log} in nonempty pages, or throws if one is missing. */
+  void readEntries(LogImage log, Consumer<List<Entry>> consumer) throws IOException {
+    long firstEntryNumber = log.state().firstEntryNumber();
+    long nextEntryNumber = firstEntryNumber;
+    for (LogImage.Extent extent : log.extents()) {
+      data.seek(extent.offset());
+      while (nextEntryNumber <= extent.lastEntryNumber()) {
+        EntryPage page = data.readFrame(EntryPage::readFrom);
+        List<Entry> entries =
+            page.entries().stream().filter(entry -> entry.number() >= firstEntryNumber).toList();
+        for (Entry entry : entries) {
+          if (!page.name().equals(log.name()) || entry.number() != nextEntryNumber) {
+            throw createMissingEntryError(log, nextEntryNumber);
+          }
+          nextEntryNumber++;
+        }
+        if (!entries.isEmpty()) {
+          consumer.accept(entries);
+        }
+      }
+    }
+    if (nextEntryNumber != log.state().lastEntryNumber() + 1) {
+      throw createMissingEntryError(log, nextEntryNumber);
+    }
+  }
+
+  private IOException createMissingEntryError(LogImage log, long entryNumber) {
+    return data.createDamageError(
+        "entryNumber=%d of log=%s is missing".formatted(entryNumber, log.name()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (index) {
+      data.close();
+    }
+  }
+}

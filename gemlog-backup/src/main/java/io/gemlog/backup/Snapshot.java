@@ -1,0 +1,50 @@
+package io.gemlog.backup;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
+import java.util.List;
+
+/**
+ * The manifest of one completed export.
+ *
+ * @param number counts the exports to a directory, from 1
+ * @param shards by shard number in the exported cluster
+ */
+public record Snapshot(int number, String clusterId, List<Shard> shards) {
+  private static final int FORMAT_VERSION = 1;
+
+  /**
+   * The files of one shard.
+   *
+   * @param logCount the number of frames in the index file
+   * @param dataBytes the length of the data file after this export
+   */
+  public record Shard(long logCount, long dataBytes) {
+    static final Shard EMPTY = new Shard(0, 0);
+  }
+
+  /** Returns the number of logs, deleted ones included. */
+  public long countLogs() {
+    return shards.stream().mapToLong(Shard::logCount).sum();
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeInt(FORMAT_VERSION).writeVarLong(number).writeString(clusterId);
+    writer.writeList(
+        shards,
+        (shard, output) -> output.writeVarLong(shard.logCount()).writeVarLong(shard.dataBytes()));
+  }
+
+  static Snapshot readFrom(ByteReader reader) {
+    int version = reader.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "it has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
+    }
+    return new Snapshot(
+        reader.readVarInt(),
+        reader.readString(),
+        reader.readList(input -> new Shard(input.readVarLong(), input.readVarLong())));
+  }
+}

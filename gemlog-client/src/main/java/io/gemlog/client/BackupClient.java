@@ -1,0 +1,24 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.LogName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A client with the additional operations that export and restore a whole cluster. */
+public interface BackupClient extends GemlogClient {
+  /**
+   * Lists the next names of one shard, those of deleted logs included. Linearizable.
+   *
+   * @param shard 0, or below the shard count of an earlier page
+   * @param afterName the last name of the previous page, or null for the first page
+   */
+  CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName);
+
+  /**
+   * Appends zero or more entries with the given numbers and timestamp. It conflicts unless they
+   * continue the log or the log was never written. A token needs {@code admin} and {@code manage}.
+   */
+  CompletableFuture<Acknowledgment> importEntries(
+      String log, long firstEntryNumber, long timestampMillis, List<byte[]> entries);
+}
