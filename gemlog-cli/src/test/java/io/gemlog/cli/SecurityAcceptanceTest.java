@@ -7,6 +7,7 @@ import static io.gemlog.runtime.security.Operation.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.client.BackupClient;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
@@ -113,6 +114,21 @@ final class SecurityAcceptanceTest {
       manager.appendBatchIf(log, WriteCondition.NONE, List.of(), properties).join();
       assertThat(reader.list(prefix).join()).containsExactly(log);
       manager.delete(log).join();
+    }
+  }
+
+  @Test
+  void importNeedsAdminAndManage() throws Exception {
+    List<byte[]> batch = List.of(DATA);
+    try (BackupClient manager =
+            createBuilder().token(issueToken(HOUR, APPEND, MANAGE)).buildBackupClient();
+        BackupClient admin = createBuilder().token(issueToken(HOUR, ADMIN)).buildBackupClient();
+        BackupClient restorer =
+            createBuilder().token(issueToken(HOUR, ADMIN, MANAGE)).buildBackupClient()) {
+      assertForbidden(manager.importEntries(log, 5, 0, batch), "operation=admin");
+      assertForbidden(admin.importEntries(log, 5, 0, batch), "operation=manage");
+      assertForbidden(restorer.listNames(0, null), "operation=read");
+      assertThat(restorer.importEntries(log, 5, 0, batch).join().lastEntryNumber()).isEqualTo(5);
     }
   }
 
