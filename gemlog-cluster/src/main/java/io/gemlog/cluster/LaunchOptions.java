@@ -132,11 +132,27 @@ public final class LaunchOptions {
         .forEach(option -> overrides.add(option.group()));
     List<String> options = new ArrayList<>(readJvmOptions("common"));
     options.addAll(readJvmOptions(role.toString()));
+    if (role == Role.SERVER && areHugePagesOptional()) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
     if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
       options.removeIf(SELECTS_COLLECTOR); // The JVM refuses to start with two.
     }
     options.addAll(overrides);
     return options;
+  }
+
+  /**
+   * Returns whether Linux gives huge pages to the processes that ask. It closes the sockets of a
+   * killed server only after freeing its memory, which takes 200 ms per GiB of small pages.
+   */
+  private static boolean areHugePagesOptional() {
+    try {
+      return Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[madvise]");
+    } catch (IOException unsupported) {
+      return false;
+    }
   }
 
   /** Reads one of the argument files that the launch script passes to the JVM. */
