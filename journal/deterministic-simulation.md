@@ -73,6 +73,7 @@ After the fixes, 10,000 mutations of each of five kinds of storage file and 5,00
 - A full disk was expected to surface as a failed write. The storage stops earlier, at its reserve.
 - Only a shard without any intact member was expected to need an operator. The design also stops a pair with one lost disk and no settled report. Permitting the command there, but no loss, exposed the salvage bug above.
 - Subscriptions had 60 s to catch up, but one with a buffer of about 100 bytes gets one or two entries per round trip. The check now fails after 60 s without progress.
+- Closing a connection with a full buffer dropped its last frames, even the close that a reset had queued. The other end then stayed open for ever, and a learner never joined (1 of 100,000 seeds).
 - The forced-recovery step first waited for full convergence under load. In 1 of 100,000 seeds the writes outran a transfer with tiny pages for ten minutes. No promise covers that, so the step now waits only for the controllers, and convergence is still required after the load ends.
 - The supervisor first replaced any corrupt disk whose node had stopped, which could hide a crash loop. It now only restarts the node.
 

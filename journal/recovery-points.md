@@ -34,6 +34,13 @@ The cost is a whole copy for each target, and that a target drops data while the
 
 Dropping every replica beyond the sealed end was the first plan. A replica that has *committed* beyond it may hold the only copy of acknowledged entries, so it stays out and the status asks for another salvage. For the same reason a salvage is refused while a member with a trusted disk is silent.
 
+That second salvage was wrong twice, in 3 of 100,000 seeds.
+
+- The first seal could include part of a transfer, so a replica with a higher commit point still lacked entries that readers had seen. It now merges the sealed contents into its own before the status names it.
+- A sealed position is above every sequence, so a replica of the *earlier* seal claimed to cover any damaged range, and "repaired" it with nothing. It now refuses.
+
+One case remains. If the late replica lacks a log's changes because a lost trim made them obsolete, the merge does not restore those below its commit point. No seed has reached it.
+
 ## Damage on a sole member
 
 Repair read only from members, so a sole member with a damaged run refused its learners for ever (4 of 3,000 seeds). It now asks the members, the targets and then every other server, because the view does not say who holds a retired replica. In 2,000 seeds, 8 repaired from a non-member. In 2 more the flipped bit struck the only copy; the status now reports that after 10 s.

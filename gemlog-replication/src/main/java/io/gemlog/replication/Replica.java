@@ -103,7 +103,14 @@ final class Replica {
    * Returns whether others may copy from this replica: not if the shard has abandoned its history.
    */
   boolean isValidSource() {
-    return configuration.isSealed() ? !isSealing() : !(role instanceof Retired) || canCatchUp();
+    if (!configuration.isSealed()) {
+      return !(role instanceof Retired) || canCatchUp();
+    }
+    // The sealed position of another salvage is above every sequence, but does not cover it.
+    Position commit = getCommitPosition();
+    return commit.equals(configuration.recovery().getSealedPosition())
+        ? !isSealing()
+        : RecoveryPoint.getRecordSequence(commit) == commit.sequence();
   }
 
   /** Returns whether a salvage could extend the sealed shard from this replica. */
@@ -117,7 +124,6 @@ final class Replica {
     int serverId = context.self().serverId();
     if (!(role instanceof Retired)
         || !configuration.targets().contains(serverId)
-        || extendsSealedShard()
         || context.peers().getStatus(configuration.getPrimary()) != PeerStatus.HEALTHY) {
       return false;
     }
@@ -132,7 +138,7 @@ final class Replica {
   /** Returns what this replica needs from an operator, or null. */
   @Nullable BlockedShard findAlert() {
     String server = ServerInfo.formatId(context.self().serverId());
-    if (extendsSealedShard()) {
+    if (configuration.recovery().isExtendedBy(getCommitPosition())) {
       return new BlockedShard(
           getShard(),
           "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
@@ -222,6 +228,9 @@ final class Replica {
   private Class<? extends ReplicaRole> selectRoleType() {
     Member self = context.self();
     Member member = configuration.findMember(self.serverId());
+    if (member == null && extendsSealedShard()) {
+      return SealExtender.class;
+    }
     if (member == null) {
       return configuration.targets().contains(self.serverId()) && canCatchUp()
           ? Learner.class
@@ -238,6 +247,8 @@ final class Replica {
       return new Primary(context, this, role instanceof RestartedMember);
     } else if (type == Backup.class) {
       return new Backup(context, this);
+    } else if (type == SealExtender.class) {
+      return new SealExtender(context, this);
     } else if (type == Learner.class) {
       return new Learner(context, this);
     }

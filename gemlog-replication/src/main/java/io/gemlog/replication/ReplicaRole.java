@@ -14,6 +14,7 @@ import io.gemlog.replication.peer.Peer;
  * RestartedMember -> Primary   cold recovery
  * RestartedMember -> Learner   removed, but still a target
  * any             -> Retired   neither a member nor a target; later a Learner if it is a target again
+ * any             -> SealExtender   not a member, and longer than the sealed shard
  * any             -> Primary   salvage
  * </pre>
  */

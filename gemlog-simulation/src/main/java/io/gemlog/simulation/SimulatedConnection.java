@@ -105,7 +105,7 @@ final class SimulatedConnection implements Connection {
   public void close() {
     if (!closed) {
       flush();
-      while (peer.inboundFrames.size() > 1 && getQueuedBytes() > 0) {
+      while (!peer.inboundEnded && peer.inboundFrames.size() > 1 && getQueuedBytes() > 0) {
         peer.dropLastFrame();
       }
       markClosed();

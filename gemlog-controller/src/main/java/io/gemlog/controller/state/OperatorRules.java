@@ -108,12 +108,11 @@ public final class OperatorRules {
   /** Returns whether a replica that an earlier salvage did not reach has committed more. */
   private static boolean extendsSealedShard(
       ClusterState state, ShardConfiguration current, Salvage request) {
-    return current.isSealed()
-        && request.replicas().stream()
-            .anyMatch(
-                replica ->
-                    state.isReady(replica.server())
-                        && current.recovery().excludesPosition(replica.commitPosition()));
+    return request.replicas().stream()
+        .anyMatch(
+            replica ->
+                state.isReady(replica.server())
+                    && current.recovery().isExtendedBy(replica.commitPosition()));
   }
 
   static AdminResult salvageShard(ClusterState state, Salvage request) {
@@ -123,7 +122,8 @@ public final class OperatorRules {
           "shard=%d is no longer at version=%d: check its status"
               .formatted(request.shard(), request.expectedVersion()));
     }
-    if (findSalvageReason(state, current) == null && !extendsSealedShard(state, current, request)) {
+    boolean recoverable = findSalvageReason(state, current) == null;
+    if (recoverable && !extendsSealedShard(state, current, request)) {
       return AdminResult.ofRefusal(
           ("shard=%d needs no salvage while one of members=%s may recover it: start them, or"
                   + " declare their disks lost")
@@ -156,7 +156,12 @@ public final class OperatorRules {
         reopens
             ? longest
             : Collections.max(
-                replicas,
+                replicas.stream()
+                    .filter(
+                        replica ->
+                            !recoverable
+                                || current.recovery().isExtendedBy(replica.commitPosition()))
+                    .toList(),
                 Comparator.comparingLong(
                         (ReplicaStatus replica) ->
                             RecoveryPoint.getRecordSequence(getSealPosition(current, replica)))

@@ -236,13 +236,13 @@ class RulesTest {
     applyRequest(new Salvage(0, getShard().version(), List.of(second, third)));
     assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(2, low, true));
 
-    Position high = new Position(1, 8);
+    Position high = getShard().recovery().getExtendedPosition(new Position(1, 8));
     applyRequest(
         new Salvage(
             0,
             getShard().version(),
-            List.of(second, third, new ReplicaStatus(1, SPARE, high, TAIL))));
-    assertThat(getShard().recovery()).isEqualTo(new RecoveryPoint(4, high, true));
+            List.of(second, third, new ReplicaStatus(1, SPARE, high, high))));
+    assertThat(getShard().recovery().getSealedPosition()).isEqualTo(high);
   }
 
   @Test

@@ -40,6 +40,20 @@ public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
     return new Position(epoch, SEALED_OFFSET + tail.sequence());
   }
 
+  /**
+   * Returns the position that a longer replica at {@code commit} takes once it includes the sealed
+   * contents.
+   */
+  public Position getExtendedPosition(Position commit) {
+    return new Position(
+        epoch, Math.max(SEALED_OFFSET + getRecordSequence(commit), commit.sequence() + 1));
+  }
+
+  /** Returns whether a replica at {@code commit} holds the sealed contents and more. */
+  public boolean isExtendedBy(Position commit) {
+    return sealed && commit.epoch() == epoch && commit.sequence() > getSealedPosition().sequence();
+  }
+
   /** Returns whether the recovery left out the record that was committed at {@code position}. */
   public boolean excludesPosition(Position position) {
     if (sealed) {
