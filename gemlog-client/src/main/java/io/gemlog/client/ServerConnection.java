@@ -127,9 +127,17 @@ final class ServerConnection implements ConnectionHandler {
     return pool.loop.getNanoTime() < backoff.getRetryNanos();
   }
 
-  /** Permits an immediate attempt to connect, because the view shows that the server is alive. */
+  /**
+   * Permits an immediate attempt to connect, because the view shows that the server is alive. An
+   * unused relay is given up: the silence that led to it was probably the server's own, and a
+   * failure of the relay would otherwise delay this server's shards.
+   */
   void resetBackoff() {
     backoff.reset();
+    if (relayed && requestCount == 0 && subscriptionCount == 0) {
+      close();
+      pool.listener.onLoss(this);
+    }
   }
 
   /** Returns whether the server has just failed, or is late with an answer. */

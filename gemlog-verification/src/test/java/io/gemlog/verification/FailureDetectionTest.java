@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
@@ -64,6 +65,18 @@ class FailureDetectionTest {
 
     assertThat(appendFor(ofSeconds(10))).isLessThan(ofMillis(1_100));
     assertThat(getShard().version()).isEqualTo(initialVersion);
+  }
+
+  @Test
+  void stopsRelayingToPrimaryThatHasRecovered() {
+    for (Member member : getShard().members()) {
+      SimulatedProcess process = cluster.getServer(member.serverId()).getMachine().getProcess();
+      process.pause();
+      assertThat(appendFor(ofSeconds(2))).isLessThan(ofMillis(700));
+      process.resume();
+      appendFor(ofSeconds(8));
+      assertThat(getShard().getPrimary().serverId()).isEqualTo(primary.getId());
+    }
   }
 
   @Test

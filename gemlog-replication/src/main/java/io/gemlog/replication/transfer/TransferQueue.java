@@ -7,7 +7,7 @@ import java.util.Deque;
 
 /** Bounds the number of shards that a server copies at once. */
 public final class TransferQueue {
-  private static final int MAX_ACTIVE_JOBS = 4;
+  private static final int MAX_ACTIVE_JOBS = 8;
 
   /** Work that occupies a slot until it runs {@code onFinished}, exactly once. */
   public interface Job {
