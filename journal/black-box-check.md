@@ -20,7 +20,7 @@ The simulator and the model come from the authors of the protocol, and replace t
 
 | Finding | Verdict |
 |---|---|
-| The first run with HTTP users failed with 18 violations: an acknowledged entry seemed to be at two numbers. All were producer retries without `If-Match`, whose 204 carries the log's current end in `Stream-Next-Offset`. The documents said "the position after the entries written". | No entry was lost or doubled. The documents now state the answer. The checker records it as a duplicate, whose entry must be in the final read, once, at or below that offset. Conditional duplicates are still checked for their exact number. |
+| The first run with HTTP users failed with 18 violations: an acknowledged entry seemed to be at two numbers. All were producer retries without `If-Match`, whose 204 carries the log's current end in `Stream-Next-Offset`. The documents said "the position after the entries written". | No entry was lost or doubled. The documents now state the answer. The checker records it as a duplicate, whose entry must be in the final read, once, at or below that offset. Conditional duplicates are still checked for their exact number. The author of the HTTP API reviewed the change: the protocol stores only a producer's last sequence number, so no stricter check is possible. |
 | A server's HTTP port is its port plus 1. A controller on that port keeps the server from starting. | An error in the test's setup. |
 | A first plan of power losses and partitions ran against no load, because the client machine lacked the build. | Discarded. |
 
@@ -41,3 +41,4 @@ Local runs used 5 servers and 3 controllers on 14 cores that other work kept bus
 | First with HTTP users | Local | 20, each once | 780,881 | 31 to 119 in flight | Failed, see above |
 | `1423e51`, before a rebase | Local | 20, each once | 728,240 | 23 to 124 in flight | Passed |
 | `1423e51` | Separate machines, with HTTP users | 4 power losses, 5 partitions | 437,120 | 68 to 985 stalled | Passed |
+| `1423e51` | Local, with `read-lease` 100 ms | Pauses, drains and overlapping faults, 12 in all | 638,724 | 43 to 117 in flight | Passed |
