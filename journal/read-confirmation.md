@@ -17,7 +17,18 @@ We chose the last. Under the view rule the confirmation carries only a round num
 
 A sole member has no backup to ask, and a salvage could replace it while it is cut off. Its reads ride on the round trip that raises its floor.
 
-Leases have not been built or measured.
+## Leases, measured
+
+`read-lease` lets a confirmation cover the reads that follow it, and makes every new primary wait out the lease. The setup is that of [fan-out-or-chain.md](fan-out-or-chain.md), with a lease of 300 ms.
+
+| Read latency, ms | Confirmed p50 | Lease p50 | Confirmed p99 | Lease p99 |
+|---|---|---|---|---|
+| `gemline` | 20.9 | 6.0 | 52 | 24 |
+| `fleet` | 10.1 | 2.9 | 25 | 11 |
+
+Saves did not change beyond the noise (p50 20.1 against 21.2 ms, and 10.8 against 10.0 ms), nor did server CPU. We expected a factor of two, for one round trip instead of two. It is 3.5, probably because a read often waits for the outstanding round before its own begins. Allowing several rounds in flight was not tried.
+
+The lease stays behind its switch: it puts clock rates into a safety argument, and adds its length to every failover and handoff.
 
 ## What needs no confirmation
 
