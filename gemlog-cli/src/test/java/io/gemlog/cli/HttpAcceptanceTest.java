@@ -158,7 +158,7 @@ final class HttpAcceptanceTest {
       String entry = "<" + index + ">";
       expected.append(entry);
       appends.add(client.append(log, entry.getBytes(UTF_8)));
-      if (index % 10 == 0) {
+      if (index % 4 == 0) {
         subscribers.add(api.sendAsync("GET", path + "?offset=-1&live=sse", ""));
         appends.get(Math.max(0, index - 5)).join();
       }

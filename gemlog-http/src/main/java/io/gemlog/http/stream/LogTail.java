@@ -8,6 +8,8 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.DeferredTask;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +18,19 @@ import java.util.concurrent.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One subscription to a log, shared by the live readers at its end. The entries that arrive in one
- * iteration of the loop form one page. When the log is closed, deleted or trimmed past the tail,
+ * One subscription to a log, shared by the live readers at its end. The entries that arrive while
+ * one page is being sent form the next. When the log is closed, deleted or trimmed past the tail,
  * the subscription ends and each reader finds out why with a read. Owned by the loop.
  */
 final class LogTail implements Flow.Subscriber<Entry> {
+  /**
+   * The loop polls its sockets between slices, so a large fan-out does not stall other requests.
+   */
+  private static final int READERS_PER_SLICE = 32;
+
+  /** At this size the tail publishes without yielding, which holds back the subscription. */
+  private static final int MAX_UNPUBLISHED_BYTES = 256 << 10;
+
   private final LiveReaders owner;
   private final String log;
   private final WriteCondition condition;
@@ -29,7 +39,14 @@ final class LogTail implements Flow.Subscriber<Entry> {
   private final DeferredTask publishTask;
   private List<Entry> unpublished = new ArrayList<>();
 
-  /** The number of the last published entry. */
+  private long unpublishedBytes;
+
+  /** The page that {@link #recipients} have yet to get, or null. */
+  private @Nullable Page page;
+
+  private Iterator<LiveReader> recipients = Collections.emptyIterator();
+
+  /** The number of the last entry of the latest page. */
   private long position;
 
   private Flow.@Nullable Subscription subscription;
@@ -46,7 +63,7 @@ final class LogTail implements Flow.Subscriber<Entry> {
     this.condition = condition;
     this.contentType = contentType;
     this.position = position;
-    this.publishTask = new DeferredTask(owner.loop, this::publishEntries);
+    this.publishTask = new DeferredTask(owner.loop, this::continuePublishing);
   }
 
   /**
@@ -103,18 +120,56 @@ final class LogTail implements Flow.Subscriber<Entry> {
   @Override
   public void onNext(Entry entry) {
     unpublished.add(entry);
-    publishTask.request();
+    unpublishedBytes += entry.getCostBytes();
+    if (unpublishedBytes >= MAX_UNPUBLISHED_BYTES) {
+      publishEverything();
+    } else {
+      publishTask.request();
+    }
   }
 
-  private void publishEntries() {
-    if (unpublished.isEmpty()) {
-      return;
+  private void publishEverything() {
+    while (hasPendingWork()) {
+      publishSlice();
     }
-    position = unpublished.getLast().number();
-    Page page =
-        new Page(contentType, unpublished, position, /* upToDate= */ true, /* closed= */ false);
-    unpublished = new ArrayList<>();
-    List.copyOf(readers).forEach(reader -> reader.handleTailPage(page));
+  }
+
+  private boolean hasPendingWork() {
+    return page != null || !unpublished.isEmpty();
+  }
+
+  private void continuePublishing() {
+    if (hasPendingWork()) {
+      publishSlice();
+    }
+    if (hasPendingWork()) {
+      publishTask.request();
+    }
+  }
+
+  private void publishSlice() {
+    if (page == null) {
+      position = unpublished.getLast().number();
+      page =
+          new Page(contentType, unpublished, position, /* upToDate= */ true, /* closed= */ false);
+      recipients = List.copyOf(readers).iterator();
+      unpublished = new ArrayList<>();
+      unpublishedBytes = 0;
+    }
+    Page current = page;
+    for (int count = 0; count < READERS_PER_SLICE && recipients.hasNext(); count++) {
+      LiveReader reader = recipients.next();
+      if (readers.contains(reader)) {
+        reader.handleTailPage(current);
+      }
+    }
+    if (!recipients.hasNext()) {
+      page = null;
+      mergeIntoNewest();
+    }
+  }
+
+  private void mergeIntoNewest() {
     LogTail newest = owner.findTail(log, condition, position);
     if (newest != null && !newest.equals(this) && newest.position == position) {
       List.copyOf(readers).forEach(reader -> reader.moveToTail(newest));
@@ -123,7 +178,7 @@ final class LogTail implements Flow.Subscriber<Entry> {
 
   @Override
   public void onError(Throwable failure) {
-    publishEntries();
+    publishEverything();
     stop();
     for (LiveReader reader : List.copyOf(readers)) {
       reader.leaveTail();
