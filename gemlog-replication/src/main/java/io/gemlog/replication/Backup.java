@@ -21,14 +21,15 @@ final class Backup implements ReplicaRole {
 
   /** Every backup that suspects the primary proposes itself; the compare-and-set picks one. */
   @Override
-  public void evaluate() {
+  public void evaluateMembership() {
     ShardConfiguration configuration = replica.getConfiguration();
     Member primary = configuration.getPrimary();
     if (replica.getUndecidedProposal() == null
         && context.peers().getStatus(primary).isAtLeast(PeerStatus.SUSPECTED)) {
       List<Member> survivors = Survivors.selectSurvivors(context, configuration);
       if (!survivors.contains(primary)) {
-        replica.propose(survivors, Survivors.describeFailures(context, configuration, survivors));
+        replica.proposeMembers(
+            survivors, Survivors.describeFailures(context, configuration, survivors));
       }
     }
   }
@@ -45,11 +46,11 @@ final class Backup implements ReplicaRole {
 
   @Override
   public void onDurable() {
-    follower.acknowledge();
+    follower.sendAcknowledgment();
   }
 
   @Override
   public void onReconfigured() {
-    follower.acknowledge();
+    follower.sendAcknowledgment();
   }
 }

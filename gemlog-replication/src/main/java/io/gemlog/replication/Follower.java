@@ -103,7 +103,7 @@ final class Follower {
         receiveRecord(bufferedRecords.removeFirst());
       }
       commitThrough(sequence);
-      acknowledge();
+      sendAcknowledgment();
     }
   }
 
@@ -125,7 +125,7 @@ final class Follower {
         storage.appendRecord(record);
       } else {
         // No sync may follow for a record that was already here.
-        acknowledge();
+        sendAcknowledgment();
       }
     }
   }
@@ -149,7 +149,7 @@ final class Follower {
   }
 
   /** Tells the primary what is matched and durable, if that has risen. */
-  void acknowledge() {
+  void sendAcknowledgment() {
     long sequence =
         Math.min(
             Math.min(matchedSequence, storage.getDurableSequence()), replica.getAcknowledgeLimit());
@@ -162,7 +162,7 @@ final class Follower {
   void onConnected(Peer peer) {
     if (peer.equals(primary)) {
       acknowledgedSequence = UNMATCHED;
-      acknowledge();
+      sendAcknowledgment();
     }
   }
 }

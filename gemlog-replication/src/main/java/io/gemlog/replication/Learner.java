@@ -43,7 +43,7 @@ final class Learner implements ReplicaRole {
   }
 
   @Override
-  public void evaluate() {
+  public void evaluateMembership() {
     boolean due = context.loop().getNanoTime() >= nextAttemptNanos;
     if (due && !copying && !context.detector().isQuarantined()) {
       copying = true;
@@ -57,7 +57,7 @@ final class Learner implements ReplicaRole {
     follower.onMessage(sender, message);
     if (message instanceof StartStream && follower.hasGap()) {
       nextAttemptNanos = 0;
-      evaluate();
+      evaluateMembership();
     }
   }
 
@@ -68,7 +68,7 @@ final class Learner implements ReplicaRole {
 
   @Override
   public void onDurable() {
-    follower.acknowledge();
+    follower.sendAcknowledgment();
   }
 
   @Override

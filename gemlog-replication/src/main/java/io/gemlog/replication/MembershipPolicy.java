@@ -41,7 +41,7 @@ final class MembershipPolicy {
     }
   }
 
-  void evaluate() {
+  void evaluateMembership() {
     Proposal undecided = replica.getUndecidedProposal();
     replicaSet.dropLearners(
         learner ->
@@ -61,14 +61,14 @@ final class MembershipPolicy {
 
   private boolean isLagging(OutboundStream learner) {
     return learner.getStatus().isAtLeast(PeerStatus.SUSPECTED)
-        || isStuck(learner)
+        || isStalled(learner)
         || requireNonNull(learner.getPeer()).getQueuedBytes()
             > context.settings().maxPendingBytes();
   }
 
   /** Covers what heartbeats cannot see, such as a connection that delivers nothing. */
-  private boolean isStuck(OutboundStream stream) {
-    return stream.getStuckNanos() >= context.settings().soleStallTimeoutNanos();
+  private boolean isStalled(OutboundStream stream) {
+    return stream.getStalledNanos() >= context.settings().soleStallTimeoutNanos();
   }
 
   /** Returns whether any backup is in doubt, which postpones every planned change. */
@@ -78,17 +78,18 @@ final class MembershipPolicy {
       if (backup.getStatus().isAtLeast(PeerStatus.SUSPECTED)) {
         List<Member> survivors = Survivors.selectSurvivors(context, configuration);
         if (survivors.size() < configuration.members().size()) {
-          replica.propose(survivors, Survivors.describeFailures(context, configuration, survivors));
+          replica.proposeMembers(
+              survivors, Survivors.describeFailures(context, configuration, survivors));
           return true;
         }
       }
-      if (isStuck(backup)) {
+      if (isStalled(backup)) {
         LOGGER.debug(
             "Removing {} from shard={}: it acknowledges nothing",
             backup.getMember(),
             replica.getShard());
         requireNonNull(backup.getPeer()).disconnect();
-        replica.propose(
+        replica.proposeMembers(
             selectMembers(member -> !member.equals(backup.getMember())),
             backup.getMember() + " acknowledges nothing");
         return true;
@@ -109,7 +110,7 @@ final class MembershipPolicy {
     if (!joiners.isEmpty()) {
       List<Member> members =
           Stream.concat(replica.getConfiguration().members().stream(), joiners.stream()).toList();
-      replica.propose(members, joiners + " caught up");
+      replica.proposeMembers(members, joiners + " caught up");
     }
   }
 
@@ -126,14 +127,14 @@ final class MembershipPolicy {
     Member successor = configuration.findMember(targets.getFirst());
     long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
     if (retained.size() < configuration.members().size() && configuration.getLearners().isEmpty()) {
-      replica.propose(retained, "every target is a member");
+      replica.proposeMembers(retained, "every target is a member");
     } else if (!preferred && successor != null && stableNanos >= getHandoffDelayNanos()) {
 
       List<Member> members =
           Stream.concat(
                   Stream.of(successor), selectMembers(member -> !member.equals(successor)).stream())
               .toList();
-      replica.propose(members, "handoff to the preferred primary");
+      replica.proposeMembers(members, "handoff to the preferred primary");
     }
   }
 

@@ -34,8 +34,8 @@ final class OutboundStream {
   private long acknowledgedSequence = NOTHING_ACKNOWLEDGED;
   private long sentCommitSequence;
   private boolean advanced;
-  private long stuckNanos;
-  private long restartAfterStuckNanos = RESTART_INTERVAL_NANOS;
+  private long stalledNanos;
+  private long restartAfterStalledNanos = RESTART_INTERVAL_NANOS;
 
   OutboundStream(Replica replica, Member member, @Nullable Peer peer) {
     this.replica = replica;
@@ -66,8 +66,8 @@ final class OutboundStream {
   }
 
   /** Returns how long the follower has acknowledged nothing while the primary's disk was ahead. */
-  long getStuckNanos() {
-    return stuckNanos;
+  long getStalledNanos() {
+    return stalledNanos;
   }
 
   /** Sends the commit position and every uncommitted record under a new stream id. */
@@ -122,14 +122,14 @@ final class OutboundStream {
     }
     if (advanced || acknowledgedSequence >= expectedSequence) {
       advanced = false;
-      stuckNanos = 0;
-      restartAfterStuckNanos = RESTART_INTERVAL_NANOS;
+      stalledNanos = 0;
+      restartAfterStalledNanos = RESTART_INTERVAL_NANOS;
       return;
     }
-    stuckNanos += intervalNanos;
-    if (stuckNanos >= restartAfterStuckNanos && peer.getQueuedBytes() == 0) {
-      LOGGER.debug("Restarting the stuck stream of shard={} to {}", replica.getShard(), member);
-      restartAfterStuckNanos = stuckNanos + RESTART_INTERVAL_NANOS;
+    stalledNanos += intervalNanos;
+    if (stalledNanos >= restartAfterStalledNanos && peer.getQueuedBytes() == 0) {
+      LOGGER.debug("Restarting the stalled stream of shard={} to {}", replica.getShard(), member);
+      restartAfterStalledNanos = stalledNanos + RESTART_INTERVAL_NANOS;
       restart();
     }
   }

@@ -71,12 +71,12 @@ public final class Primary implements ReplicaRole {
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
-    waitOutReadLease();
+    startReadLeaseWait();
     advanceCommit();
   }
 
   /** The previous primary may still answer reads on a confirmation that this server gave it. */
-  private void waitOutReadLease() {
+  private void startReadLeaseWait() {
     long leaseNanos = context.settings().readLeaseNanos();
     waitingForLease = leaseNanos > 0;
     if (waitingForLease) {
@@ -216,12 +216,12 @@ public final class Primary implements ReplicaRole {
     if (writes == null) {
       writes = new WriteQueue(context, replica, this::replicateRecord);
     }
-    writes.answerCommittedWrites();
+    writes.sendCommittedResponses();
   }
 
   @Override
-  public void evaluate() {
-    policy.evaluate();
+  public void evaluateMembership() {
+    policy.evaluateMembership();
   }
 
   @Override
@@ -240,7 +240,7 @@ public final class Primary implements ReplicaRole {
         replicaSet.onAcknowledge(sender, acknowledge);
         advanceCommit();
         if (replicaSet.hasLearners()) {
-          policy.evaluate();
+          policy.evaluateMembership();
         }
       }
       case RequestStream _ -> policy.onStreamRequested(sender);

@@ -1,11 +1,9 @@
 package io.gemlog.replication;
 
-import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryPoint;
-import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.Peer;
@@ -31,7 +29,7 @@ final class Replica {
   private long installedViewIndex;
   private long installedNanos;
 
-  /** The replica has no role until {@link #install} is called. */
+  /** The replica has no role until {@link #installConfiguration} is called. */
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
     this.context = context;
     this.storage = storage;
@@ -114,7 +112,7 @@ final class Replica {
   }
 
   /** Returns whether a salvage could extend the sealed shard from this replica. */
-  private boolean extendsSealedShard() {
+  boolean extendsSealedShard() {
     return configuration.isSealed()
         && configuration.recovery().excludesPosition(getCommitPosition());
   }
@@ -135,29 +133,9 @@ final class Replica {
             .noneMatch(peer -> peer != null && peer.getStatus() == PeerStatus.HEALTHY);
   }
 
-  /** Returns what this replica needs from an operator, or null. */
-  @Nullable BlockedShard findAlert() {
-    String server = ServerInfo.formatId(context.self().serverId());
-    if (configuration.recovery().isExtendedBy(getCommitPosition())) {
-      return new BlockedShard(
-          getShard(),
-          "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
-              .formatted(
-                  server,
-                  RecoveryPoint.getRecordSequence(getCommitPosition()),
-                  configuration.recovery().tail().sequence()),
-          "gemlog admin salvage " + getShard());
-    }
-    if (configuration.members().contains(context.self()) && damageRepair.isStalled()) {
-      return new BlockedShard(
-          getShard(),
-          "data on "
-              + server
-              + " failed its checksum, and no server has supplied a copy: start the"
-              + " servers that held the shard, or stop it for good to give up its disk",
-          "gemlog admin declare-lost " + server);
-    }
-    return null;
+  /** Returns whether this member has damaged data that no other server has supplied. */
+  boolean isRepairStalled() {
+    return configuration.members().contains(context.self()) && damageRepair.isStalled();
   }
 
   /**
@@ -190,7 +168,7 @@ final class Replica {
    * Adopts {@code next}, which decides any proposal and, if the epoch has risen, fences the old
    * one.
    */
-  void install(ShardConfiguration next) {
+  void installConfiguration(ShardConfiguration next) {
     ShardConfiguration previous = configuration;
     if (next.version() == previous.version()) {
       return;
@@ -256,7 +234,7 @@ final class Replica {
   }
 
   /** Proposes {@code members} as a running member, unless an earlier proposal is undecided. */
-  void propose(List<Member> members, String reason) {
+  void proposeMembers(List<Member> members, String reason) {
     // Going alone caps acknowledgments until the controllers answer, even if the others return.
     if (undecidedProposal == null && (members.size() > 1 || context.controllers().hasLeader())) {
       LOGGER.debug("Proposing members={} for shard={}: {}", members, getShard(), reason);
@@ -276,7 +254,7 @@ final class Replica {
 
   void onTick(long nowNanos) {
     role.onTick(nowNanos);
-    role.evaluate();
+    role.evaluateMembership();
     if (!(role instanceof Retired)) {
       damageRepair.onTick(nowNanos);
     }

@@ -19,8 +19,11 @@ import io.gemlog.replication.peer.Peer;
  * </pre>
  */
 interface ReplicaRole {
-  /** Decides whether to propose a change. It runs after every event that could call for one. */
-  default void evaluate() {}
+  /**
+   * Proposes a change of members or, on a learner, advances the catch-up. It runs after every event
+   * that could require either.
+   */
+  default void evaluateMembership() {}
 
   /** Does periodic work, once per heartbeat interval. */
   default void onTick(long nowNanos) {}

@@ -1,16 +1,11 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
-import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
-import io.gemlog.protocol.message.ControlMessage.Report;
-import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
-import io.gemlog.protocol.message.ControlMessage.ShardLoad;
-import io.gemlog.protocol.message.ControlMessage.ShardVersion;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
@@ -39,10 +34,8 @@ import io.gemlog.storage.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,18 +47,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
-  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Storage storage;
   private final ReplicationContext context;
   private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
-  private final ReplicaGauges gauges;
+  private final ReplicaReporter reporter;
 
   /** The shards that were on the disk at the start, and have no replica yet. */
   private final Set<Integer> recoveredShards;
 
-  private long lastReportNanos;
   private boolean closed;
 
   public Replicator(
@@ -100,8 +91,7 @@ public final class Replicator {
             new TransferQueue(loop),
             metrics,
             listener);
-    this.gauges = new ReplicaGauges(context);
-    this.lastReportNanos = loop.getNanoTime();
+    this.reporter = new ReplicaReporter(context, storage);
     storage.setListener(events);
     views.addListener(this::onViewChanged);
     onViewChanged(views.getView().getDeltaAfter(0));
@@ -160,7 +150,7 @@ public final class Replicator {
           || replicasByShard.containsKey(shard)
           || recoveredShards.contains(shard)) {
         Replica replica = replicasByShard.computeIfAbsent(shard, this::createReplica);
-        replica.install(configuration);
+        replica.installConfiguration(configuration);
         changedReplicas.add(replica);
       }
     }
@@ -169,7 +159,7 @@ public final class Replicator {
       evaluateReplicas();
     } else if (!changedReplicas.isEmpty()) {
       watchPeers();
-      changedReplicas.forEach(replica -> replica.getRole().evaluate());
+      changedReplicas.forEach(replica -> replica.getRole().evaluateMembership());
     }
     context.peers().deliverHeldMessages();
   }
@@ -194,7 +184,7 @@ public final class Replicator {
   }
 
   private void evaluateReplicas() {
-    replicas.forEach(replica -> replica.getRole().evaluate());
+    replicas.forEach(replica -> replica.getRole().evaluateMembership());
   }
 
   private void onTick() {
@@ -206,50 +196,11 @@ public final class Replicator {
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
     context.transfers().onTick(nowNanos);
-    if (nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS) {
-      sendReport(nowNanos);
-      gauges.updateGauges(replicas, nowNanos);
-      sendAlerts();
+    if (reporter.isReportDue(nowNanos)) {
+      reporter.reportReplicas(replicas, nowNanos);
       for (Replica replica : List.copyOf(replicas)) {
         dropIfUnusable(replica);
       }
-    }
-  }
-
-  private void sendReport(long nowNanos) {
-    List<ShardVersion> settledShards = new ArrayList<>();
-    List<ShardLoad> loads = new ArrayList<>();
-    for (Replica replica : replicas) {
-      if (replica.isSettledPair()) {
-        settledShards.add(
-            new ShardVersion(replica.getShard(), replica.getConfiguration().version()));
-      }
-      long recordCount =
-          replica.getRole() instanceof Primary primary ? primary.takeRecordCount() : 0;
-      if (recordCount > 0) {
-        loads.add(
-            new ShardLoad(
-                replica.getShard(),
-                TimeUnit.SECONDS.toNanos(recordCount) / (nowNanos - lastReportNanos)));
-      }
-    }
-    lastReportNanos = nowNanos;
-    context
-        .controllers()
-        .broadcast(
-            new Report(
-                context.self(),
-                storage.getDurableLogPosition(),
-                context.detector().isQuarantined(),
-                settledShards,
-                loads));
-  }
-
-  private void sendAlerts() {
-    List<BlockedShard> alerts =
-        replicas.stream().map(Replica::findAlert).filter(Objects::nonNull).toList();
-    if (!alerts.isEmpty()) {
-      context.controllers().send(new ShardAlerts(context.self(), alerts));
     }
   }
 
@@ -266,7 +217,7 @@ public final class Replicator {
       dropReplica(replica);
       replicasByShard
           .computeIfAbsent(shard, this::createReplica)
-          .install(replica.getConfiguration());
+          .installConfiguration(replica.getConfiguration());
     }
   }
 

@@ -43,7 +43,7 @@ final class RestartedMember implements ReplicaRole {
   }
 
   @Override
-  public void evaluate() {
+  public void evaluateMembership() {
     long nowNanos = context.loop().getNanoTime();
     if (nowNanos < nextExchangeNanos || !canRecover()) {
       return;

@@ -8,7 +8,6 @@ import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
-import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
@@ -27,29 +26,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns a primary's client writes into records, and answers each when its record has committed.
+ * Turns a primary's client writes into records, and queues the response to each.
  *
  * <p>Decisions are made against the pending tail: the committed state with every uncommitted record
- * applied. A conflict is a record too, so no answer depends on state that could still disappear.
+ * applied. A conflict is a record too, so no response depends on state that could still disappear.
  */
 final class WriteQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteQueue.class);
+
+  /** What a retry counts against {@link WriteAdmission}: it holds a response, but no record. */
   private static final int RETRY_BYTES = 64;
 
   /** Appends a record to the shard. */
   interface RecordSink {
     ShardRecord replicateRecord(@Nullable Receipt receipt, Change change);
   }
-
-  /** An answer that is due when {@code sequence} commits. */
-  private record PendingAnswer(
-      long sequence,
-      Connection connection,
-      long requestId,
-      boolean applied,
-      long lastEntryNumber,
-      int bytes,
-      LogName name) {}
 
   /** The state of a log after its last uncommitted change. */
   private record PendingLog(long sequence, LogState state) {}
@@ -60,19 +51,13 @@ final class WriteQueue {
   private final RecordSink sink;
   private final ClientSessions pendingSessions;
   private final Map<LogName, PendingLog> pendingLogs = new HashMap<>();
-  private final Deque<PendingAnswer> answers = new ArrayDeque<>();
+  private final PendingResponses responses;
   private final LogExpiry expiry;
 
-  /** The logs in {@link #pendingLogs} whose last change may have no answer that removes them. */
+  /** The logs in {@link #pendingLogs} whose last change may have no response that removes them. */
   private final Deque<LogName> pendingExpiries = new ArrayDeque<>();
 
-  private long pendingBytes;
-  private long nextExpiryNanos;
-
-  /** The one uncommitted record whose latency is being measured, or 0. */
-  private long timedSequence;
-
-  private long timedStartNanos;
+  private long nextSessionExpiryNanos;
 
   /** The storage must have no uncommitted record that changes a log or a session. */
   WriteQueue(ReplicationContext context, Replica replica, RecordSink sink) {
@@ -80,13 +65,14 @@ final class WriteQueue {
     this.replica = replica;
     this.storage = replica.getStorage();
     this.sink = sink;
+    this.responses = new PendingResponses(context, replica, this::removeLogIfCommitted);
     this.expiry = new LogExpiry(context.loop(), storage);
     this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
   }
 
   void submitWrite(long clientId, Write write, Connection connection) {
     long requestId = write.requestId();
-    if (!context.admission().hasCapacity(pendingBytes)) {
+    if (!context.admission().hasCapacity(responses.getPendingBytes())) {
       context.metrics().add(Metric.OVERLOAD_REFUSALS_TOTAL, 1);
       connection.send(
           new Refusal(
@@ -98,8 +84,9 @@ final class WriteQueue {
         requestId <= lastRequestId ? pendingSessions.findOutcome(clientId, requestId) : null;
     if (original != null) {
       LOGGER.debug("Answering a retry from its receipt");
-      addAnswer(write, connection, original.applied(), original.lastEntryNumber(), RETRY_BYTES);
-      answerCommittedWrites();
+      responses.addResponse(
+          write, connection, original.applied(), original.lastEntryNumber(), RETRY_BYTES);
+      responses.sendCommittedResponses();
       return;
     }
     long clockMillis = context.loop().getClockMillis();
@@ -175,11 +162,9 @@ final class WriteQueue {
     ShardRecord record = sink.replicateRecord(receipt, change);
     pendingSessions.applyRecord(record);
     context.metrics().add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
-    if (timedSequence == 0) {
-      timedSequence = record.sequence();
-      timedStartNanos = context.loop().getNanoTime();
-    }
-    addAnswer(write, connection, applied, state.lastEntryNumber(), record.estimateBytes());
+    responses.sampleLatency(record.sequence());
+    responses.addResponse(
+        write, connection, applied, state.lastEntryNumber(), record.estimateBytes());
   }
 
   /** Returns the state of a log at the pending tail, after deleting the log if it has expired. */
@@ -196,7 +181,7 @@ final class WriteQueue {
     return state;
   }
 
-  /** Returns whether a log that exists in the committed state is absent at the pending tail. */
+  /** Deletes an expired log, and returns whether the log is absent at the pending tail. */
   boolean expireIfDue(LogName name, boolean resetTtl) {
     LogState state = deleteIfExpired(name);
     if (resetTtl) {
@@ -206,11 +191,11 @@ final class WriteQueue {
   }
 
   void expireLogs(long nowNanos) {
-    pendingExpiries.removeIf(this::forgetIfCommitted);
+    pendingExpiries.removeIf(this::removeLogIfCommitted);
     expiry.runTimers(nowNanos, this::deleteIfExpired);
   }
 
-  private boolean forgetIfCommitted(LogName name) {
+  private boolean removeLogIfCommitted(LogName name) {
     long commitSequence = storage.getCommitSequence();
     return pendingLogs.computeIfPresent(
             name, (_, log) -> log.sequence() <= commitSequence ? null : log)
@@ -225,65 +210,23 @@ final class WriteQueue {
     return outcome != null && outcome.applied();
   }
 
-  private void addAnswer(
-      Write write, Connection connection, boolean applied, long lastEntryNumber, int bytes) {
-    answers.add(
-        new PendingAnswer(
-            storage.getLastSequence(),
-            connection,
-            write.requestId(),
-            applied,
-            lastEntryNumber,
-            bytes,
-            write.name()));
-    addPendingBytes(bytes);
+  void sendCommittedResponses() {
+    responses.sendCommittedResponses();
   }
 
-  private void addPendingBytes(long bytes) {
-    pendingBytes += bytes;
-    context.admission().addPendingBytes(bytes);
-  }
-
-  void answerCommittedWrites() {
-    long commitSequence = storage.getCommitSequence();
-    if (timedSequence != 0 && timedSequence <= commitSequence) {
-      timedSequence = 0;
-      context.metrics().recordCommitLatency(context.loop().getNanoTime() - timedStartNanos);
-    }
-    int copyCount = replica.getConfiguration().members().size();
-    while (!answers.isEmpty() && answers.getFirst().sequence() <= commitSequence) {
-      PendingAnswer answer = answers.removeFirst();
-      forgetIfCommitted(answer.name());
-      addPendingBytes(-answer.bytes());
-      context.metrics().add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
-      answer
-          .connection()
-          .send(
-              new WriteResult(
-                  answer.requestId(), answer.applied(), answer.lastEntryNumber(), copyCount));
-    }
-  }
-
-  /** Tells the clients of all pending writes to ask the next primary. */
+  /** Tells the clients of all pending writes to retry at the next primary. */
   void interruptWrites() {
-    for (PendingAnswer answer : answers) {
-      answer
-          .connection()
-          .send(
-              new Refusal(
-                  answer.requestId(),
-                  RefusalCode.INTERRUPTED,
-                  context.view().getIndex(),
-                  "the primary changed while the write was pending"));
-    }
-    addPendingBytes(-pendingBytes);
+    responses.interruptWrites();
   }
 
-  /** Raises the horizon now and then, if that drops a session. An idle shard writes nothing. */
+  /**
+   * Raises the horizon once per half of its length, if that drops a session. An idle shard writes
+   * nothing.
+   */
   void expireSessions(long nowNanos) {
-    if (nowNanos >= nextExpiryNanos) {
+    if (nowNanos >= nextSessionExpiryNanos) {
       long lifetimeMillis = context.settings().deduplicationHorizonMillis();
-      nextExpiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis / 2);
+      nextSessionExpiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis / 2);
       long horizonMillis = context.loop().getClockMillis() - lifetimeMillis;
       if (pendingSessions.hasSessionBefore(horizonMillis)) {
         LOGGER.debug(

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges UDP heartbeats with the watched peers. A heartbeat echoes the recipient's counter and
- * is handled on the event loop, so a one-way cut or a stuck loop counts as silence on both sides.
+ * is handled on the event loop, so a one-way cut or a blocked loop counts as silence on both sides.
  */
 public final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);

@@ -153,10 +153,10 @@ public final class Peer {
   /** Recomputes the status, and returns whether it changed. */
   boolean updateStatus(long nowNanos, ReplicationSettings settings) {
     PeerStatus previous = status;
-    boolean linkStuck =
+    boolean linkStalled =
         confirmedRound < requestedRound
             && nowNanos - Math.max(requestNanos, watchedNanos) >= settings.soleStallTimeoutNanos();
-    status = linkStuck ? PeerStatus.FAILED : health.getStatus(nowNanos);
+    status = linkStalled ? PeerStatus.FAILED : health.getStatus(nowNanos);
     if (status.isAtLeast(PeerStatus.SUSPECTED)) {
       backoff.recordFailing(nowNanos);
     }

@@ -1,0 +1,114 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.runtime.Connection;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * The responses that a primary sends once their records commit, in sequence order, and the memory
+ * that their writes hold until then. Owned by the loop.
+ */
+final class PendingResponses {
+  /** A response that is due when {@code sequence} commits. */
+  private record Response(
+      long sequence,
+      Connection connection,
+      long requestId,
+      boolean applied,
+      long lastEntryNumber,
+      int bytes,
+      LogName name) {}
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final ShardStorage storage;
+  private final Consumer<LogName> onCommitted;
+  private final Deque<Response> responses = new ArrayDeque<>();
+  private long pendingBytes;
+
+  /** The one uncommitted record whose latency is being measured, or 0. */
+  private long timedSequence;
+
+  private long timedStartNanos;
+
+  /** {@code onCommitted} receives the log of each write, just before its response is sent. */
+  PendingResponses(ReplicationContext context, Replica replica, Consumer<LogName> onCommitted) {
+    this.context = context;
+    this.replica = replica;
+    this.storage = replica.getStorage();
+    this.onCommitted = onCommitted;
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Measures the commit latency of {@code sequence}, unless another record is being measured. */
+  void sampleLatency(long sequence) {
+    if (timedSequence == 0) {
+      timedSequence = sequence;
+      timedStartNanos = context.loop().getNanoTime();
+    }
+  }
+
+  /** Adds a response that is due when the shard's current last record commits. */
+  void addResponse(
+      Write write, Connection connection, boolean applied, long lastEntryNumber, int bytes) {
+    responses.add(
+        new Response(
+            storage.getLastSequence(),
+            connection,
+            write.requestId(),
+            applied,
+            lastEntryNumber,
+            bytes,
+            write.name()));
+    addPendingBytes(bytes);
+  }
+
+  void sendCommittedResponses() {
+    long commitSequence = storage.getCommitSequence();
+    if (timedSequence != 0 && timedSequence <= commitSequence) {
+      timedSequence = 0;
+      context.metrics().recordCommitLatency(context.loop().getNanoTime() - timedStartNanos);
+    }
+    int copyCount = replica.getConfiguration().members().size();
+    while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {
+      Response response = responses.removeFirst();
+      onCommitted.accept(response.name());
+      addPendingBytes(-response.bytes());
+      context.metrics().add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
+      WriteResult result =
+          new WriteResult(
+              response.requestId(), response.applied(), response.lastEntryNumber(), copyCount);
+      response.connection().send(result);
+    }
+  }
+
+  /** Tells the clients of all pending writes to retry at the next primary. */
+  void interruptWrites() {
+    for (Response response : responses) {
+      Refusal refusal =
+          new Refusal(
+              response.requestId(),
+              RefusalCode.INTERRUPTED,
+              context.view().getIndex(),
+              "the primary changed while the write was pending");
+      response.connection().send(refusal);
+    }
+    addPendingBytes(-pendingBytes);
+  }
+
+  private void addPendingBytes(long bytes) {
+    pendingBytes += bytes;
+    context.admission().addPendingBytes(bytes);
+  }
+}
