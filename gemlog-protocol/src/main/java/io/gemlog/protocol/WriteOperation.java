@@ -15,6 +15,9 @@ public sealed interface WriteOperation {
    */
   Change toChange(LogName name, LogState state, long timestampMillis);
 
+  /** Throws {@link IllegalArgumentException} if a batch is malformed or a limit is exceeded. */
+  default void validate() {}
+
   /** Returns false if the operation conflicts with {@code state} under every condition. */
   default boolean isApplicableTo(LogState state) {
     return true;
@@ -37,6 +40,13 @@ public sealed interface WriteOperation {
   /** Appends zero or more entries and updates properties. It creates the log if necessary. */
   record Append(EntryBatch entries, LogProperties propertyUpdates) implements WriteOperation {
     private static final int TAG = 1;
+
+    @Override
+    public void validate() {
+      entries.validate();
+      Limits.checkLimit(
+          "property update bytes", propertyUpdates.estimateBytes(), Limits.MAX_PROPERTIES_BYTES);
+    }
 
     @Override
     public boolean isApplicableTo(LogState state) {
@@ -104,7 +114,7 @@ public sealed interface WriteOperation {
     /** Keeps later entry numbers from overflowing. */
     private static final long MAX_FIRST_ENTRY_NUMBER = 1L << 62;
 
-    /** Throws {@link IllegalArgumentException} if the batch is malformed or a limit is exceeded. */
+    @Override
     public void validate() {
       Limits.checkLimit("firstEntryNumber", firstEntryNumber, MAX_FIRST_ENTRY_NUMBER);
       entries.validate();

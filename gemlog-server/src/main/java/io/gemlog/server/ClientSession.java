@@ -3,7 +3,6 @@ package io.gemlog.server;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
-import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage;
@@ -41,6 +40,7 @@ final class ClientSession implements ConnectionHandler {
   private final Connection connection;
   private final long clientId;
   private final ClusterView view;
+  private final Subscriptions subscriptions;
   private final QueryScheduler queries;
   private final InputScheduler.Input input;
   private final Long2ObjectHashMap<Subscription> subscriptionsById = new Long2ObjectHashMap<>();
@@ -50,6 +50,7 @@ final class ClientSession implements ConnectionHandler {
     this.connection = connection;
     this.clientId = clientId;
     this.view = server.getViews().getView();
+    this.subscriptions = server.getSubscriptions();
     this.queries = server.createQueryScheduler(connection);
     this.input = server.getInputs().createInput(connection);
   }
@@ -85,17 +86,9 @@ final class ClientSession implements ConnectionHandler {
   private void onWrite(Write write) {
     try {
       write.name().validate();
-      if (write.operation() instanceof WriteOperation.Append append) {
-        append.entries().validate();
-        Limits.checkLimit(
-            "property update bytes",
-            append.propertyUpdates().estimateBytes(),
-            Limits.MAX_PROPERTIES_BYTES);
-      } else if (write.operation() instanceof WriteOperation.Import imported) {
-        imported.validate();
-      }
+      write.operation().validate();
     } catch (IllegalArgumentException e) {
-      refuse(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
+      refuseRequest(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
       return;
     }
     Primary primary = findPrimary(write.requestId(), getShard(write.name()));
@@ -107,7 +100,7 @@ final class ClientSession implements ConnectionHandler {
   /** Returns whether a name that the server would keep in memory has a legal size, or refuses. */
   private boolean checkNameBytes(long requestId, int nameBytes) {
     if (nameBytes > Limits.MAX_NAME_BYTES) {
-      refuse(
+      refuseRequest(
           requestId,
           RefusalCode.INVALID,
           "log name bytes=%d exceeds the limit of %d".formatted(nameBytes, Limits.MAX_NAME_BYTES));
@@ -121,7 +114,7 @@ final class ClientSession implements ConnectionHandler {
     }
     Primary primary = findPrimary(read.requestId(), getShard(read.name()));
     if (primary != null) {
-      new Query.ReadQuery(this, primary, read).submit();
+      new Query.ReadQuery(this, primary, read).submitQuery();
     }
   }
 
@@ -132,7 +125,7 @@ final class ClientSession implements ConnectionHandler {
     }
     Primary primary = findPrimary(list.requestId(), list.shard());
     if (primary != null) {
-      new Query.ListQuery(this, primary, list).submit();
+      new Query.ListQuery(this, primary, list).submitQuery();
     }
   }
 
@@ -143,7 +136,7 @@ final class ClientSession implements ConnectionHandler {
       return;
     }
     if (request.fromEntryNumber() < 1) {
-      refuse(
+      refuseRequest(
           requestId,
           RefusalCode.INVALID,
           "fromEntryNumber=" + request.fromEntryNumber() + " is below 1");
@@ -151,18 +144,21 @@ final class ClientSession implements ConnectionHandler {
     }
     int shard = getShard(request.name());
     Primary primary = findPrimary(requestId, shard);
-    if (primary != null && !server.getSubscriptionQuota().tryAcquire()) {
-      refuse(requestId, RefusalCode.INVALID, server.getSubscriptionQuota().describeRefusal());
-    } else if (primary != null) {
-      Subscription subscription = new Subscription(this, shard, primary.getStorage(), request);
-      subscriptionsById.put(requestId, subscription);
-      server.getSubscriptions().add(subscription);
-      server.getMetrics().add(Metric.SUBSCRIPTIONS, 1);
-      if (subscription.isConditionSatisfied()) {
-        subscription.addCredit(request.creditBytes());
-      } else {
-        subscription.endWithConflict();
-      }
+    if (primary != null) {
+      startSubscription(request, new Subscription(this, shard, primary.getStorage(), request));
+    }
+  }
+
+  private void startSubscription(Subscribe request, Subscription subscription) {
+    if (!subscriptions.tryAdd(subscription)) {
+      refuseRequest(request.requestId(), RefusalCode.INVALID, subscriptions.describeRefusal());
+      return;
+    }
+    subscriptionsById.put(request.requestId(), subscription);
+    if (subscription.isConditionSatisfied()) {
+      subscription.addCredit(request.creditBytes());
+    } else {
+      subscription.endWithConflict();
     }
   }
 
@@ -176,7 +172,7 @@ final class ClientSession implements ConnectionHandler {
   private void onInspectReplica(InspectReplica request) {
     Replicator replicator = server.getReplicator();
     if (replicator == null) {
-      refuse(request.requestId(), RefusalCode.UNAVAILABLE, "the server is not ready");
+      refuseRequest(request.requestId(), RefusalCode.UNAVAILABLE, "the server is not ready");
     } else {
       connection.send(replicator.inspectReplica(request));
     }
@@ -185,15 +181,8 @@ final class ClientSession implements ConnectionHandler {
   void removeSubscription(long requestId) {
     Subscription subscription = subscriptionsById.remove(requestId);
     if (subscription != null) {
-      endSubscription(subscription);
+      subscriptions.remove(subscription);
     }
-  }
-
-  private void endSubscription(Subscription subscription) {
-    subscription.markEnded();
-    server.getSubscriptionQuota().release(1);
-    server.getMetrics().add(Metric.SUBSCRIPTIONS, -1);
-    server.getSubscriptions().remove(subscription);
   }
 
   private int getShard(LogName name) {
@@ -205,13 +194,13 @@ final class ClientSession implements ConnectionHandler {
     Replicator replicator = server.getReplicator();
     Primary primary = replicator == null ? null : replicator.findPrimary(shard);
     if (primary == null) {
-      redirect(requestId);
+      redirectRequest(requestId);
     }
     return primary;
   }
 
   /** Tells the client to find the primary in a view at least as new as this server's. */
-  void redirect(long requestId) {
+  void redirectRequest(long requestId) {
     connection.send(
         new Refusal(
             requestId,
@@ -220,7 +209,7 @@ final class ClientSession implements ConnectionHandler {
             "the server is not serving as the primary"));
   }
 
-  void refuse(long requestId, RefusalCode code, String message) {
+  void refuseRequest(long requestId, RefusalCode code, String message) {
     connection.send(new Refusal(requestId, code, 0, message));
   }
 
@@ -251,7 +240,7 @@ final class ClientSession implements ConnectionHandler {
     connection.close();
     queries.close();
     server.getViews().removeFollower(connection);
-    subscriptionsById.values().forEach(this::endSubscription);
+    subscriptionsById.values().forEach(subscriptions::remove);
     subscriptionsById.clear();
   }
 }

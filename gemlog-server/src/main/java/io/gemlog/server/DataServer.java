@@ -40,8 +40,7 @@ public final class DataServer implements Node {
   private final NodeContext node;
   private final Storage storage;
   private final ViewTracker views = new ViewTracker();
-  private final Subscriptions subscriptions = new Subscriptions();
-  private final Quota subscriptionQuota;
+  private final Subscriptions subscriptions;
   private final Quota readQuota;
   private final ServerMetrics metrics;
   private final RunningReads runningReads;
@@ -56,9 +55,10 @@ public final class DataServer implements Node {
   private DataServer(NodeContext node, Storage storage) {
     this.node = node;
     this.storage = storage;
-    this.subscriptionQuota = new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS);
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
+    this.subscriptions =
+        new Subscriptions(new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS), metrics);
     this.runningReads =
         new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS));
     this.inputs = new InputScheduler(node.loop(), views.getView());
@@ -131,10 +131,6 @@ public final class DataServer implements Node {
 
   Subscriptions getSubscriptions() {
     return subscriptions;
-  }
-
-  Quota getSubscriptionQuota() {
-    return subscriptionQuota;
   }
 
   QueryScheduler createQueryScheduler(Connection connection) {

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the handshake of an accepted connection, then passes it to a client session or a peer
- * link.
+ * Checks the handshake of an accepted connection, then passes it to a client session, a client
+ * relay or a peer link.
  */
 final class InboundConnection implements ConnectionHandler {
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -43,7 +43,7 @@ final class InboundConnection implements ConnectionHandler {
     } else if (message instanceof Relay relay) {
       delegate = new ClientRelay(server, connection, relay.target());
     } else {
-      refuse("expected Hello, but got " + message.getClass().getSimpleName());
+      refuseConnection("expected Hello, but got " + message.getClass().getSimpleName());
     }
   }
 
@@ -51,7 +51,7 @@ final class InboundConnection implements ConnectionHandler {
     String incompatibility = server.getHandshake().findIncompatibility(hello);
     Replicator replicator = server.getReplicator();
     if (incompatibility != null) {
-      refuse(incompatibility);
+      refuseConnection(incompatibility);
     } else if (hello.role() != SessionMessage.Role.SERVER) {
       connection.send(server.createHello());
       delegate = new ClientSession(server, connection, hello.id());
@@ -62,7 +62,7 @@ final class InboundConnection implements ConnectionHandler {
     }
   }
 
-  private void refuse(String reason) {
+  private void refuseConnection(String reason) {
     connection.send(new Goodbye(reason));
     connection.close();
   }

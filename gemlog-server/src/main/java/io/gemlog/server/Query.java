@@ -32,47 +32,48 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   abstract ClientMessage createResponse(T result);
 
-  final void submit() {
+  final void submitQuery() {
     if (session.getQueries().admitQuery()) {
       primary.confirmRead(this);
     } else {
-      session.refuse(requestId, RefusalCode.OVERLOADED, session.getQueries().describeRefusal());
+      session.refuseRequest(
+          requestId, RefusalCode.OVERLOADED, session.getQueries().describeRefusal());
     }
   }
 
   @Override
   public final void onConfirmed() {
-    session.getQueries().addTask(this::execute);
+    session.getQueries().addTask(this::executeQuery);
   }
 
   @Override
   public final void onAborted() {
-    session.redirect(requestId);
+    session.redirectRequest(requestId);
     session.getQueries().releaseQuery();
   }
 
-  private void execute() {
+  private void executeQuery() {
     if (primary.isServing()) {
       readStorage(primary.getStorage());
     } else {
-      session.redirect(requestId);
-      finish();
+      session.redirectRequest(requestId);
+      finishQuery();
     }
   }
 
   @Override
   public final void onResult(T result) {
     session.send(createResponse(result));
-    finish();
+    finishQuery();
   }
 
   @Override
   public final void onUnavailable(String reason) {
-    session.refuse(requestId, RefusalCode.UNAVAILABLE, reason);
-    finish();
+    session.refuseRequest(requestId, RefusalCode.UNAVAILABLE, reason);
+    finishQuery();
   }
 
-  private void finish() {
+  private void finishQuery() {
     session.getQueries().releaseQuery();
     session.getQueries().finishTask();
   }

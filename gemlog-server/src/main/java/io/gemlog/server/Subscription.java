@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * A cursor into one log, with a credit. At the tail it gets entries as they commit. Behind the tail
- * it reads the storage, so a slow subscriber holds no entries in memory and delays nobody.
+ * it reads the storage, so a slow subscriber holds no entries in memory and delays no other
+ * subscriber.
  */
 final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private final ClientSession session;
@@ -66,13 +67,13 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   void onAppend(List<Entry> entries, long costBytes) {
     boolean atTail = !reading && entries.getFirst().number() == nextEntryNumber;
     if (atTail && costBytes <= creditBytes && session.getQueries().isWritable()) {
-      deliver(entries, costBytes);
+      deliverEntries(entries, costBytes);
     } else {
       readIfBehind();
     }
   }
 
-  private void deliver(List<Entry> entries, long costBytes) {
+  private void deliverEntries(List<Entry> entries, long costBytes) {
     creditBytes -= costBytes;
     nextEntryNumber += entries.size();
     session.sendDelivery(requestId, entries);
@@ -98,7 +99,8 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       String message =
           "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
               .formatted(nextEntryNumber, name, state.firstEntryNumber());
-      endWith(new Refusal(requestId, RefusalCode.TRIMMED, state.firstEntryNumber(), message));
+      endWithRefusal(
+          new Refusal(requestId, RefusalCode.TRIMMED, state.firstEntryNumber(), message));
     } else {
       int maxBytes = (int) Math.min(creditBytes, QueryScheduler.MAX_RESPONSE_BYTES);
       storage.readEntries(name, nextEntryNumber, state.lastEntryNumber(), maxBytes, this);
@@ -108,17 +110,17 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   @Override
   public void onResult(List<Entry> entries) {
     if (!ended) {
-      deliver(entries, Entry.getCostBytes(entries));
+      deliverEntries(entries, Entry.getCostBytes(entries));
     }
     finishRead();
   }
 
   @Override
   public void onUnavailable(String reason) {
-    endWith(new Refusal(requestId, RefusalCode.UNAVAILABLE, 0, reason));
+    endWithRefusal(new Refusal(requestId, RefusalCode.UNAVAILABLE, 0, reason));
   }
 
-  private void endWith(Refusal refusal) {
+  private void endWithRefusal(Refusal refusal) {
     if (!ended) {
       session.send(refusal);
       session.removeSubscription(requestId);
@@ -133,8 +135,8 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   /** Sends the subscriber to the next primary. */
-  void redirect() {
-    session.redirect(requestId);
+  void endWithRedirect() {
+    session.redirectRequest(requestId);
     session.removeSubscription(requestId);
   }
 

@@ -2,8 +2,10 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.CommitListener;
+import io.gemlog.replication.ServerMetrics;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,15 +17,37 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class Subscriptions implements CommitListener {
   private final Int2ObjectHashMap<Map<LogName, Set<Subscription>>> logsByShard =
       new Int2ObjectHashMap<>();
+  private final Quota quota;
+  private final ServerMetrics metrics;
 
-  void add(Subscription subscription) {
+  Subscriptions(Quota quota, ServerMetrics metrics) {
+    this.quota = quota;
+    this.metrics = metrics;
+  }
+
+  /** Adds {@code subscription}, or returns false if the server has too many. */
+  boolean tryAdd(Subscription subscription) {
+    if (!quota.tryAcquire()) {
+      return false;
+    }
+    metrics.add(Metric.SUBSCRIPTIONS, 1);
     logsByShard
         .computeIfAbsent(subscription.getShard(), (int _) -> new HashMap<>())
         .computeIfAbsent(subscription.getName(), _ -> new LinkedHashSet<>())
         .add(subscription);
+    return true;
   }
 
+  /** Names the limit for which {@link #tryAdd} has returned false. */
+  String describeRefusal() {
+    return quota.describeRefusal();
+  }
+
+  /** Ends {@code subscription}. Its session calls this exactly once. */
   void remove(Subscription subscription) {
+    subscription.markEnded();
+    quota.release(1);
+    metrics.add(Metric.SUBSCRIPTIONS, -1);
     Map<LogName, Set<Subscription>> logs = logsByShard.get(subscription.getShard());
     if (logs != null) {
       logs.computeIfPresent(
@@ -62,7 +86,7 @@ final class Subscriptions implements CommitListener {
   public void onPrimaryStopped(int shard) {
     Map<LogName, Set<Subscription>> logs = logsByShard.remove(shard);
     if (logs != null) {
-      logs.values().forEach(subscriptions -> subscriptions.forEach(Subscription::redirect));
+      logs.values().forEach(subscriptions -> subscriptions.forEach(Subscription::endWithRedirect));
     }
   }
 }
