@@ -28,8 +28,8 @@ final class Degradations {
   /** The fault phase is the first stall, and the later phase has all the others. */
   static void stallDisk(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
-    run.expectRemoval(run.victim);
-    Fault stall = () -> stallDisks(List.of(run.victim), LONG_STALL);
+    run.expectRemoval(run.faultyServer);
+    Fault stall = () -> stallDisks(List.of(run.faultyServer), LONG_STALL);
     repeatFault(LONG_STALL_PERIOD, LONG_STALL_PERIOD, stall);
     run.beginNextPhase();
     repeatFault(run.workload.duration(), LONG_STALL_PERIOD, stall);
@@ -38,8 +38,8 @@ final class Degradations {
   /** The later phase is the second half of the time for which the disk is slow. */
   static void slowDisk(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
-    run.expectRemoval(run.victim);
-    setFault(List.of(run.victim), Field.SYNC_DELAY_MILLIS, SYNC_DELAY.toMillis());
+    run.expectRemoval(run.faultyServer);
+    setFault(List.of(run.faultyServer), Field.SYNC_DELAY_MILLIS, SYNC_DELAY.toMillis());
     Thread.sleep(run.workload.duration().dividedBy(2));
     run.beginNextPhase();
     Thread.sleep(run.workload.duration().dividedBy(2));
@@ -50,7 +50,7 @@ final class Degradations {
     repeatFault(
         run.workload.duration(),
         SHORT_STALL_PERIOD,
-        () -> stallDisks(List.of(run.victim), SHORT_STALL));
+        () -> stallDisks(List.of(run.faultyServer), SHORT_STALL));
   }
 
   static void pauseServerBriefly(FailureRun run) throws IOException, InterruptedException {
@@ -59,9 +59,9 @@ final class Degradations {
         run.workload.duration(),
         SHORT_STALL_PERIOD,
         () -> {
-          run.victim.pause();
+          run.faultyServer.pause();
           Thread.sleep(SHORT_STALL);
-          run.victim.resume();
+          run.faultyServer.resume();
         });
   }
 

@@ -73,7 +73,7 @@ public final class FailureBenchmark {
   private FailureRun.Result runOnce(LocalCluster cluster, int number)
       throws IOException, InterruptedException {
     long seed = options.seed() + number - 1;
-    int victimId = 1 + Math.floorMod(seed, workload.cluster().servers());
+    int faultyServerId = 1 + Math.floorMod(seed, workload.cluster().servers());
     try (GemlogDriver driver =
             new GemlogDriver(
                 GemlogClient.builder(cluster.getBootstrapAddresses()),
@@ -81,7 +81,7 @@ public final class FailureBenchmark {
                 workload.generator().eventLoops());
         LoadGenerator generator = LoadGenerator.prepare(driver, workload, Partition.ALL, seed);
         FailureRun run =
-            new FailureRun(cluster, workload, generator, options.dataBytes(), victimId)) {
+            new FailureRun(cluster, workload, generator, options.dataBytes(), faultyServerId)) {
       scenario.getScript().injectFaults(run);
       return run.verifyAnswers();
     } finally {

@@ -45,7 +45,7 @@ final class FailureRun implements AutoCloseable {
   final long dataBytes;
 
   /** The server to which a fault of one server happens. */
-  final LocalNode victim;
+  final LocalNode faultyServer;
 
   private final Metrics metrics;
   private final MembershipMonitor monitor;
@@ -58,12 +58,12 @@ final class FailureRun implements AutoCloseable {
       Workload workload,
       LoadGenerator generator,
       long dataBytes,
-      int victimId) {
+      int faultyServerId) {
     this.cluster = cluster;
     this.workload = workload;
     this.generator = generator;
     this.dataBytes = dataBytes;
-    victim = cluster.getServer(victimId);
+    faultyServer = cluster.getServer(faultyServerId);
     metrics = generator.getMetrics();
     client = GemlogClient.builder(cluster.getBootstrapAddresses()).build();
     admin = AdminClient.connect(cluster.getControllerAddresses(), ADMIN_TIMEOUT);

@@ -12,8 +12,8 @@ final class ProcessFaults {
 
   static void crashServer(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
-    run.expectRemoval(run.victim);
-    run.victim.kill();
+    run.expectRemoval(run.faultyServer);
+    run.faultyServer.kill();
     Thread.sleep(run.workload.duration());
     restartNodes(run);
   }
@@ -28,7 +28,7 @@ final class ProcessFaults {
 
   static void pauseServer(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
-    pauseNodes(run, List.of(run.victim));
+    pauseNodes(run, List.of(run.faultyServer));
   }
 
   static void pauseServerAndLeader(FailureRun run) throws IOException, InterruptedException {
@@ -39,7 +39,7 @@ final class ProcessFaults {
             .findFirst()
             .orElseThrow()
             .id();
-    pauseNodes(run, List.of(run.victim, run.cluster.getNode(NodeId.ofController(leaderId))));
+    pauseNodes(run, List.of(run.faultyServer, run.cluster.getNode(NodeId.ofController(leaderId))));
   }
 
   static void restartEachServer(FailureRun run) throws IOException, InterruptedException {
@@ -55,7 +55,7 @@ final class ProcessFaults {
 
   private static void pauseNodes(FailureRun run, List<LocalNode> nodes)
       throws IOException, InterruptedException {
-    run.expectRemoval(run.victim);
+    run.expectRemoval(run.faultyServer);
     for (LocalNode node : nodes) {
       node.pause();
     }

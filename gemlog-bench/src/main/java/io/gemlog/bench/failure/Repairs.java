@@ -21,19 +21,19 @@ final class Repairs {
    * lacks. At the end the other servers are killed, so that it alone answers the read-back.
    */
   static void rejoinServer(FailureRun run) throws IOException, InterruptedException {
-    run.expectRemoval(run.victim);
-    run.victim.kill();
+    run.expectRemoval(run.faultyServer);
+    run.faultyServer.kill();
     long returnNanos = System.nanoTime() + run.workload.duration().toNanos();
     BulkData data = new BulkData(run.client, run.dataBytes);
     data.writeEntries();
     Thread.sleep(Duration.ofNanos(returnNanos - System.nanoTime()).minus(run.workload.warmup()));
 
     run.beginFault();
-    FaultFile faults = new FaultFile(run.victim.getDataDirectory());
-    run.cluster.startNode(run.victim.getId());
+    FaultFile faults = new FaultFile(run.faultyServer.getDataDirectory());
+    run.cluster.startNode(run.faultyServer.getId());
     waitUntil(() -> faults.getValue(Field.COPIED_BYTES) >= data.getSizeBytes() / 2);
-    run.victim.kill();
-    run.cluster.startNode(run.victim.getId());
+    run.faultyServer.kill();
+    run.cluster.startNode(run.faultyServer.getId());
     putCopyRate(run, data.getSizeBytes(), run.waitForThreeCopies());
     run.putFigure(
         Figure.COPIED_RATIO, (double) faults.getValue(Field.COPIED_BYTES) / data.getSizeBytes());
@@ -42,7 +42,7 @@ final class Repairs {
 
     LocalNode.killAll(
         run.getServers().stream()
-            .filter(node -> !node.getId().equals(run.victim.getId()))
+            .filter(node -> !node.getId().equals(run.faultyServer.getId()))
             .toList());
     run.putFigure(Figure.VIOLATIONS, (double) data.countMismatches());
   }
@@ -52,12 +52,12 @@ final class Repairs {
     BulkData data = new BulkData(run.client, run.dataBytes * run.getServers().size() / 3);
     data.writeEntries();
     run.beginFault();
-    run.expectRemoval(run.victim);
-    run.victim.kill();
-    int victimId = run.victim.getId().number();
-    waitUntil(() -> !getServerStatus(run, victimId).live());
+    run.expectRemoval(run.faultyServer);
+    run.faultyServer.kill();
+    int faultyServerId = run.faultyServer.getId().number();
+    waitUntil(() -> !getServerStatus(run, faultyServerId).live());
     run.beginNextPhase();
-    run.admin.declareLost(victimId).join();
+    run.admin.declareLost(faultyServerId).join();
     putCopyRate(run, run.dataBytes, run.waitForThreeCopies());
     run.endLoad();
     run.putFigure(Figure.VIOLATIONS, (double) data.countMismatches());
@@ -65,9 +65,9 @@ final class Repairs {
 
   static void drainServer(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
-    int victimId = run.victim.getId().number();
-    run.admin.drain(victimId).join();
-    waitUntil(() -> getServerStatus(run, victimId).memberCount() == 0);
+    int faultyServerId = run.faultyServer.getId().number();
+    run.admin.drain(faultyServerId).join();
+    waitUntil(() -> getServerStatus(run, faultyServerId).memberCount() == 0);
     run.waitUntilSettled();
   }
 

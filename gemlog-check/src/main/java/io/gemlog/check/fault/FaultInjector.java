@@ -49,58 +49,60 @@ public final class FaultInjector implements AutoCloseable {
   /** Injects {@code fault} into the servers of a random log, ends it, and waits for recovery. */
   public FaultWindow injectFault(Fault fault) throws IOException, InterruptedException {
     String log = workload.getLogs().get(random.nextInt(workload.getLogs().size()));
-    List<LocalNode> victims = selectVictims(fault.victims, log);
+    List<LocalNode> faultyNodes = selectFaultyNodes(fault.scope, log);
     if (fault.effect == Effect.ROLL_BACK) {
-      copyDisk(victims.getFirst());
+      copyDisk(faultyNodes.getFirst());
     }
-    Set<NodeId> victimIds = victims.stream().map(LocalNode::getId).collect(toSet());
-    int firstVictimNumber = victims.getFirst().getId().number();
+    Set<NodeId> faultyNodeIds = faultyNodes.stream().map(LocalNode::getId).collect(toSet());
+    int firstFaultyNodeNumber = faultyNodes.getFirst().getId().number();
     if (fault.context == Context.DRAIN) {
-      admin.drain(firstVictimNumber).join();
+      admin.drain(firstFaultyNodeNumber).join();
     }
     workload.setAtPeak(true);
     Thread.sleep(PEAK_LEAD_TIME);
     ClusterView before = admin.getView().join();
     long injectionNanos = getTimeNanos();
-    stopNodes(fault.effect, victims);
+    stopNodes(fault.effect, faultyNodes);
     long startNanos = getTimeNanos();
     workload.setAtPeak(false);
 
     Thread.sleep(MIN_FAULT_DURATION);
     // The configuration may have changed since the view before the fault. No controller can tell
     // if all are down, and then only the loss of every server makes a log certainly unreachable.
-    boolean controllersRun = !victimIds.containsAll(getNodeIds(Role.CONTROLLER));
+    boolean controllersRun = !faultyNodeIds.containsAll(getNodeIds(Role.CONTROLLER));
     ClusterView during = controllersRun ? admin.getView().join() : before;
-    Set<String> unreachable = selectLogs(during, victimIds::containsAll);
+    Set<String> unreachable = selectLogs(during, faultyNodeIds::containsAll);
     Set<String> available =
-        controllersRun ? selectLogs(during, members -> !victimIds.containsAll(members)) : Set.of();
+        controllersRun
+            ? selectLogs(during, members -> !faultyNodeIds.containsAll(members))
+            : Set.of();
     if (fault.effect == Effect.TERMINATE
-        || !(controllersRun || victimIds.containsAll(getNodeIds(Role.SERVER)))) {
+        || !(controllersRun || faultyNodeIds.containsAll(getNodeIds(Role.SERVER)))) {
       unreachable = Set.of();
     }
     workload.probeLogs(available, AVAILABILITY_TIMEOUT);
     workload.probeLogs(unreachable, Duration.ZERO);
     long endNanos = getTimeNanos();
 
-    String description = fault + " " + victims;
-    if (fault.effect == Effect.WIPE && hasShardWithin(during, victimIds)) {
+    String description = fault + " " + faultyNodes;
+    if (fault.effect == Effect.WIPE && hasShardWithin(during, faultyNodeIds)) {
       description += " (disks kept: they held the only members of a shard)";
     } else {
-      replaceDisks(fault.effect, victims);
+      replaceDisks(fault.effect, faultyNodes);
     }
     if (fault.context == Context.FURTHER_FAULTS) {
-      OverlappingFaults.injectFaults(cluster, victims, random);
+      OverlappingFaults.injectFaults(cluster, faultyNodes, random);
     }
-    restartNodes(fault.context == Context.FURTHER_FAULTS ? cluster.getNodes() : victims);
+    restartNodes(fault.context == Context.FURTHER_FAULTS ? cluster.getNodes() : faultyNodes);
     if (fault.context == Context.DRAIN) {
-      admin.undrain(firstVictimNumber).join();
+      admin.undrain(firstFaultyNodeNumber).join();
     }
     return new FaultWindow(
         description,
         injectionNanos,
         startNanos,
         endNanos,
-        selectLogs(before, members -> members.stream().anyMatch(victimIds::contains)),
+        selectLogs(before, members -> members.stream().anyMatch(faultyNodeIds::contains)),
         unreachable,
         available,
         awaitRecovery());
@@ -111,11 +113,11 @@ public final class FaultInjector implements AutoCloseable {
     admin.close();
   }
 
-  private List<LocalNode> selectVictims(Fault.Victims victims, String log) {
+  private List<LocalNode> selectFaultyNodes(Fault.Scope scope, String log) {
     List<NodeId> members = getMembers(admin.getView().join(), log);
     Stream<NodeId> primary = Stream.of(members.getFirst());
     Stream<NodeId> ids =
-        switch (victims) {
+        switch (scope) {
           case PRIMARY -> primary;
           case TWO_MEMBERS -> members.stream().limit(2);
           case ALL_MEMBERS -> members.stream();
@@ -142,23 +144,23 @@ public final class FaultInjector implements AutoCloseable {
     Thread.sleep(DISK_COPY_AGE);
   }
 
-  private static void stopNodes(Effect effect, List<LocalNode> victims) throws IOException {
+  private static void stopNodes(Effect effect, List<LocalNode> faultyNodes) throws IOException {
     switch (effect) {
       case PAUSE -> {
-        for (LocalNode victim : victims) {
-          victim.pause();
+        for (LocalNode faultyNode : faultyNodes) {
+          faultyNode.pause();
         }
       }
-      case TERMINATE -> LocalNode.stopAll(victims);
-      default -> LocalNode.killAll(victims);
+      case TERMINATE -> LocalNode.stopAll(faultyNodes);
+      default -> LocalNode.killAll(faultyNodes);
     }
   }
 
-  private static void replaceDisks(Effect effect, List<LocalNode> victims) throws IOException {
-    LocalNode first = victims.getFirst();
+  private static void replaceDisks(Effect effect, List<LocalNode> faultyNodes) throws IOException {
+    LocalNode first = faultyNodes.getFirst();
     List<LocalNode> owners =
         switch (effect) {
-          case WIPE -> victims;
+          case WIPE -> faultyNodes;
           case WIPE_FIRST, ROLL_BACK -> List.of(first);
           default -> List.of();
         };
@@ -170,11 +172,11 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  private void restartNodes(List<LocalNode> victims) throws IOException {
-    for (LocalNode victim : victims) {
-      victim.resume();
+  private void restartNodes(List<LocalNode> faultyNodes) throws IOException {
+    for (LocalNode faultyNode : faultyNodes) {
+      faultyNode.resume();
     }
-    cluster.startNodes(victims);
+    cluster.startNodes(faultyNodes);
   }
 
   private boolean awaitRecovery() {

@@ -16,12 +16,12 @@ final class OverlappingFaults {
 
   private OverlappingFaults() {}
 
-  /** Leaves some nodes killed or paused, in addition to {@code initialVictims}. */
+  /** Leaves some nodes killed or paused, in addition to {@code initialFaultyNodes}. */
   static void injectFaults(
-      LocalCluster cluster, List<LocalNode> initialVictims, RandomGenerator random)
+      LocalCluster cluster, List<LocalNode> initialFaultyNodes, RandomGenerator random)
       throws IOException, InterruptedException {
     List<LocalNode> nodes = cluster.getNodes();
-    List<LocalNode> failed = new ArrayList<>(initialVictims);
+    List<LocalNode> failed = new ArrayList<>(initialFaultyNodes);
     for (int step = 0; step < STEP_COUNT; step++) {
       Thread.sleep(random.nextLong(MAX_STEP_DELAY.toMillis()));
       if (random.nextInt(MAX_FAILED_NODE_COUNT) < failed.size()) {

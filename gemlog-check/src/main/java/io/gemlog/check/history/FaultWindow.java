@@ -6,10 +6,10 @@ import java.util.Set;
  * One injected fault.
  *
  * @param injectionNanos a time just before the first signal
- * @param startNanos a time after all victims had stopped
- * @param endNanos a time before the first victim ran again
- * @param affectedLogs the logs with a member among the victims
- * @param unreachableLogs the logs whose members were all victims
+ * @param startNanos a time after all faulty nodes had stopped
+ * @param endNanos a time before the first faulty node ran again
+ * @param affectedLogs the logs with a member among the faulty nodes
+ * @param unreachableLogs the logs whose members were all faulty nodes
  * @param availableLogs the logs that had to acknowledge an append within the window
  * @param recovered whether every shard regained its replicas afterwards, without an operator
  */

@@ -196,7 +196,7 @@ final class HistoryCheckerTest {
   }
 
   @Test
-  void detectsStuckSubscription() {
+  void detectsStalledSubscription() {
     history.addAppend(1, 1).addAppend(2, 2).addSubscription(OPEN, 1);
     assertThat(history.checkWithFinalValues(1, 2)).containsExactly(Promise.SUBSCRIPTION_PROGRESS);
   }

@@ -43,7 +43,9 @@ public final class OperationsApi {
   /** Concurrent requests share one report, since each asks every server. */
   private @Nullable CompletableFuture<ClusterReport> report;
 
-  /** {@code measurements} passes through the server's event loop, so a stuck loop fails a check. */
+  /**
+   * {@code measurements} passes through the server's event loop, so a blocked loop fails a check.
+   */
   public OperationsApi(AdminClient admin, Supplier<CompletableFuture<Measurements>> measurements) {
     this.admin = admin;
     this.measurements = measurements;

@@ -27,36 +27,36 @@ final class DiskFaults {
     this.processes = new ProcessFaults(context);
   }
 
-  void stall(ClusterNode victim) {
-    victim.getDisk().stall(context.drawDuration());
+  void stall(ClusterNode faultyNode) {
+    faultyNode.getDisk().stall(context.drawDuration());
   }
 
-  void slowDown(ClusterNode victim) {
-    victim.getDisk().setLatency(Delay.ofMillis(1, context.choices.drawLogUniform(10, 800)));
-    context.scheduleRepair(() -> victim.getDisk().setLatency(context.cluster.getDiskLatency()));
+  void slowDown(ClusterNode faultyNode) {
+    faultyNode.getDisk().setLatency(Delay.ofMillis(1, context.choices.drawLogUniform(10, 800)));
+    context.scheduleRepair(() -> faultyNode.getDisk().setLatency(context.cluster.getDiskLatency()));
   }
 
-  void failSync(ClusterNode victim) {
-    victim.getDisk().failNextSync(context.choices.drawElement(List.of(SyncFailure.values())));
+  void failSync(ClusterNode faultyNode) {
+    faultyNode.getDisk().failNextSync(context.choices.drawElement(List.of(SyncFailure.values())));
   }
 
-  void fillDisk(ClusterNode victim) {
-    SimulatedDisk disk = victim.getDisk();
-    victim.setDiskCapacity(disk.getUsedBytes() + context.choices.drawLogUniform(1, 20_000));
-    context.scheduleRepair(() -> victim.setDiskCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+  void fillDisk(ClusterNode faultyNode) {
+    SimulatedDisk disk = faultyNode.getDisk();
+    faultyNode.setDiskCapacity(disk.getUsedBytes() + context.choices.drawLogUniform(1, 20_000));
+    context.scheduleRepair(() -> faultyNode.setDiskCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
   }
 
-  void wipe(ClusterNode victim) {
-    if (budget.tryAcquire(victim, Loss.EMPTY_DISK)) {
-      LOGGER.debug("Wiping the disk of {}", victim);
-      processes.losePower(victim);
-      victim.getDisk().wipe();
+  void wipe(ClusterNode faultyNode) {
+    if (budget.tryAcquire(faultyNode, Loss.EMPTY_DISK)) {
+      LOGGER.debug("Wiping the disk of {}", faultyNode);
+      processes.losePower(faultyNode);
+      faultyNode.getDisk().wipe();
     }
   }
 
   /** Leaves few intact disks, which may be the last to return. */
-  void wipeDuringOutage(ClusterNode victim) {
-    for (ClusterNode node : context.drawGroup(victim)) {
+  void wipeDuringOutage(ClusterNode faultyNode) {
+    for (ClusterNode node : context.drawGroup(faultyNode)) {
       processes.losePower(node);
       if (context.choices.drawBoolean(0.6)) {
         wipe(node);
@@ -65,30 +65,30 @@ final class DiskFaults {
   }
 
   /** Takes a snapshot now, and rolls the disk back to it or to an earlier one a while later. */
-  void rollBack(ClusterNode victim) {
-    if (!snapshots.containsKey(victim) || context.choices.drawBoolean(0.7)) {
-      snapshots.put(victim, victim.getDisk().takeSnapshot());
+  void rollBack(ClusterNode faultyNode) {
+    if (!snapshots.containsKey(faultyNode) || context.choices.drawBoolean(0.7)) {
+      snapshots.put(faultyNode, faultyNode.getDisk().takeSnapshot());
     }
-    Snapshot snapshot = snapshots.get(victim);
+    Snapshot snapshot = snapshots.get(faultyNode);
     context.scheduleRepair(
         () -> {
-          if (budget.tryAcquire(victim, Loss.OLD_DISK)) {
-            LOGGER.debug("Rolling back the disk of {}", victim);
-            processes.losePower(victim);
-            victim.getDisk().restoreSnapshot(snapshot);
+          if (budget.tryAcquire(faultyNode, Loss.OLD_DISK)) {
+            LOGGER.debug("Rolling back the disk of {}", faultyNode);
+            processes.losePower(faultyNode);
+            faultyNode.getDisk().restoreSnapshot(snapshot);
           }
         });
   }
 
-  void flipBit(ClusterNode victim) {
-    SimulatedDisk disk = victim.getDisk();
+  void flipBit(ClusterNode faultyNode) {
+    SimulatedDisk disk = faultyNode.getDisk();
     List<String> files =
         disk.listFiles().stream().filter(name -> disk.getFileSize(name) > 0).toList();
-    if (!files.isEmpty() && budget.tryAcquire(victim, Loss.BIT_FLIP)) {
+    if (!files.isEmpty() && budget.tryAcquire(faultyNode, Loss.BIT_FLIP)) {
       String name = context.choices.drawElement(files);
       long bitIndex = context.choices.random().nextLong(disk.getFileSize(name) * Byte.SIZE);
-      LOGGER.debug("Flipping a bit at offset={} of file={} on {}", bitIndex / 8, name, victim);
-      victim.markCorrupted();
+      LOGGER.debug("Flipping a bit at offset={} of file={} on {}", bitIndex / 8, name, faultyNode);
+      faultyNode.markCorrupted();
       disk.flipBit(name, bitIndex);
     }
   }

@@ -5,5 +5,5 @@ import io.gemlog.verification.cluster.ClusterNode;
 /** One kind of fault. It ends by itself after a random time. */
 @FunctionalInterface
 interface Fault {
-  void inject(ClusterNode victim);
+  void inject(ClusterNode faultyNode);
 }

@@ -29,13 +29,13 @@ final class FaultContext {
     return choices.drawMillis(choices.drawBoolean(0.3) ? 5 : 300, maxDurationMillis);
   }
 
-  /** Returns {@code victim} and a random subset of the other nodes, at times all of them. */
-  List<ClusterNode> drawGroup(ClusterNode victim) {
+  /** Returns {@code faultyNode} and a random subset of the other nodes, at times all of them. */
+  List<ClusterNode> drawGroup(ClusterNode faultyNode) {
     double probability = choices.random().nextDouble(0.1, 1.3);
     boolean sameRoleOnly = choices.drawBoolean(0.5);
     return cluster.getNodes().stream()
-        .filter(node -> !sameRoleOnly || node.isServer() == victim.isServer())
-        .filter(node -> node.equals(victim) || choices.drawBoolean(probability))
+        .filter(node -> !sameRoleOnly || node.isServer() == faultyNode.isServer())
+        .filter(node -> node.equals(faultyNode) || choices.drawBoolean(probability))
         .toList();
   }
 

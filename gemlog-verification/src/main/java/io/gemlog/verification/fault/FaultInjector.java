@@ -82,7 +82,7 @@ public final class FaultInjector {
       addFault(
           "isolation from nodes",
           3,
-          victim -> network.isolateFromNodes(victim, context.drawDuration()));
+          faultyNode -> network.isolateFromNodes(faultyNode, context.drawDuration()));
       addFault("link cuts", 3, network::cutSomeLinks);
       addFault("one-way cuts", 3, network::cutOneWay);
       addFault("stream stalls", 3, network::stallStreams);
@@ -127,9 +127,9 @@ public final class FaultInjector {
     if (choices.drawBoolean(enabledProbability)) {
       String template = "Injecting " + name + " on {}";
       Fault logged =
-          victim -> {
-            LOGGER.debug(template, victim);
-            fault.inject(victim);
+          faultyNode -> {
+            LOGGER.debug(template, faultyNode);
+            fault.inject(faultyNode);
           };
       faults.addAll(Collections.nCopies(choices.drawInt(1, maxWeight), logged));
     }
@@ -158,20 +158,20 @@ public final class FaultInjector {
 
   private void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (messagesUntilTrigger > 0 && trigger.isInstance(message) && --messagesUntilTrigger == 0) {
-      ClusterNode victim = cluster.getNode(choices.drawBoolean(0.6) ? source : target);
+      ClusterNode faultyNode = cluster.getNode(choices.drawBoolean(0.6) ? source : target);
       simulation.schedule(
           1_000L * choices.drawLogUniform(1, 10_000),
           () -> {
             if (!stopped) {
               LOGGER.debug("Triggered by {}", message.getClass().getSimpleName());
-              injectFault(victim);
+              injectFault(faultyNode);
               armTrigger();
             }
           });
     }
   }
 
-  private void injectFault(ClusterNode victim) {
-    choices.drawElement(faults).inject(victim);
+  private void injectFault(ClusterNode faultyNode) {
+    choices.drawElement(faults).inject(faultyNode);
   }
 }

@@ -93,10 +93,10 @@ public final class LossBudget {
     return true;
   }
 
-  private boolean permitsLoss(ShardConfiguration shard, Member victim, Loss loss) {
+  private boolean permitsLoss(ShardConfiguration shard, Member faultyMember, Loss loss) {
     boolean othersLost =
         shard.members().stream()
-            .allMatch(member -> member.serverId() == victim.serverId() || isLost(member));
+            .allMatch(member -> member.serverId() == faultyMember.serverId() || isLost(member));
     if (loss == Loss.BIT_FLIP) {
       return !othersLost && shard.members().stream().noneMatch(this::isLost);
     }

@@ -9,11 +9,11 @@ import java.util.List;
 
 /** Partitions, cuts, delays, resets and unreliable datagrams. Clients' links are affected too. */
 record NetworkFaults(FaultContext context, SimulatedNetwork network) {
-  /** Separates the victim, and perhaps some other machines, from all the rest. */
-  void partition(ClusterNode victim) {
+  /** Separates the faulty node, and perhaps some other machines, from all the rest. */
+  void partition(ClusterNode faultyNode) {
     double probability = context.choices.drawBoolean(0.5) ? 0 : 0.4;
-    List<SimulatedMachine> side = new ArrayList<>(drawOtherMachines(victim, probability));
-    side.add(victim.getMachine());
+    List<SimulatedMachine> side = new ArrayList<>(drawOtherMachines(faultyNode, probability));
+    side.add(faultyNode.getMachine());
     separateMachines(side, context.drawDuration());
   }
 
@@ -21,56 +21,56 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
     cutLinks(side, getMachinesExcept(side), true, true, duration);
   }
 
-  /** Separates the victim from all nodes, while clients still reach it. */
-  void isolateFromNodes(ClusterNode victim, Duration duration) {
+  /** Separates the faulty node from all nodes, while clients still reach it. */
+  void isolateFromNodes(ClusterNode faultyNode, Duration duration) {
     List<SimulatedMachine> others =
         context.cluster.getNodes().stream()
-            .filter(node -> !node.equals(victim))
+            .filter(node -> !node.equals(faultyNode))
             .map(ClusterNode::getMachine)
             .toList();
-    cutLinks(List.of(victim.getMachine()), others, true, true, duration);
+    cutLinks(List.of(faultyNode.getMachine()), others, true, true, duration);
   }
 
-  void cutSomeLinks(ClusterNode victim) {
+  void cutSomeLinks(ClusterNode faultyNode) {
     cutLinks(
-        List.of(victim.getMachine()),
-        drawOtherMachines(victim, 0.4),
+        List.of(faultyNode.getMachine()),
+        drawOtherMachines(faultyNode, 0.4),
         true,
         true,
         context.drawDuration());
   }
 
-  void cutOneWay(ClusterNode victim) {
+  void cutOneWay(ClusterNode faultyNode) {
     boolean outbound = context.choices.drawBoolean(0.5);
     cutLinks(
-        List.of(victim.getMachine()),
-        drawOtherMachines(victim, 0.6),
+        List.of(faultyNode.getMachine()),
+        drawOtherMachines(faultyNode, 0.6),
         outbound,
         !outbound,
         context.drawDuration());
   }
 
-  void stallStreams(ClusterNode victim) {
-    for (SimulatedMachine other : drawOtherMachines(victim, 0.5)) {
+  void stallStreams(ClusterNode faultyNode) {
+    for (SimulatedMachine other : drawOtherMachines(faultyNode, 0.5)) {
       if (context.choices.drawBoolean(0.5)) {
-        network.stallStreams(victim.getMachine(), other, context.drawDuration());
+        network.stallStreams(faultyNode.getMachine(), other, context.drawDuration());
       } else {
-        network.stallStreams(other, victim.getMachine(), context.drawDuration());
+        network.stallStreams(other, faultyNode.getMachine(), context.drawDuration());
       }
     }
   }
 
-  void delayLinks(ClusterNode victim) {
-    for (SimulatedMachine other : drawOtherMachines(victim, 0.6)) {
-      network.setExtraDelay(victim.getMachine(), other, context.choices.drawMillis(2, 1_000));
+  void delayLinks(ClusterNode faultyNode) {
+    for (SimulatedMachine other : drawOtherMachines(faultyNode, 0.6)) {
+      network.setExtraDelay(faultyNode.getMachine(), other, context.choices.drawMillis(2, 1_000));
       context.scheduleRepair(
-          () -> network.setExtraDelay(victim.getMachine(), other, Duration.ZERO));
+          () -> network.setExtraDelay(faultyNode.getMachine(), other, Duration.ZERO));
     }
   }
 
-  void resetConnections(ClusterNode victim) {
-    for (SimulatedMachine other : drawOtherMachines(victim, 0.6)) {
-      network.resetConnections(victim.getMachine(), other);
+  void resetConnections(ClusterNode faultyNode) {
+    for (SimulatedMachine other : drawOtherMachines(faultyNode, 0.6)) {
+      network.resetConnections(faultyNode.getMachine(), other);
     }
   }
 
@@ -101,8 +101,8 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
         duration, () -> links.forEach(link -> network.healLink(link.getFirst(), link.getLast())));
   }
 
-  private List<SimulatedMachine> drawOtherMachines(ClusterNode victim, double probability) {
-    return getMachinesExcept(List.of(victim.getMachine())).stream()
+  private List<SimulatedMachine> drawOtherMachines(ClusterNode faultyNode, double probability) {
+    return getMachinesExcept(List.of(faultyNode.getMachine())).stream()
         .filter(_ -> context.choices.drawBoolean(probability))
         .toList();
   }

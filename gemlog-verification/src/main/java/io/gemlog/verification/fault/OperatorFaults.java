@@ -18,48 +18,48 @@ record OperatorFaults(
   /** Exceeds the time after which the controllers no longer count a silent server as running. */
   private static final Duration SILENCE = Duration.ofSeconds(4);
 
-  void drain(ClusterNode victim) {
-    if (victim.isServer()) {
-      logOutcome("drain", getAdmin().drain(victim.getId()));
-      context.scheduleRepair(() -> getAdmin().undrain(victim.getId()));
+  void drain(ClusterNode faultyNode) {
+    if (faultyNode.isServer()) {
+      logOutcome("drain", getAdmin().drain(faultyNode.getId()));
+      context.scheduleRepair(() -> getAdmin().undrain(faultyNode.getId()));
     }
   }
 
   /** Decommissions a server, and returns it to service with an empty disk. */
-  void decommission(ClusterNode victim) {
-    if (victim.isServer()) {
-      logOutcome("decommission", getAdmin().decommission(victim.getId()))
+  void decommission(ClusterNode faultyNode) {
+    if (faultyNode.isServer()) {
+      logOutcome("decommission", getAdmin().decommission(faultyNode.getId()))
           .thenAccept(
               succeeded ->
                   context.scheduleFault(
                       Duration.ZERO,
                       () -> {
                         if (succeeded) {
-                          disks.wipe(victim);
+                          disks.wipe(faultyNode);
                         }
-                        getAdmin().undrain(victim.getId());
+                        getAdmin().undrain(faultyNode.getId());
                       }));
     }
   }
 
   /** Declares a disk lost whose server is down, or is only cut off and still serves its clients. */
-  void declareLost(ClusterNode victim) {
-    if (!victim.isServer()) {
+  void declareLost(ClusterNode faultyNode) {
+    if (!faultyNode.isServer()) {
       return;
     }
     Duration absence = SILENCE.plus(context.drawDuration());
     if (context.choices.drawBoolean(0.5)) {
-      network.isolateFromNodes(victim, absence);
+      network.isolateFromNodes(faultyNode, absence);
     } else {
-      victim.setDowntime(absence);
-      victim.getMachine().crash();
+      faultyNode.setDowntime(absence);
+      faultyNode.getMachine().crash();
     }
     context.scheduleFault(
         SILENCE,
         () -> {
-          if (budget.tryAcquire(victim, Loss.EMPTY_DISK)) {
-            victim.markDeclaredLost();
-            logOutcome("declare-lost", getAdmin().declareLost(victim.getId()));
+          if (budget.tryAcquire(faultyNode, Loss.EMPTY_DISK)) {
+            faultyNode.markDeclaredLost();
+            logOutcome("declare-lost", getAdmin().declareLost(faultyNode.getId()));
           }
         });
   }

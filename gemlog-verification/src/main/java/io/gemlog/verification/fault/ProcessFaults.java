@@ -8,66 +8,66 @@ import java.time.Duration;
 
 /** Crashes, power loss, clean restarts, pauses and wrong clocks. */
 record ProcessFaults(FaultContext context) {
-  void crash(ClusterNode victim) {
-    victim.setDowntime(context.drawDuration());
-    victim.getMachine().crash();
+  void crash(ClusterNode faultyNode) {
+    faultyNode.setDowntime(context.drawDuration());
+    faultyNode.getMachine().crash();
   }
 
-  void losePower(ClusterNode victim) {
-    victim.setDowntime(context.drawDuration());
-    victim.getMachine().losePower();
+  void losePower(ClusterNode faultyNode) {
+    faultyNode.setDowntime(context.drawDuration());
+    faultyNode.getMachine().losePower();
   }
 
-  void losePowerInGroup(ClusterNode victim) {
-    context.drawGroup(victim).forEach(this::losePower);
+  void losePowerInGroup(ClusterNode faultyNode) {
+    context.drawGroup(faultyNode).forEach(this::losePower);
   }
 
   /** Strikes between two file operations, of the next recovery if the node restarts first. */
-  void crashDuringDiskTask(ClusterNode victim) {
+  void crashDuringDiskTask(ClusterNode faultyNode) {
     Fault fault = context.choices.drawBoolean(0.7) ? this::losePower : this::crash;
     if (context.choices.drawBoolean(0.3)) {
-      crash(victim);
+      crash(faultyNode);
     }
-    victim
+    faultyNode
         .getDisk()
         .injectAfterOperations(
-            context.choices.drawLogUniform(1, 40) - 1, () -> fault.inject(victim));
+            context.choices.drawLogUniform(1, 40) - 1, () -> fault.inject(faultyNode));
   }
 
-  void restartCleanly(ClusterNode victim) {
-    if (victim.getMachine().isRunning()) {
-      victim.setDowntime(context.drawDuration());
-      victim.getMachine().stopNode();
+  void restartCleanly(ClusterNode faultyNode) {
+    if (faultyNode.getMachine().isRunning()) {
+      faultyNode.setDowntime(context.drawDuration());
+      faultyNode.getMachine().stopNode();
     }
   }
 
-  void restartGroupCleanly(ClusterNode victim) {
-    context.drawGroup(victim).forEach(this::restartCleanly);
+  void restartGroupCleanly(ClusterNode faultyNode) {
+    context.drawGroup(faultyNode).forEach(this::restartCleanly);
   }
 
-  void pause(ClusterNode victim) {
-    SimulatedProcess process = victim.getMachine().getProcess();
+  void pause(ClusterNode faultyNode) {
+    SimulatedProcess process = faultyNode.getMachine().getProcess();
     process.pause();
     context.scheduleRepair(process::resume);
   }
 
-  void jumpWallClock(ClusterNode victim) {
-    SimulatedClock clock = drawMachine(victim).getClock();
+  void jumpWallClock(ClusterNode faultyNode) {
+    SimulatedClock clock = drawMachine(faultyNode).getClock();
     Duration jump = context.choices.drawMillis(10, 2_000_000);
     clock.jumpWallClock(context.choices.drawBoolean(0.5) ? jump : jump.negated());
     context.scheduleRepair(clock::synchronize);
   }
 
-  void driftMonotonicClock(ClusterNode victim) {
-    SimulatedClock clock = drawMachine(victim).getClock();
+  void driftMonotonicClock(ClusterNode faultyNode) {
+    SimulatedClock clock = drawMachine(faultyNode).getClock();
     clock.setRate(context.choices.random().nextDouble(0.6, 2));
     context.scheduleRepair(clock::synchronize);
   }
 
-  /** Returns the victim's machine, or at times any machine, which may be a client's. */
-  private SimulatedMachine drawMachine(ClusterNode victim) {
+  /** Returns the faulty node's machine, or at times any machine, which may be a client's. */
+  private SimulatedMachine drawMachine(ClusterNode faultyNode) {
     return context.choices.drawBoolean(0.6)
-        ? victim.getMachine()
+        ? faultyNode.getMachine()
         : context.choices.drawElement(context.simulation.getMachines());
   }
 }
