@@ -111,7 +111,10 @@ final class PeerLink implements ConnectionHandler {
         }
       }
       case FetchView fetch -> views.answerFetch(connection, fetch);
-      case ViewUpdate update -> views.applyDelta(update.delta());
+      case ViewUpdate update -> {
+        peers.onViewFetched(this);
+        views.applyDelta(update.delta());
+      }
       case Goodbye goodbye -> onClose(established, goodbye.reason());
       default -> onClose(false, "unexpected message " + message);
     }

@@ -26,6 +26,9 @@ public final class Peers {
   private static final long FIRST_READMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long SECOND_READMISSION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Each further fetch of the view repeats the whole delta, so one waits this long for another. */
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   /** Receives the events of all peers. */
   public interface Listener {
     void onMessage(Peer sender, Message message);
@@ -50,6 +53,8 @@ public final class Peers {
   private final Map<Integer, ReadmissionBackoff> backoffsById = new HashMap<>();
   private final Set<PeerLink> blockedLinks = new LinkedHashSet<>();
   private Set<Peer> watchedPeers = new LinkedHashSet<>();
+  private @Nullable PeerLink fetchingLink;
+  private long fetchDeadlineNanos;
   private boolean closed;
 
   public Peers(
@@ -205,9 +210,11 @@ public final class Peers {
       listener.onStatusChanged();
     }
     deliverHeldMessages();
-    if (!blockedLinks.isEmpty()) {
+    if (!blockedLinks.isEmpty() && (fetchingLink == null || nowNanos >= fetchDeadlineNanos)) {
       PeerLink link = blockedLinks.iterator().next();
       link.fetchView();
+      fetchingLink = link;
+      fetchDeadlineNanos = nowNanos + FETCH_TIMEOUT_NANOS;
       blockedLinks.remove(link);
       blockedLinks.add(link);
     }
@@ -226,6 +233,12 @@ public final class Peers {
       if (stopped && peer.updateStatus(nowNanos, settings)) {
         listener.onStatusChanged();
       }
+    }
+  }
+
+  void onViewFetched(PeerLink link) {
+    if (link.equals(fetchingLink)) {
+      fetchingLink = null;
     }
   }
 
