@@ -41,8 +41,22 @@ Our first guess was heap growth: these machines fault in new memory at only 200 
 
 We considered checking the order through the changes' back pointers, and rejected it: a pointer is only a hint after a restart, and the same cursor writes runs. Instead, entry reads try the unchecked order first. A result with a gap was already discarded and repeated with checked cursors. The read threads fell from 77% of a core to 1%.
 
+## 1,000 servers never settled
+
+With ten servers on each four cores, the shards were placed within 20 s. Then late heartbeats removed healthy members, each removal went to 1,000 servers, and that work made more heartbeats late.
+
+| Attempt | Result |
+|---|---|
+| Default JVM options for the controllers | 31,212 of 40,000 shards degraded after 70 s; repeated elections; clients could not get a view |
+| G1 and the optimizing compiler for the controllers; an adaptive failure timeout; only changed replicas evaluated | 33,957 degraded at the peak, then between 6,300 and 11,500 for as long as we watched (110 s) |
+| The same, with one fetch of the view in flight per server | 31,352 at the peak, and none after 58 s |
+
+We first blamed the controllers, and then the evaluation of every replica at each change. Thread dumps showed four of six event loops encoding, decoding or applying deltas instead. A server with held messages asked another peer for the view on every tick, without waiting for the previous answer, so the later it was, the more copies of a larger delta it received. It now waits for the answer or for 300 ms. The price is up to 300 ms when the asked peer is dead and the controller's push does not arrive either.
+
 ## What remains
 
+- The initial wave of removals at 1,000 servers. A controller also pushes changes that a server already has from a peer, since reports carry no view index.
+- Overloaded clusters of 12 and 48 single-core servers ran with fewer than three copies. We lost those logs, so the reason for the removals is unknown.
 - Every server and client gets every change, so a cold start or the loss of a zone moves shards x servers configurations. Sending a server only its own shards would need a view rule per shard.
 - A history read still scans the hashes of the shard's memtable, and one connection's slow reads still delay its fast ones.
 - A client rereads a server's address only when one of that server's shards changes. A restart changes them all.
