@@ -24,7 +24,7 @@ A replica that sleeps through two recoveries is compared only with the second. T
 
 ## What a sealed shard contains
 
-The first design let a replica that was salvaged during a transfer serve nothing, supply copies up to its commit point, and hand off. Targets below the sealed tail kept their data. It passed 20,000 seeds, and then failed 9 of 100,000 once the simulation compared the members of sealed shards and demanded monotonic reads.
+The first design let a replica that was salvaged during a transfer serve nothing, supply copies up to its commit point, and hand off. Targets below the sealed tail kept their data. It passed 20,000 seeds, and then failed 9 of 100,000 once the simulation demanded monotonic reads of sealed shards.
 
 The wrong assumption was that a commit position identifies a state. A transfer omits changes that a *later* trim has made obsolete, and relies on that trim to follow. In a sealed shard it never does. Two replicas at one position then differed by whole logs, and a log's state could name entries that nobody stored.
 
