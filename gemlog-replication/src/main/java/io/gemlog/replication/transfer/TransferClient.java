@@ -27,6 +27,11 @@ public final class TransferClient {
   private static final int TIMEOUT_FACTOR = 4;
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** When syncs take longer than this, the rate falls in proportion. */
+  private static final long TARGET_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final int MAX_SLOWDOWN = 16;
+
   private record Request(Peer source, long sentNanos, Consumer<@Nullable Message> onReply) {}
 
   private final EventLoop loop;
@@ -88,12 +93,17 @@ public final class TransferClient {
     return lastRequestId;
   }
 
-  /** Time spent waiting for a page counts towards its cost, up to one overload delay. */
+  /**
+   * Time spent waiting for a page counts towards its cost, up to one overload delay. The cost rises
+   * with the sync latency, which live saves wait for too.
+   */
   private void chargeBytes(long bytes) {
+    long syncNanos = Math.min(storage.getSyncLatencyNanos(), MAX_SLOWDOWN * TARGET_SYNC_NANOS);
+    double slowdown = Math.max(1, (double) syncNanos / TARGET_SYNC_NANOS);
     receivedBytes += bytes;
     nextFetchNanos =
         Math.max(nextFetchNanos, loop.getNanoTime() - OVERLOAD_DELAY_NANOS)
-            + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond;
+            + (long) (slowdown * TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond);
   }
 
   public void onReply(long requestId, Message reply) {
