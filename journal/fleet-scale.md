@@ -55,7 +55,7 @@ We first blamed the controllers, and then the evaluation of every replica at eac
 
 ## What remains
 
-- In two of three pauses of a single server, a save completed 2 s after the pause began, with a latency of 1.5 to 1.6 s, while all others took under 450 ms. The client's 2 s connection timeout fits, so a client may have missed the new view or used the paused server as a relay. Not investigated.
+- In two of three pauses of a single server, a save completed 2 s after the pause began, with a latency of 1.5 to 1.6 s, while all others took under 450 ms. The likely cause, from reading the code only: after 600 ms of silence a client reaches a server through a random relay, keeps that relay while it has subscriptions, and gives a relayed connection 2 s to answer. A pause of the relay then delays a healthy server's shards.
 - The initial wave of removals at 1,000 servers. A controller also pushes changes that a server already has from a peer, since reports carry no view index.
 - Overloaded clusters of 12 and 48 single-core servers ran with fewer than three copies. We lost those logs, so the reason for the removals is unknown.
 - Every server and client gets every change, so a cold start or the loss of a zone moves shards x servers configurations. Sending a server only its own shards would need a view rule per shard.
