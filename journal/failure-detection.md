@@ -55,6 +55,19 @@ The rest is code that runs for the first time. A class-loading log of one 195 ms
 - **One pause in ten took 10.5 s to return to three copies.** The time matched the fetch timeout of 10 s. By reading: the resumed server accepts stale connections, and each reset its dial timer, which cancelled a dial on which the peer was already answering. The dial now survives, and the timeout starts at 1 s and adapts. The delay has not recurred.
 - **On separate machines, the second of two pauses cost 2.4 s.** Clients had answered the first pause by relaying through another server, and never went back, so they hung when that relay paused. A client now drops an unused relay when the view gives the server a shard. Every scenario of the benchmark has one fault, so none could show this.
 
+## Copies against live saves
+
+A rejoin over a 2.5 ms round trip ran at about 41 MiB/s with 4 pages in flight, and at 67 MiB/s with 8 (the first run also postponed joins, see below). On a shared disk, though, a repair then filled the disk's queue, since it yielded only when flushing had fallen behind. The rate now falls in proportion to the sync latency above 3 ms. Alternating 2 GiB runs on four VMs:
+
+| | Fixed rate | Rate follows the sync latency |
+|---|---|---|
+| `server-loss`, longest save | 1,397, 4,135 ms | 224 to 303 ms |
+| `server-loss`, three copies after | 12 s | 11 to 18 s |
+| `rejoin`, longest save | 93, 143 ms | 109 to 181 ms |
+| `rejoin`, rate | 99, 114 MiB/s | 85 to 112 MiB/s |
+
+It removes the worst case, and does nothing for a rejoin.
+
 ## Tried and rejected
 
 - **Pinning each server to one core**, as `fleet` does. The baseline p99 was 25 to 58 ms, against 6 to 36 ms unpinned, probably because the compiler threads of a 30 s old JVM share that core. The scenarios do not pin.
@@ -63,4 +76,13 @@ The rest is code that runs for the first time. A class-loading log of one 195 ms
 
 ## Open
 
-Copies and planned moves delay live saves by far more than the target of 100 ms. Spreading handoffs over 1.5 s was not enough.
+`drain` delays saves by about 300 ms, against a target of 100 ms. Spreading handoffs over 1.5 s was not enough, and a warm-up of 90 s changed nothing (275, 346 ms). The burst of copies at the start is the likely cause, in code that has never run before:
+
+| Setting | Longest save |
+|---|---|
+| Defaults | 263 to 393 ms |
+| `transfer-rate=8MiB` | 214, 245 ms |
+| `transfer-rate=4MiB`, `transfer-page-size=8KiB` | 165 to 198 ms |
+| `max-learners=2` | 86, 171, 209 ms |
+
+The next step is a slow start for copies that are not repairs. A restarted server also takes its primaries back while its code is still cold, which at 70% of the peak load costs more than its crash.
