@@ -250,7 +250,7 @@ components:
         | 405 | method-not-allowed |
         | 408 | slow-sender |
         | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression |
-        | 410 | trimmed |
+        | 410 | trimmed, other-cluster |
         | 412 | precondition-failed |
         | 413, 414, 431 | too-large |
         | 423 | sealed |

@@ -42,4 +42,4 @@ An export was killed with SIGKILL after 45 MiB. The next one, during which a ser
 
 ## What remains
 
-An HTTP offset is only an entry number. The restored cluster answered an old offset with 200 and the same ETag. The first half of an offset is unused and could carry a hash of the cluster id, but plain numbers are accepted as offsets too, and would stay unprotected.
+An HTTP offset was at first only an entry number, and the restored cluster answered an old offset with 200 and the same ETag. The unused first half of an offset now carries a checksum of the cluster id. Plain numbers are accepted as offsets too, and stay unprotected.

@@ -32,12 +32,10 @@ A duplicate detector reported 221 pairs, 217 of them by shape alone. The eight t
 
 | Finding | Why it stays, and the likely fix |
 |---|---|
-| The refusal "the server has too many pending writes" names neither the limit nor the value, and also covers a flush backlog in the storage | It changes a response. `WriteAdmission` should describe which of its three limits applies. |
 | Beyond `max-subscriptions` the code is `INVALID`, but beyond `max-pending-reads` it is `OVERLOADED` | It changes whether clients retry. |
 | "Sealed" means both a salvaged shard and a write-ahead log batch that takes no more entries; `DiskShard.sealedSequence` is the latter | Storage was being tuned at the time. Call the batch "submitted". |
 | `Primary.sealStorage` moves the commit point through an empty transfer | A detour, but it reuses a crash-safe path, where a direct one needs a new log entry type. |
 | `Replica` still mixes role transitions with predicates about sealing, and selects roles through `Class` objects | Safety-critical, and 50 seeds are too few to justify moving it. |
 | `DataServer` is the composition root and also the context of its sessions, with many getters | A context record, as in `ReplicationContext`. |
 | `Primary.sealStorage` and others have branches that only log | The simulation counts log templates as coverage probes. |
-| Maven's module graph rejects cycles and undeclared modules, but no rule rejects a newly declared dependency | Add banned-dependency rules for the client-side modules. |
 | Prose and some names still say "answer" for "response", and the simulated faults have bare-verb names (`crash`, `wipe`) | Not reached. |

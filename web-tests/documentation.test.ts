@@ -37,7 +37,11 @@ test("the curl examples print what http.md shows", async () => {
   const env = { ...process.env, URL: server.httpUrl };
   const { stdout } = await promisify(execFile)("bash", ["-c", script], { env });
 
-  const outputs = stdout.split(SEPARATOR).map((output) => output.trim());
+  // The first half of an offset differs between clusters.
+  const outputs = stdout
+    .replaceAll(/\d{16}_/g, "0000000000000000_")
+    .split(SEPARATOR)
+    .map((output) => output.trim());
   expect(
     examples.map(({ command }, index) => ({ command, output: outputs[index] })),
   ).toEqual(examples);

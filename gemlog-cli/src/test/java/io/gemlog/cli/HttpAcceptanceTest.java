@@ -122,6 +122,21 @@ final class HttpAcceptanceTest {
   }
 
   @Test
+  void offsetOfAnotherClusterIsRefused() throws IOException {
+    String offset = getHeader(api.send("PUT", path, "a", TEXT), "Stream-Next-Offset");
+    String foreignOffset = "9" + offset.substring(1);
+
+    assertThat(offset).doesNotStartWith("0000000000000000_");
+    assertThat(api.send("GET", path + "?offset=" + offset, "").statusCode()).isEqualTo(200);
+    assertError(api.send("GET", path + "?offset=" + foreignOffset, ""), 410, "another cluster");
+    assertError(
+        api.send("POST", path, "b", "Content-Type", "text/plain", "If-Match", foreignOffset),
+        410,
+        "another cluster");
+    assertThat(api.send("GET", path, "").body()).isEqualTo("a");
+  }
+
+  @Test
   void retryAfterFailoverLearnsThatItWon() throws IOException {
     String[] headers = {
       "Content-Type",

@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.storage.Storage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of uncommitted writes, per server and per shard, so that no shard takes it all.
@@ -25,10 +26,16 @@ final class WriteAdmission {
   }
 
   /**
-   * Returns whether a shard with {@code shardBytes} pending may accept one more write of any size.
+   * Returns why a shard with {@code shardBytes} pending must refuse a write of any size, or null.
    */
-  boolean hasCapacity(long shardBytes) {
-    return pendingBytes <= maxBytes && shardBytes <= getMaxShardBytes() && !storage.isOverloaded();
+  @Nullable String findOverload(long shardBytes) {
+    if (pendingBytes > maxBytes) {
+      return "pendingBytes=" + pendingBytes + " exceeds max-pending-bytes=" + maxBytes;
+    }
+    if (shardBytes > getMaxShardBytes()) {
+      return "pendingBytes=" + shardBytes + " exceeds a shard's limit of " + getMaxShardBytes();
+    }
+    return storage.isOverloaded() ? "the server's flushes have fallen behind" : null;
   }
 
   void addPendingBytes(long bytes) {

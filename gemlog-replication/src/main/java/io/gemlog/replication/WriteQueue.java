@@ -72,11 +72,10 @@ final class WriteQueue {
 
   void submitWrite(long clientId, Write write, Connection connection) {
     long requestId = write.requestId();
-    if (!context.admission().hasCapacity(responses.getPendingBytes())) {
+    String overload = context.admission().findOverload(responses.getPendingBytes());
+    if (overload != null) {
       context.metrics().add(Metric.OVERLOAD_REFUSALS_TOTAL, 1);
-      connection.send(
-          new Refusal(
-              requestId, RefusalCode.OVERLOADED, 0, "the server has too many pending writes"));
+      connection.send(new Refusal(requestId, RefusalCode.OVERLOADED, 0, overload));
       return;
     }
     long lastRequestId = pendingSessions.getLastRequestId(clientId);

@@ -88,12 +88,14 @@ final class AppendRequest extends WriteRequest {
     if (producer != null && accepted != null && producer.isDuplicateOf(accepted)) {
       respondToDuplicate(state, accepted);
     } else if (closed && entries.isEmpty() && producer == null) {
-      StreamErrors.checkLastEntryNumber(log, state, expectedLastEntryNumber);
+      StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
       respond(NO_CONTENT, exchange.createHeaders(), state.lastEntryNumber(), true);
     } else if (closed) {
       throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
           .withHeader(StreamHeaders.CLOSED, true)
-          .withHeader(StreamHeaders.NEXT_OFFSET, Offsets.formatOffset(state.lastEntryNumber()));
+          .withHeader(
+              StreamHeaders.NEXT_OFFSET,
+              exchange.getOffsets().formatOffset(state.lastEntryNumber()));
     } else {
       submitWriteIfValid(state, accepted);
     }
@@ -119,7 +121,7 @@ final class AppendRequest extends WriteRequest {
       producer.expectUnchanged(state, expected);
       Producer.evictIdleProducers(state, clockMillis, expected, updates);
     }
-    StreamErrors.checkLastEntryNumber(log, state, expectedLastEntryNumber);
+    StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
     if (writerSequence != null) {
       String stored = state.properties().getValue(WRITER_SEQUENCE_PROPERTY);
       if (writerSequence.compareTo(stored) <= 0) {
@@ -175,7 +177,7 @@ final class AppendRequest extends WriteRequest {
 
   private void respond(
       HttpResponseStatus status, HttpHeaders headers, long lastEntryNumber, boolean closed) {
-    StreamHeaders.addPosition(headers, lastEntryNumber, closed);
+    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closed);
     exchange.respond(status, headers);
   }
 }

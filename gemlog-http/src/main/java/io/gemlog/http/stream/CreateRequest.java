@@ -135,7 +135,7 @@ final class CreateRequest extends WriteRequest {
   private HttpHeaders createHeaders(ContentType storedType, long lastEntryNumber) {
     HttpHeaders headers =
         exchange.createHeaders().add(HttpHeaderNames.CONTENT_TYPE, storedType.toString());
-    StreamHeaders.addPosition(headers, lastEntryNumber, closing);
+    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closing);
     return headers;
   }
 }

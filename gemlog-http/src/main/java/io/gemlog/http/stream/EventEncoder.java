@@ -2,6 +2,7 @@ package io.gemlog.http.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.gemlog.http.transport.Offsets;
 import java.io.ByteArrayOutputStream;
 import java.util.Base64;
 
@@ -15,8 +16,8 @@ final class EventEncoder {
     return format == EntryFormat.BYTES && !page.contentType.isText();
   }
 
-  static byte[] encodeEvents(Page page, EntryFormat format, long cursor) {
-    String offset = Offsets.formatOffset(page.endEntryNumber);
+  static byte[] encodeEvents(Offsets offsets, Page page, EntryFormat format, long cursor) {
+    String offset = offsets.formatOffset(page.endEntryNumber);
     // A browser's EventSource reconnects with the last id, which makes it resume exactly.
     String ending = "\nid:" + offset + "\n\n";
     ByteArrayOutputStream output = new ByteArrayOutputStream(512);

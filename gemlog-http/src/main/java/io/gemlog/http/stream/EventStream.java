@@ -39,7 +39,9 @@ final class EventStream extends LiveReader {
       return;
     }
     sending = true;
-    exchange.sendChunk(page.encodeEvents(format, getStreamCursor()), () -> continueAfter(page));
+    exchange.sendChunk(
+        page.encodeEvents(exchange.getOffsets(), format, getStreamCursor()),
+        () -> continueAfter(page));
     if (sending) {
       leaveTail();
     }

@@ -28,7 +28,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
     this.cursor = cursor;
     this.exchange = cursor.exchange;
     this.minimumCursor =
-        Offsets.computeMinimumCursor(readers.loop, exchange.findParameter("cursor"));
+        Cursors.computeMinimumCursor(readers.loop, exchange.findParameter("cursor"));
   }
 
   /** Receives the page that continues the cursor, which has already advanced past it. */
@@ -112,7 +112,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
   }
 
   final long getStreamCursor() {
-    return Math.max(minimumCursor, Offsets.getCurrentCursor(readers.loop));
+    return Math.max(minimumCursor, Cursors.getCurrentCursor(readers.loop));
   }
 
   final boolean hasEnded() {

@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import io.gemlog.http.transport.Offsets;
 import io.gemlog.protocol.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +62,11 @@ final class Page {
     return body;
   }
 
-  byte[] encodeEvents(EntryFormat format, long cursor) {
+  byte[] encodeEvents(Offsets offsets, EntryFormat format, long cursor) {
     if (eventsFormat != format || eventsCursor != cursor) {
       eventsFormat = format;
       eventsCursor = cursor;
-      events = EventEncoder.encodeEvents(this, format, cursor);
+      events = EventEncoder.encodeEvents(offsets, this, format, cursor);
     }
     return events;
   }

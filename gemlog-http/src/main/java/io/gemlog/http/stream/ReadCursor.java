@@ -58,19 +58,19 @@ final class ReadCursor {
     }
     this.lastEntryCount = last == null ? 0 : parseLastEntryCount(last);
     if (lastEventId != null) {
-      this.position = Offsets.parseOffset("Last-Event-ID", lastEventId);
+      this.position = exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
     } else {
       this.position = last == null ? parsePosition(offset) : LAST_ENTRIES;
     }
     this.cacheable = position >= START;
   }
 
-  private static long parsePosition(@Nullable String offset) {
+  private long parsePosition(@Nullable String offset) {
     return switch (offset) {
       case null -> START;
       case "-1" -> START;
       case "now" -> NOW;
-      default -> Offsets.parseOffset("offset", offset);
+      default -> exchange.getOffsets().parseOffset("offset", offset);
     };
   }
 
@@ -136,7 +136,7 @@ final class ReadCursor {
   /** Returns the headers that describe the position after {@code page}. */
   HttpHeaders createHeaders(Page page) {
     HttpHeaders headers = exchange.createHeaders();
-    StreamHeaders.addPosition(headers, page.endEntryNumber, page.closed);
+    StreamHeaders.addPosition(exchange, headers, page.endEntryNumber, page.closed);
     StreamHeaders.addEntryRange(headers, page.getFirstEntryNumber(), page.endEntryNumber);
     if (page.upToDate) {
       headers.add(StreamHeaders.UP_TO_DATE, true);
@@ -153,7 +153,7 @@ final class ReadCursor {
         "\""
             + page.getFirstEntryNumber()
             + ":"
-            + page.endEntryNumber
+            + exchange.getOffsets().formatOffset(page.endEntryNumber)
             + ":"
             + ending
             + ":"

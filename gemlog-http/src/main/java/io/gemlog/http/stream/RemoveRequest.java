@@ -38,7 +38,7 @@ final class RemoveRequest extends WriteRequest {
   @Override
   void handleState(LogState state) {
     StreamErrors.checkExists(log, state);
-    StreamErrors.checkLastEntryNumber(log, state, condition.expectedLastEntryNumber());
+    StreamErrors.checkLastEntryNumber(exchange, log, state, condition.expectedLastEntryNumber());
     start();
   }
 

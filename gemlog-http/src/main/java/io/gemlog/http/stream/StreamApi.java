@@ -119,9 +119,11 @@ public final class StreamApi {
     HttpHeaders headers = exchange.createHeaders();
     headers.add(HttpHeaderNames.CONTENT_TYPE, ContentType.of(state).toString());
     headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-    headers.add(HttpHeaderNames.ETAG, "\"" + Offsets.formatOffset(state.lastEntryNumber()) + "\"");
+    headers.add(
+        HttpHeaderNames.ETAG,
+        "\"" + exchange.getOffsets().formatOffset(state.lastEntryNumber()) + "\"");
     StreamHeaders.addPosition(
-        headers, state.lastEntryNumber(), LifecycleProperties.isClosed(state));
+        exchange, headers, state.lastEntryNumber(), LifecycleProperties.isClosed(state));
     StreamHeaders.addEntryRange(headers, state.firstEntryNumber(), state.lastEntryNumber());
     long ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
     if (ttlSeconds >= 0) {

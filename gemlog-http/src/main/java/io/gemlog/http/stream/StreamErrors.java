@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
+import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
@@ -22,15 +23,15 @@ final class StreamErrors {
     }
   }
 
-  static void checkLastEntryNumber(String log, LogState state, long expected) {
+  static void checkLastEntryNumber(Exchange exchange, String log, LogState state, long expected) {
     long last = state.lastEntryNumber();
     if (expected != WriteCondition.ANY_ENTRY_NUMBER && expected != last) {
       String message =
           "expectedLastEntryNumber=%d does not match lastEntryNumber=%d for log=%s"
               .formatted(expected, last, log);
       throw new HttpError(PRECONDITION_FAILED, "precondition-failed", message)
-          .withHeader(StreamHeaders.NEXT_OFFSET, Offsets.formatOffset(last))
-          .withHeader(HttpHeaderNames.ETAG, "\"" + Offsets.formatOffset(last) + "\"");
+          .withHeader(StreamHeaders.NEXT_OFFSET, exchange.getOffsets().formatOffset(last))
+          .withHeader(HttpHeaderNames.ETAG, "\"" + exchange.getOffsets().formatOffset(last) + "\"");
     }
   }
 

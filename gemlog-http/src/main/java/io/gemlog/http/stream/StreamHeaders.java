@@ -63,12 +63,15 @@ final class StreamHeaders {
       return WriteCondition.ANY_ENTRY_NUMBER;
     }
     boolean quoted = tag.length() >= 2 && tag.startsWith("\"") && tag.endsWith("\"");
-    return Offsets.parseOffset("If-Match", quoted ? tag.substring(1, tag.length() - 1) : tag);
+    return exchange
+        .getOffsets()
+        .parseOffset("If-Match", quoted ? tag.substring(1, tag.length() - 1) : tag);
   }
 
   /** Adds the position after {@code lastEntryNumber}, and whether the log ends there for good. */
-  static void addPosition(HttpHeaders headers, long lastEntryNumber, boolean closed) {
-    headers.add(NEXT_OFFSET, Offsets.formatOffset(lastEntryNumber));
+  static void addPosition(
+      Exchange exchange, HttpHeaders headers, long lastEntryNumber, boolean closed) {
+    headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(lastEntryNumber));
     if (closed) {
       headers.add(CLOSED, true);
     }

@@ -78,7 +78,7 @@ final class YjsDisconnectRequest extends WriteRequest {
 
   private void respond(long lastEntryNumber) {
     HttpHeaders headers = exchange.createHeaders();
-    StreamHeaders.addPosition(headers, lastEntryNumber, /* closed= */ false);
+    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, /* closed= */ false);
     exchange.respond(NO_CONTENT, headers);
   }
 }

@@ -88,6 +88,10 @@ public final class Exchange {
     return path;
   }
 
+  public Offsets getOffsets() {
+    return connection.listener.offsets;
+  }
+
   public String getRawPath() {
     return uri.rawPath();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
@@ -36,6 +37,7 @@ public final class HttpListener {
 
   final BufferBudget budget;
   final CorsPolicy cors;
+  final Offsets offsets;
   final long transferTimeoutNanos;
   final long idleTimeoutNanos;
   private final NettyRuntime runtime;
@@ -60,6 +62,7 @@ public final class HttpListener {
             .sorted(Comparator.reverseOrder())
             .toList();
     this.budget = new BufferBudget(settings.get(HttpSettings.BUFFER_SIZE));
+    this.offsets = new Offsets(settings.get(NodeSettings.CLUSTER_ID));
     this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));
     this.transferTimeoutNanos = settings.get(HttpSettings.TRANSFER_TIMEOUT);
     this.idleTimeoutNanos = settings.get(HttpSettings.IDLE_TIMEOUT);
