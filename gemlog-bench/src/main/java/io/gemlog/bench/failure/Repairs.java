@@ -56,6 +56,7 @@ final class Repairs {
     run.faultyServer.kill();
     int faultyServerId = run.faultyServer.getId().number();
     waitUntil(() -> !getServerStatus(run, faultyServerId).live());
+    Thread.sleep(run.workload.duration());
     run.beginNextPhase();
     run.admin.declareLost(faultyServerId).join();
     putCopyRate(run, run.dataBytes, run.waitForThreeCopies());
