@@ -42,3 +42,4 @@ Local runs used 5 servers and 3 controllers on 14 cores that other work kept bus
 | `1423e51`, before a rebase | Local | 20, each once | 728,240 | 23 to 124 in flight | Passed |
 | `1423e51` | Separate machines, with HTTP users | 4 power losses, 5 partitions | 437,120 | 68 to 985 stalled | Passed |
 | `1423e51` | Local, with `read-lease` 100 ms | Pauses, drains and overlapping faults, 12 in all | 638,724 | 43 to 117 in flight | Passed |
+| `edc031a` | Local, 3 servers | Lost and old disks, overlapping faults and drains, 21 in all | 570,713 | 35 to 69 in flight | Passed |
