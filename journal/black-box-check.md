@@ -43,3 +43,7 @@ Local runs used 5 servers and 3 controllers on 14 cores that other work kept bus
 | `1423e51` | Separate machines, with HTTP users | 4 power losses, 5 partitions | 437,120 | 68 to 985 stalled | Passed |
 | `1423e51` | Local, with `read-lease` 100 ms | Pauses, drains and overlapping faults, 12 in all | 638,724 | 43 to 117 in flight | Passed |
 | `edc031a` | Local, 3 servers | Lost and old disks, overlapping faults and drains, 21 in all | 570,713 | 35 to 69 in flight | Passed |
+| `326932c` | Local | 20, each once | 1,574,425 | 32 to 131 in flight | Passed |
+| `326932c` | Separate machines | 4 power losses, 5 partitions | 468,157 | 75 to 668 stalled | Passed |
+
+Not every stall had a fault. In the last run, 72 writes stalled within 263 ms about 7 s after a server had restarted, and smaller groups stalled for up to 304 ms after other recoveries. The handoffs back to the preferred primaries are a guess at the cause; it was not measured. The first second of that run also stalled, on JVMs that had just started.
