@@ -20,3 +20,10 @@ Seeds 1 to 300 passed with the three tighter checks.
 ## What remains weaker than P1
 
 The simulation lets a stranded shard be sealed at any prefix. P1 protects more: an entry acknowledged by three members, two of which were removed later with their disks intact. A scenario for that case failed at once; see [Published failures](published-failures.md). If the primary changed in between, the entry can still be hidden, which `docs/guarantees.md` lists as a limit.
+
+## Two later changes to the simulated operator
+
+| Change | Verdict |
+|---|---|
+| It may give up a disk when a flipped bit hit a sole member's only copy | As strict. It must wait two minutes for a repair, the shard must have one member, that server must be the corrupted one, and the status must name the command. |
+| After a forced recovery under load it waits only for the controllers | As strict. The step is new, and full convergence is still required once the load ends. |

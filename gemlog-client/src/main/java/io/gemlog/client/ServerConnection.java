@@ -286,7 +286,8 @@ final class ServerConnection implements ConnectionHandler {
 
   private void checkAnswerTimeout() {
     int limitTicks = ready ? timeoutTicks : MIN_TIMEOUT_TICKS;
-    if (limitTicks == MIN_TIMEOUT_TICKS && !relayed && pool.findRelay(this) != null) {
+    // A relay may itself have failed. Only its handshake, which crosses two links, gets longer.
+    if (limitTicks == MIN_TIMEOUT_TICKS && (ready || !relayed) && pool.findRelay(this) != null) {
       limitTicks = RELAY_TIMEOUT_TICKS;
     }
     if (++unansweredTicks >= limitTicks) {

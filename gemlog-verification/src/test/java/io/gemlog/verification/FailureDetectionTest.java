@@ -80,6 +80,20 @@ class FailureDetectionTest {
   }
 
   @Test
+  void leavesRelayThatHasPaused() {
+    ClusterNode otherBackup = cluster.getServer(getShard().getBackups().getLast().serverId());
+    cutBothWays(clientMachine, primary.getMachine());
+    cutBothWays(clientMachine, otherBackup.getMachine());
+    appendFor(ofSeconds(5));
+    network.healAllLinks();
+    appendFor(ofSeconds(5));
+
+    backup.getMachine().getProcess().pause();
+
+    assertThat(appendFor(ofSeconds(5))).isLessThan(ofMillis(1_100));
+  }
+
+  @Test
   void removesBackupWhileThePrimaryIsCutOffFromTheControllers() {
     cluster
         .getControllers()
