@@ -35,10 +35,7 @@ public final class OperatorRules {
     long shardCount =
         IntStream.range(0, view.getShardCount())
             .mapToObj(view::getShard)
-            .filter(
-                shard ->
-                    shard.findMember(request.serverId()) != null
-                        || shard.targets().contains(request.serverId()))
+            .filter(shard -> shard.involvesServer(request.serverId()))
             .count();
     if (request.drainState() == DrainState.DECOMMISSIONED && shardCount > 0) {
       details.drainState = DrainState.DRAINING;
@@ -63,14 +60,7 @@ public final class OperatorRules {
       return AdminResult.ofRefusal(member + " is not the latest incarnation of " + name);
     }
     if (server.hasDiskOf(member)) {
-      state.publishServer(
-          new ServerInfo(
-              server.id(),
-              server.location(),
-              server.incarnation(),
-              server.processId(),
-              false,
-              server.incarnation() + 1));
+      state.publishServer(server.toLost());
     }
     return AdminResult.ofDone("the disk of " + name + " is declared lost");
   }

@@ -90,14 +90,7 @@ public final class ServerRules {
     }
     ServerInfo server = state.getView().getServer(sender.serverId());
     if (!server.ready()) {
-      state.publishServer(
-          new ServerInfo(
-              server.id(),
-              server.location(),
-              server.incarnation(),
-              server.processId(),
-              true,
-              server.trustedSinceIncarnation()));
+      state.publishServer(server.toReady());
     }
     ServerDetails details = state.getServerDetails(sender.serverId());
     details.reportedIncarnation = sender.incarnation();

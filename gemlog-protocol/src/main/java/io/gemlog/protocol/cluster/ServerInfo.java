@@ -30,6 +30,16 @@ public record ServerInfo(
     return new Member(id, incarnation);
   }
 
+  /** Returns this server after its latest incarnation has reported. */
+  public ServerInfo toReady() {
+    return new ServerInfo(id, location, incarnation, processId, true, trustedSinceIncarnation);
+  }
+
+  /** Returns this server with no trust in what any incarnation so far has stored. */
+  public ServerInfo toLost() {
+    return new ServerInfo(id, location, incarnation, processId, false, incarnation + 1);
+  }
+
   /** Returns whether the disk still counts as holding what {@code member} stored. */
   public boolean hasDiskOf(Member member) {
     return member.incarnation() >= trustedSinceIncarnation;
