@@ -6,23 +6,19 @@ import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.ListResult;
 import io.gemlog.protocol.message.Message;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches one {@link NamePage}. */
-final class NamePageQuery extends Query {
+final class NamePageQuery extends FutureQuery<NamePage> {
   private static final int MAX_PAGE_NAMES = 2_000;
-
-  final CompletableFuture<NamePage> future;
 
   private final ClientEngine engine;
   private final int shard;
   private final @Nullable LogName afterName;
 
   NamePageQuery(ClientEngine engine, long deadlineNanos, int shard, @Nullable LogName afterName) {
-    super(deadlineNanos);
+    super(engine.inbox, deadlineNanos);
     this.engine = engine;
-    this.future = new ClientFuture<>(engine.inbox);
     this.shard = shard;
     this.afterName = afterName;
   }
@@ -45,24 +41,7 @@ final class NamePageQuery extends Query {
     if (shard != getShard(shardCount)) {
       abort(Reason.INVALID, "shard=" + shard + " is out of range for shardCount=" + shardCount);
     } else if (result instanceof ListResult page) {
-      release();
-      future.complete(new NamePage(engine.getClusterId(), shardCount, page.names(), page.last()));
+      complete(new NamePage(engine.getClusterId(), shardCount, page.names(), page.last()));
     }
-  }
-
-  @Override
-  void abort(Reason reason, String message) {
-    release();
-    reportFailure(new RejectedException(reason, message));
-  }
-
-  @Override
-  void reportFailure(GemlogException failure) {
-    future.completeExceptionally(failure);
-  }
-
-  private void release() {
-    withdraw();
-    engine.inbox.releaseRequest(this);
   }
 }

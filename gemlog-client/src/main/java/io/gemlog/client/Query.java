@@ -6,8 +6,7 @@ import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.Message;
 
 /** A request that changes nothing, and so may be repeated freely, each time under a new id. */
-abstract sealed class Query extends Request
-    permits ReadQuery, NamePageQuery, Listing.ShardQuery, Subscription {
+abstract sealed class Query extends Request permits FutureQuery, Listing.ShardQuery, Subscription {
   Query(long deadlineNanos) {
     super(deadlineNanos);
   }

@@ -1,6 +1,5 @@
 package io.gemlog.client;
 
-import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -11,7 +10,6 @@ import io.gemlog.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * pages only fetch entries of that range, which never change. If a trim removes some of them first,
  * the read starts again.
  */
-final class ReadQuery extends Query {
+final class ReadQuery extends FutureQuery<LogSlice> {
   /** The {@code fromEntryNumber} that selects the last entries. */
   static final long FROM_END = 0;
 
@@ -28,9 +26,6 @@ final class ReadQuery extends Query {
   /** The parameters of a read, as in {@link Read}, with a limit on all pages together. */
   record Range(long fromEntryNumber, int maxEntries, int maxBytes, boolean includeProperties) {}
 
-  final CompletableFuture<LogSlice> future;
-
-  private final Inbox inbox;
   private final LogName name;
   private final Range range;
   private final List<Entry> entries = new ArrayList<>();
@@ -40,9 +35,7 @@ final class ReadQuery extends Query {
   private int remainingBytes;
 
   ReadQuery(Inbox inbox, long deadlineNanos, LogName name, Range range) {
-    super(deadlineNanos);
-    this.inbox = inbox;
-    this.future = new ClientFuture<>(inbox);
+    super(inbox, deadlineNanos);
     this.name = name;
     this.range = range;
     resetProgress();
@@ -80,8 +73,7 @@ final class ReadQuery extends Query {
     } else if (remainingEntries > 0 && remainingBytes > 0) {
       requestNextPage();
     } else {
-      release();
-      future.complete(new LogSlice(readState, Collections.unmodifiableList(entries)));
+      complete(new LogSlice(readState, Collections.unmodifiableList(entries)));
     }
   }
 
@@ -107,21 +99,5 @@ final class ReadQuery extends Query {
       remainingBytes -= entry.getCostBytes();
     }
     return !page.isEmpty() || remainingEntries == 0;
-  }
-
-  @Override
-  void abort(Reason reason, String message) {
-    release();
-    reportFailure(new RejectedException(reason, message));
-  }
-
-  @Override
-  void reportFailure(GemlogException failure) {
-    future.completeExceptionally(failure);
-  }
-
-  private void release() {
-    withdraw();
-    inbox.releaseRequest(this);
   }
 }
