@@ -96,7 +96,8 @@ final class Follower {
   void tryMatch() {
     long sequence = startPosition.sequence();
     boolean reachesStart =
-        sequence <= storage.getCommitSequence() || replica.holdsPosition(startPosition);
+        sequence <= storage.getCommitSequence()
+            || replica.getHistory().holdsPosition(startPosition);
     if (hasGap() && reachesStart) {
       matchedSequence = sequence;
       while (!bufferedRecords.isEmpty()) {

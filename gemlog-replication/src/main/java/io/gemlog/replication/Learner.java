@@ -1,12 +1,17 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,6 +88,23 @@ final class Learner implements ReplicaRole {
     return context.peers().findPeer(replica.getConfiguration().getPrimary());
   }
 
+  /** Returns a running member to copy from: a random healthy backup, or else the primary. */
+  private @Nullable Peer selectSource(boolean includePrimary) {
+    ShardConfiguration configuration = replica.getConfiguration();
+    List<Peer> sources = new ArrayList<>();
+    for (Member member : configuration.members().reversed()) {
+      Peer peer = context.peers().findPeer(member);
+      boolean eligible =
+          includePrimary || sources.isEmpty() || !member.equals(configuration.getPrimary());
+      if (eligible && peer != null && peer.isConnected() && peer.getStatus() != PeerStatus.FAILED) {
+        sources.add(peer);
+      }
+    }
+    return sources.isEmpty()
+        ? null
+        : sources.get(context.loop().getRandom().nextInt(sources.size()));
+  }
+
   /** Consecutive rounds that occupy one slot of the transfer queue. */
   private final class Attempt {
     private final Runnable onFinished;
@@ -95,7 +117,7 @@ final class Learner implements ReplicaRole {
 
     void startRound() {
       // Only the primary's commit point is certain to have reached the start of its stream.
-      Peer source = follower.hasGap() ? findPrimary() : replica.selectSource(lastAttemptFailed);
+      Peer source = follower.hasGap() ? findPrimary() : selectSource(lastAttemptFailed);
       roundCount++;
       pageCount = 0;
       if (closed || source == null) {

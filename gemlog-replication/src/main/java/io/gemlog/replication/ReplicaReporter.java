@@ -82,13 +82,16 @@ final class ReplicaReporter {
   /** Returns what {@code replica} needs from an operator, or null. */
   private @Nullable BlockedShard findAlert(Replica replica) {
     String server = ServerInfo.formatId(context.self().serverId());
-    if (replica.getConfiguration().recovery().isExtendedBy(replica.getCommitPosition())) {
+    if (replica
+        .getConfiguration()
+        .recovery()
+        .isExtendedBy(replica.getHistory().getCommitPosition())) {
       return new BlockedShard(
           replica.getShard(),
           "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
               .formatted(
                   server,
-                  RecoveryPoint.getRecordSequence(replica.getCommitPosition()),
+                  RecoveryPoint.getRecordSequence(replica.getHistory().getCommitPosition()),
                   replica.getConfiguration().recovery().tail().sequence()),
           "gemlog admin salvage " + replica.getShard());
     }

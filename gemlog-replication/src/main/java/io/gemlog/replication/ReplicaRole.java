@@ -19,6 +19,16 @@ import io.gemlog.replication.peer.Peer;
  * </pre>
  */
 interface ReplicaRole {
+  /** One constant for each implementation. */
+  enum Type {
+    PRIMARY,
+    BACKUP,
+    LEARNER,
+    RESTARTED_MEMBER,
+    SEAL_EXTENDER,
+    RETIRED
+  }
+
   /**
    * Proposes a change of members or, on a learner, advances the catch-up. It runs after every event
    * that could require either.

@@ -202,7 +202,9 @@ final class ReplicaSet implements FloorRecorder.Client {
   @Override
   public Floor getFloor() {
     return new Floor(
-        replica.getShard(), replica.getConfiguration().epoch(), replica.getDurablePosition());
+        replica.getShard(),
+        replica.getConfiguration().epoch(),
+        replica.getHistory().getDurablePosition());
   }
 
   @Override

@@ -115,8 +115,8 @@ public final class Replicator {
     return new ReplicaStatus(
         request.requestId(),
         context.self(),
-        replica.getCommitPosition(),
-        replica.getDurablePosition());
+        replica.getHistory().getCommitPosition(),
+        replica.getHistory().getDurablePosition());
   }
 
   /** Adopts a connection on which another server has sent {@code hello}. */
@@ -205,11 +205,14 @@ public final class Replicator {
   }
 
   private void dropIfUnusable(Replica replica) {
+    if (!(replica.getRole() instanceof Retired retired)) {
+      return;
+    }
     int shard = replica.getShard();
-    if (replica.isRedundant()) {
+    if (retired.isRedundant()) {
       LOGGER.debug("Dropping shard={}, which is at full strength elsewhere", shard);
       dropReplica(replica);
-    } else if (replica.needsReset()) {
+    } else if (retired.needsReset()) {
       LOGGER.warn(
           "Dropping shard={}, which cannot catch up after {}",
           shard,

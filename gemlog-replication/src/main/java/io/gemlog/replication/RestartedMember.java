@@ -70,7 +70,7 @@ final class RestartedMember implements ReplicaRole {
     if (message instanceof RecoveryTail other
         && other.version() == replica.getConfiguration().version()
         && canRecover()) {
-      int order = replica.getDurablePosition().compareTo(other.tail());
+      int order = replica.getHistory().getDurablePosition().compareTo(other.tail());
       if (order > 0 || (order == 0 && getRank(context.self()) < getRank(sender.getMember()))) {
         proposeRecovery(sender.getMember());
       }
@@ -105,7 +105,7 @@ final class RestartedMember implements ReplicaRole {
           new RecoveryTail(
               replica.getShard(),
               replica.getConfiguration().version(),
-              replica.getDurablePosition()));
+              replica.getHistory().getDurablePosition()));
     }
   }
 
@@ -119,7 +119,7 @@ final class RestartedMember implements ReplicaRole {
                 replica.getShard(),
                 replica.getConfiguration().version(),
                 List.of(context.self()),
-                replica.getDurablePosition(),
+                replica.getHistory().getDurablePosition(),
                 true,
                 witness,
                 witness == null ? "cold recovery" : "cold recovery, compared with " + witness));

@@ -36,12 +36,14 @@ final class SealExtender implements ReplicaRole {
   @Override
   public void onTick(long nowNanos) {
     Peer source = context.peers().findPeer(replica.getConfiguration().getPrimary());
-    if (fetching || source == null || recovery.isExtendedBy(replica.getCommitPosition())) {
+    if (fetching
+        || source == null
+        || recovery.isExtendedBy(replica.getHistory().getCommitPosition())) {
       return;
     }
     context.peers().openTemporaryLink(source);
     if (source.isConnected()) {
-      Position target = recovery.getExtendedPosition(replica.getCommitPosition());
+      Position target = recovery.getExtendedPosition(replica.getHistory().getCommitPosition());
       ShardStorage.Transfer transfer = storage.getTransfer();
       if (transfer == null || !transfer.snapshot().position().equals(target)) {
         LOGGER.debug("Merging the sealed shard={} into a longer replica", replica.getShard());
@@ -63,7 +65,7 @@ final class SealExtender implements ReplicaRole {
       context.peers().closeTemporaryLink(source);
       return;
     }
-    long afterSequence = RecoveryPoint.getRecordSequence(replica.getCommitPosition());
+    long afterSequence = RecoveryPoint.getRecordSequence(replica.getHistory().getCommitPosition());
     ChangeRange range =
         new ChangeRange(
             afterSequence,
