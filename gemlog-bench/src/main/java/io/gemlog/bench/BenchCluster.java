@@ -1,6 +1,9 @@
 package io.gemlog.bench;
 
+import io.gemlog.bench.failure.FaultInjector;
 import io.gemlog.bench.host.CoreAssignment;
+import io.gemlog.bench.host.DataFiles;
+import io.gemlog.bench.host.DiskUsage;
 import io.gemlog.bench.host.HostProbe;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.HostFacts;
@@ -9,6 +12,7 @@ import io.gemlog.bench.workload.Workload;
 import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
+import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.Address;
@@ -91,10 +95,23 @@ public final class BenchCluster implements AutoCloseable {
     if (!serverCores.isEmpty()) {
       options.pinServers(serverCores, shape.coresPerServer());
     }
-    return TemporaryCluster.start(
-        parentDirectory,
-        shape.shards() == 0 ? layout : layout.withShardCount(shape.shards()),
-        options);
+    if (shape.heapMib() > 0) {
+      options.addJvmOptions(Role.SERVER, List.of("-Xmx" + shape.heapMib() + "m"));
+    }
+    if (shape.syncDelayMillis() > 0) {
+      options.setServerCommand(FaultInjector.SERVER_COMMAND);
+    }
+    TemporaryCluster temporary =
+        TemporaryCluster.start(
+            parentDirectory,
+            shape.shards() == 0 ? layout : layout.withShardCount(shape.shards()),
+            options);
+    if (shape.syncDelayMillis() > 0) {
+      for (LocalNode server : temporary.getCluster().getNodes(Role.SERVER)) {
+        FaultInjector.delaySyncs(server.getDataDirectory(), shape.syncDelayMillis());
+      }
+    }
+    return temporary;
   }
 
   public List<Address> getBootstrapAddresses() {
@@ -112,6 +129,11 @@ public final class BenchCluster implements AutoCloseable {
         bootstrapAddresses,
         cores.getMachineCoreCount(),
         cores.getServerCores().size());
+  }
+
+  /** Starts to sample the size of the servers' files, or returns null if they are remote. */
+  @Nullable DiskUsage monitorDiskUsage() {
+    return localCluster == null ? null : new DiskUsage(new DataFiles(localCluster));
   }
 
   /** Adds the CPU time of local data servers to {@code metrics}. */

@@ -5,9 +5,11 @@ import static io.gemlog.protocol.Checks.checkState;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gemlog.bench.cold.ColdReadBenchmark;
 import io.gemlog.bench.driver.GemlogDriver;
 import io.gemlog.bench.failure.FailureBenchmark;
 import io.gemlog.bench.failure.FailureReport;
+import io.gemlog.bench.host.DiskUsage;
 import io.gemlog.bench.http.HttpBenchmark;
 import io.gemlog.bench.http.HttpWorkload;
 import io.gemlog.bench.load.LoadGenerator;
@@ -23,6 +25,7 @@ import io.gemlog.bench.trace.TraceReplay;
 import io.gemlog.bench.workload.Partition;
 import io.gemlog.bench.workload.Workload;
 import io.gemlog.client.ClientBuilder;
+import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.ClientOptions;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
@@ -63,8 +66,10 @@ public final class BenchCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "WORKLOAD",
       description =
-          "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation, http, a"
-              + " workload file, or editing traces (.json, .json.gz or a directory of them). Or: failure SCENARIO [WORKLOAD].")
+          "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation,"
+              + " tiny-entries, huge-entries, mixed-sizes, slow-sync, trimming, long-history,"
+              + " cold-read, http, a workload file, or editing traces (.json, .json.gz or a"
+              + " directory of them). Or: failure SCENARIO [WORKLOAD].")
   private List<String> arguments = new ArrayList<>();
 
   @Mixin private BenchOptions options = new BenchOptions();
@@ -87,6 +92,9 @@ public final class BenchCommand implements Callable<Integer> {
       if (arguments.equals(List.of("http"))) {
         return runHttp();
       }
+      if (arguments.equals(List.of(ColdReadBenchmark.WORKLOAD_NAME))) {
+        return runColdRead();
+      }
       List<Path> paths = arguments.stream().map(Path::of).toList();
       if (paths.stream().allMatch(BenchCommand::holdsTraces)) {
         return replayTraces(paths);
@@ -108,7 +116,7 @@ public final class BenchCommand implements Callable<Integer> {
     for (String file : arguments) {
       reports.add(Report.readFrom(Path.of(file)));
     }
-    return printReport(Report.merge(reports), null);
+    return printReport(Report.merge(reports));
   }
 
   private int runFailure() throws IOException, InterruptedException {
@@ -142,6 +150,30 @@ public final class BenchCommand implements Callable<Integer> {
     HttpBenchmark.Result result =
         new HttpBenchmark(HttpWorkload.of(options.getWorkloadOverrides()))
             .runBenchmark(options.temporaryDirectory, options.serverCores, this::printProgress);
+    printJson(result);
+    return result.violationCount() > 0 ? 1 : 0;
+  }
+
+  private int runColdRead() throws IOException, InterruptedException {
+    checkArgument(
+        !options.search && !options.secure && options.outputFile == null,
+        "--search, --secure and --output do not apply to cold-read");
+    Workload workload =
+        Workload.load(ColdReadBenchmark.WORKLOAD_NAME, options.getWorkloadOverrides());
+    try (BenchCluster cluster = openCluster(workload.cluster());
+        GemlogClient client = configureClient(cluster).build()) {
+      LocalCluster localCluster = cluster.getLocalCluster();
+      if (localCluster == null) {
+        throw new IllegalArgumentException("cold-read needs a local cluster, not --bootstrap");
+      }
+      ColdReadBenchmark.Result result =
+          new ColdReadBenchmark(workload, localCluster, client).runBenchmark(this::printProgress);
+      printJson(result);
+      return result.violationCount() > 0 ? 1 : 0;
+    }
+  }
+
+  private void printJson(Object result) throws IOException {
     ObjectMapper mapper = new ObjectMapper();
     command
         .commandLine()
@@ -149,7 +181,6 @@ public final class BenchCommand implements Callable<Integer> {
         .println(
             (options.json ? mapper.writer() : mapper.writerWithDefaultPrettyPrinter())
                 .writeValueAsString(result));
-    return result.violationCount() > 0 ? 1 : 0;
   }
 
   private int replayTraces(List<Path> paths) throws IOException, InterruptedException {
@@ -177,7 +208,7 @@ public final class BenchCommand implements Callable<Integer> {
         cluster.measureServerCpu(replay.getMetrics());
         printProgress("measuring");
         RunResult result = replay.awaitResult(MAX_REPLAY_DURATION);
-        return printReport(new Report(String.join(" ", arguments), host, result), null);
+        return printReport(new Report(String.join(" ", arguments), host, result));
       }
     }
   }
@@ -196,7 +227,8 @@ public final class BenchCommand implements Callable<Integer> {
       HostFacts host = cluster.probeHost();
       printProgress("preparing " + partition.countMembers(workload.logs().count()) + " logs");
       try (LoadGenerator generator =
-          LoadGenerator.prepare(driver, workload, partition, options.seed)) {
+              LoadGenerator.prepare(driver, workload, partition, options.seed);
+          DiskUsage diskUsage = cluster.monitorDiskUsage()) {
         if (partition.index() == 0) {
           cluster.measureServerCpu(generator.getMetrics());
         }
@@ -206,9 +238,10 @@ public final class BenchCommand implements Callable<Integer> {
         printProgress("measuring");
         RateSearch.Result search = options.search ? searchRates(generator, workload) : null;
         Measurement measurement = generator.measure(workload.duration());
+        DiskUsage.Result usage = diskUsage == null ? null : diskUsage.takeSample();
         printProgress("verifying");
         RunResult result = generator.verify(measurement, clientOptions.getTimeout());
-        return printReport(new Report(workload.name(), host, result), search);
+        return printReport(new Report(workload.name(), host, result), usage, search);
       }
     }
   }
@@ -270,11 +303,13 @@ public final class BenchCommand implements Callable<Integer> {
         cluster.getBootstrapAddresses(), cluster.getLocalCluster());
   }
 
-  private int printReport(Report report, RateSearch.@Nullable Result search) throws IOException {
+  /** Prints the report, with the fields of each record in {@code additions} that is not null. */
+  private int printReport(Report report, @Nullable Record... additions) throws IOException {
     Summary summary = new Summary(report);
-    if (search != null) {
-      ObjectNode fields = new ObjectMapper().valueToTree(search);
-      summary.getJson().setAll(fields);
+    for (Record addition : additions) {
+      if (addition != null) {
+        summary.getJson().setAll(new ObjectMapper().<ObjectNode>valueToTree(addition));
+      }
     }
     PrintWriter output = command.commandLine().getOut();
     output.println(options.json ? summary.getJson() : summary.toText().stripTrailing());

@@ -11,6 +11,11 @@ public final class FaultInjector {
 
   private FaultInjector() {}
 
+  /** Adds {@code millis} to every sync of the server that has {@code dataDirectory}. */
+  public static void delaySyncs(Path dataDirectory, int millis) throws IOException {
+    new FaultFile(dataDirectory).setValue(FaultFile.Field.SYNC_DELAY_MILLIS, millis);
+  }
+
   public static NodeContext wrapContext(NodeContext context, Path dataDirectory)
       throws IOException {
     FaultFile faults = new FaultFile(dataDirectory);

@@ -150,7 +150,13 @@ public record Workload(
   }
 
   /** The temporary cluster that is started when none is given. */
-  public record Cluster(int servers, int coresPerServer, int controllers, int shards) {
+  public record Cluster(
+      int servers,
+      int coresPerServer,
+      int controllers,
+      int shards,
+      int heapMib,
+      int syncDelayMillis) {
     static Cluster readFrom(WorkloadFile file) {
       int controllers = file.getInt("cluster.controllers", 1, 5);
       checkArgument(controllers % 2 == 1, "cluster.controllers=%s is not odd", controllers);
@@ -158,7 +164,9 @@ public record Workload(
           file.getInt("cluster.servers", 1, 1000),
           file.getInt("cluster.coresPerServer", 0, 1024),
           controllers,
-          file.getInt("cluster.shards", 0, Limits.MAX_SHARD_COUNT));
+          file.getInt("cluster.shards", 0, Limits.MAX_SHARD_COUNT),
+          file.getInt("cluster.heapMib", 0, 1 << 20),
+          file.getInt("cluster.syncDelayMillis", 0, 10_000));
     }
   }
 }

@@ -28,7 +28,14 @@ final class WorkloadFile {
           "hot-log",
           "uniform",
           "contended",
-          "mass-creation");
+          "mass-creation",
+          "tiny-entries",
+          "huge-entries",
+          "mixed-sizes",
+          "slow-sync",
+          "trimming",
+          "long-history",
+          "cold-read");
 
   private static final int MAX_FILE_BYTES = 1 << 20;
 
