@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Proposal;
@@ -19,6 +20,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /**
+   * Every server receives every configuration, and is silent until it has. This allows twice the
+   * controllers' pace: 20 s for 1,000 servers with 40,000 shards, and under 1 ms for 6 with 240.
+   */
+  private static final long FIRST_VIEW_NANOS_PER_COPY = 500;
 
   private final ReplicationContext context;
   private final ShardStorage storage;
@@ -174,7 +181,8 @@ final class Replica {
   /** Proposes {@code members} as a running member, unless an earlier proposal is undecided. */
   void proposeMembers(List<Member> members, String reason) {
     // Going alone caps acknowledgments until the controllers answer, even if the others return.
-    if (undecidedProposal == null && (members.size() > 1 || context.controllers().hasLeader())) {
+    boolean permitted = members.size() > 1 || context.controllers().hasLeader();
+    if (undecidedProposal == null && permitted && !isForming()) {
       LOGGER.debug("Proposing members={} for shard={}: {}", members, getShard(), reason);
       undecidedProposal =
           new Proposal(
@@ -188,6 +196,14 @@ final class Replica {
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
       context.proposals().sendUntilDecided(undecidedProposal);
     }
+  }
+
+  /** Returns whether the other members may still be waiting for the cluster's first view. */
+  private boolean isForming() {
+    ClusterView view = context.view();
+    return configuration.version() == 1
+        && context.loop().getNanoTime() - installedNanos
+            < FIRST_VIEW_NANOS_PER_COPY * view.getShardCount() * view.getServerCount();
   }
 
   void onTick(long nowNanos) {

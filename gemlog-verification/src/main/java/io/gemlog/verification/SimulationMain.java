@@ -14,6 +14,7 @@ public final class SimulationMain {
       usage: simulate run FIRST_SEED SEED_COUNT   run seeds on all cores, and print the coverage
              simulate trace SEED                  replay one seed, and print its log
              simulate messages SEED               the same, with every message
+             simulate fleet SERVER_COUNT          form a cluster, lose a server, and print the costs
       """;
 
   private SimulationMain() {}
@@ -40,6 +41,10 @@ public final class SimulationMain {
       }
       result.failure().printStackTrace(output);
       return 1;
+    }
+    if (command.matches("fleet ([4-9]|[1-9][0-9]{1,3})")) {
+      output.println(new FleetSimulation(Integer.parseInt(words.get(1))).run());
+      return 0;
     }
     output.print(USAGE);
     return 2;

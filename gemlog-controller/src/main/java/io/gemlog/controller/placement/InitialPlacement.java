@@ -13,8 +13,11 @@ import java.util.stream.Collectors;
  * peers of a server however large the cluster is.
  */
 final class InitialPlacement {
-  /** The neighbors on each side. A server's peers are within twice this distance. */
-  private static final int NEIGHBOR_DISTANCE = 7;
+  /**
+   * The neighbors on each side. A server's peers are within twice this distance. Each peer costs
+   * heartbeats, and takes a share of a failed server's load; see journal/ring-placement.md.
+   */
+  private static final int NEIGHBOR_DISTANCE = 4;
 
   private InitialPlacement() {}
 

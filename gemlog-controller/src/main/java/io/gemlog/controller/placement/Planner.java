@@ -30,9 +30,21 @@ import org.jspecify.annotations.Nullable;
  * is returned as a task for a worker, of which at most one may be incomplete.
  */
 public final class Planner {
+  /** A larger cluster skips rounds in proportion, which bounds the planner's share of a core. */
+  private static final int SHARDS_PER_ROUND = 10_000;
+
+  /** The same while nothing but the loads has changed since the last plan. */
+  private static final int IDLE_SHARDS_PER_ROUND = 500;
+
+  /** What a plan depends on, apart from the loads. */
+  private record Inputs(
+      long viewIndex, Map<Integer, Availability> availabilities, Set<Member> runningMembers) {}
+
   private final int shardCount;
   private final int maxLearners;
   private final Map<Integer, List<ShardLoad>> loadsByServer = new HashMap<>();
+  private @Nullable Inputs plannedInputs;
+  private int roundsSincePlan;
 
   // Only tasks use these.
   private final RandomGenerator random;
@@ -78,34 +90,43 @@ public final class Planner {
       ClusterView view,
       Function<ServerInfo, Availability> availability,
       Predicate<Member> isRunning) {
-    ClusterView snapshot = view.copy();
-    Map<Integer, Availability> availabilities = new HashMap<>();
-    Set<Member> runningMembers = new HashSet<>();
+    Inputs inputs = new Inputs(view.getIndex(), new HashMap<>(), new HashSet<>());
     for (ServerInfo server : view.getServers()) {
-      availabilities.put(server.id(), availability.apply(server));
+      inputs.availabilities().put(server.id(), availability.apply(server));
       if (isRunning.test(server.toMember())) {
-        runningMembers.add(server.toMember());
+        inputs.runningMembers().add(server.toMember());
       }
     }
+    ClusterView snapshot = startRound(inputs) ? view.copy() : null;
     List<List<ShardLoad>> loads = List.copyOf(loadsByServer.values());
     return () -> {
-      primaries.replaceLoads(loads);
-      Layout layout =
-          new Layout(
-              snapshot, shardCount, server -> requireNonNull(availabilities.get(server.id())));
-      return planChanges(snapshot, layout, runningMembers);
+      primaries.smoothLoads(loads);
+      return snapshot == null ? List.of() : planChanges(snapshot, inputs);
     };
   }
 
-  private List<Assignment> planChanges(
-      ClusterView view, Layout layout, Set<Member> runningMembers) {
+  /** Returns whether this round is to plan. */
+  private boolean startRound(Inputs inputs) {
+    int shardsPerRound = inputs.equals(plannedInputs) ? IDLE_SHARDS_PER_ROUND : SHARDS_PER_ROUND;
+    if (++roundsSincePlan < shardCount / shardsPerRound) {
+      return false;
+    }
+    roundsSincePlan = 0;
+    plannedInputs = inputs;
+    return true;
+  }
+
+  private List<Assignment> planChanges(ClusterView view, Inputs inputs) {
+    Layout layout =
+        new Layout(
+            view, shardCount, server -> requireNonNull(inputs.availabilities().get(server.id())));
     List<ShardConfiguration> serving = new ArrayList<>();
     List<ShardConfiguration> settled = new ArrayList<>();
     // A random start keeps shards that cannot improve from using up every round's work limit.
     int start = random.nextInt(shardCount);
     for (int offset = 0; offset < shardCount; offset++) {
       ShardConfiguration shard = view.getShard((start + offset) % shardCount);
-      if (runningMembers.contains(shard.getPrimary())) {
+      if (inputs.runningMembers().contains(shard.getPrimary())) {
         serving.add(shard);
         if (isSettled(shard, layout)) {
           settled.add(shard);

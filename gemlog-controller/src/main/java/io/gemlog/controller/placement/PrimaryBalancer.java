@@ -29,8 +29,11 @@ final class PrimaryBalancer {
     smoothedLoads = new double[shardCount];
   }
 
-  /** A shard that two servers report, as after a change of primary, gets the higher rate. */
-  void replaceLoads(List<List<ShardLoad>> loadsByServer) {
+  /**
+   * Advances the smoothing by one round. A shard that two servers report, as after a change of
+   * primary, gets the higher rate.
+   */
+  void smoothLoads(List<List<ShardLoad>> loadsByServer) {
     Arrays.fill(reportedLoads, 0);
     for (List<ShardLoad> loads : loadsByServer) {
       for (ShardLoad load : loads) {
@@ -38,17 +41,16 @@ final class PrimaryBalancer {
             Math.max(reportedLoads[load.shard()], load.recordsPerSecond());
       }
     }
+    for (int shard = 0; shard < smoothedLoads.length; shard++) {
+      smoothedLoads[shard] += SMOOTHING_FACTOR * (reportedLoads[shard] - smoothedLoads[shard]);
+    }
   }
 
-  /** Reorders the targets of some of {@code shards}. Each call also advances the smoothing. */
+  /** Reorders the targets of some of {@code shards}. */
   void balancePrimaries(Layout layout, List<ShardConfiguration> shards) {
     double[] weights = new double[smoothedLoads.length];
     int serverCount = Math.max(1, layout.getAvailableServers().size());
-    double totalLoad = 0;
-    for (int shard = 0; shard < weights.length; shard++) {
-      smoothedLoads[shard] += SMOOTHING_FACTOR * (reportedLoads[shard] - smoothedLoads[shard]);
-      totalLoad += smoothedLoads[shard];
-    }
+    double totalLoad = Arrays.stream(smoothedLoads).sum();
     boolean loaded = totalLoad >= MIN_SIGNIFICANT_LOAD * serverCount;
     Map<Integer, Double> serverWeights = new HashMap<>();
     for (int shard = 0; shard < weights.length; shard++) {

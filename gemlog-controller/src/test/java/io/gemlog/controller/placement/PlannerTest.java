@@ -143,6 +143,22 @@ class PlannerTest {
   }
 
   @Test
+  void largeClusterPlansRarelyUntilAServerChanges() {
+    placeShards(10, 5000, 1);
+    converge();
+    planner.recordLoads(
+        1, IntStream.range(0, 100).mapToObj(index -> new ShardLoad(10 * index, 90_000)).toList());
+    for (int round = 1; round < 10; round++) {
+      assertThat(planRound()).isEmpty();
+    }
+    assertThat(planRound()).isNotEmpty();
+    assertThat(planRound()).isEmpty();
+
+    availabilities.put(2, Availability.EVICTED);
+    assertThat(planRound()).anyMatch(assignment -> !assignment.targets().contains(2));
+  }
+
+  @Test
   void spreadsBusyShardsAndThenStops() {
     placeShards(3, 30, 1);
     planner.recordLoads(

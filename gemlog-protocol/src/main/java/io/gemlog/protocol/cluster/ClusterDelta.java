@@ -22,7 +22,7 @@ public record ClusterDelta(
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(afterIndex).writeVarLong(index).writeVarLong(shardCount);
     writer.writeList(controllers, Address::writeTo);
-    writer.writeList(servers, ServerInfo::writeTo).writeList(shards, ShardConfiguration::writeTo);
+    EncodedShards.of(shards).writeTo(writer.writeList(servers, ServerInfo::writeTo));
   }
 
   public static ClusterDelta readFrom(ByteReader reader) {
@@ -32,6 +32,6 @@ public record ClusterDelta(
         reader.readVarInt(),
         reader.readList(Address::readFrom),
         reader.readList(ServerInfo::readFrom),
-        reader.readList(ShardConfiguration::readFrom));
+        EncodedShards.readFrom(reader));
   }
 }

@@ -19,7 +19,10 @@ public final class ClusterView {
   private record Versioned<T>(T value, long index) {}
 
   private final SortedMap<Integer, Versioned<ServerInfo>> servers = new TreeMap<>();
-  private ShardConfiguration[] shards = new ShardConfiguration[0];
+
+  /** The configurations, as {@link EncodedShards} keeps them. */
+  private byte[][] shards = new byte[0][];
+
   private long[] shardIndexes = new long[0];
 
   /** The highest of each block of {@link #shardIndexes}, so that a delta skips unchanged blocks. */
@@ -38,8 +41,9 @@ public final class ClusterView {
     return shards.length;
   }
 
+  /** Decodes a configuration, so a caller on a hot path should keep the result. */
   public ShardConfiguration getShard(int shard) {
-    return shards[shard];
+    return EncodedShards.decodeConfiguration(shards[shard]);
   }
 
   public List<Address> getControllers() {
@@ -54,6 +58,10 @@ public final class ClusterView {
   /** Returns a server that a shard configuration names. */
   public ServerInfo getServer(int serverId) {
     return requireNonNull(findServer(serverId), () -> "unknown serverId=" + serverId);
+  }
+
+  public int getServerCount() {
+    return servers.size();
   }
 
   /** Returns all servers in id order. */
@@ -82,7 +90,7 @@ public final class ClusterView {
     index = delta.index();
     controllers = delta.controllers();
     if (shards.length != delta.shardCount()) {
-      shards = new ShardConfiguration[delta.shardCount()];
+      shards = new byte[delta.shardCount()][];
       shardIndexes = new long[delta.shardCount()];
       blockIndexes = new long[(delta.shardCount() + SHARDS_PER_BLOCK - 1) / SHARDS_PER_BLOCK];
     }
@@ -90,10 +98,11 @@ public final class ClusterView {
       servers.put(server.id(), new Versioned<>(server, index));
       lastServerChangeIndex = index;
     }
-    for (ShardConfiguration configuration : delta.shards()) {
-      shards[configuration.shard()] = configuration;
-      shardIndexes[configuration.shard()] = index;
-      blockIndexes[configuration.shard() / SHARDS_PER_BLOCK] = index;
+    for (byte[] encoding : EncodedShards.of(delta.shards()).getEncodings()) {
+      int shard = EncodedShards.decodeShard(encoding);
+      shards[shard] = encoding;
+      shardIndexes[shard] = index;
+      blockIndexes[shard / SHARDS_PER_BLOCK] = index;
     }
     return true;
   }
@@ -120,7 +129,7 @@ public final class ClusterView {
   }
 
   private List<ShardConfiguration> getShardsAfter(long afterIndex) {
-    List<ShardConfiguration> changed = new ArrayList<>();
+    List<byte[]> changed = new ArrayList<>();
     for (int block = 0; block < blockIndexes.length; block++) {
       if (blockIndexes[block] > afterIndex) {
         int end = Math.min(shards.length, (block + 1) * SHARDS_PER_BLOCK);
@@ -131,6 +140,6 @@ public final class ClusterView {
         }
       }
     }
-    return changed;
+    return new EncodedShards(changed);
   }
 }

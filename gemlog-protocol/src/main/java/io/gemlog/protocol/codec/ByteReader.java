@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,13 @@ public final class ByteReader {
 
   public byte[] readBytes() {
     int start = skipBytes(readVarInt());
+    return Arrays.copyOfRange(array, start, offset);
+  }
+
+  /** Returns the bytes that {@code decoder} consumes. */
+  public byte[] readEncoding(Consumer<ByteReader> decoder) {
+    int start = offset;
+    decoder.accept(this);
     return Arrays.copyOfRange(array, start, offset);
   }
 

@@ -1,6 +1,7 @@
 package io.gemlog.replication.control;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
@@ -39,6 +40,8 @@ public final class ControllerLink {
    */
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final int LARGE_DELTA_SHARDS = 500;
+
   private final NodeContext node;
   private final ViewTracker views;
   private final Handshake handshake;
@@ -48,6 +51,7 @@ public final class ControllerLink {
   private Consumer<FloorsRaised> floorHandler = _ -> {};
   private @Nullable Channel leader;
   private long leaderTerm;
+  private long pushedIndex;
   private long lastContactNanos;
   private boolean everAccepted;
 
@@ -57,6 +61,7 @@ public final class ControllerLink {
     this.handshake = Handshake.of(node);
     this.configuredAddresses = node.settings().get(NodeSettings.CONTROLLERS);
     this.lastContactNanos = node.loop().getNanoTime();
+    views.addListener(this::onViewChanged);
     maintainChannels();
     node.loop().scheduleRepeatedly(RECONNECT_INTERVAL_NANOS, this::maintainChannels);
   }
@@ -84,6 +89,15 @@ public final class ControllerLink {
   /** Sends {@code report} to every controller, which also exposes the connections that are dead. */
   public void broadcast(Report report) {
     channels.values().forEach(channel -> channel.connection.send(report));
+  }
+
+  /** Spares the leader a large push that a peer has supplied first. */
+  private void onViewChanged(ClusterDelta delta) {
+    if (leader != null
+        && delta.index() > pushedIndex
+        && delta.shards().size() >= LARGE_DELTA_SHARDS) {
+      leader.connection.send(new FetchView(delta.index(), true));
+    }
   }
 
   private void maintainChannels() {
@@ -133,7 +147,10 @@ public final class ControllerLink {
           }
         }
         case Leadership leadership -> onLeadership(this, leadership.term());
-        case ViewUpdate update -> views.applyDelta(update.delta());
+        case ViewUpdate update -> {
+          pushedIndex = update.delta().index();
+          views.applyDelta(update.delta());
+        }
         case FetchView fetch -> views.answerFetch(connection, fetch);
         case FloorsRaised raised -> floorHandler.accept(raised);
         case Goodbye goodbye -> onRefusal(goodbye.reason());
