@@ -24,6 +24,9 @@ public record ClusterLayout(int serverCount, int controllerCount, int shardCount
   private static final int PORTS_PER_NUMBER = 3;
   private static final int CONTROLLER_PORT_OFFSET = 2;
 
+  /** Ports are reserved for this many servers that may be added later. */
+  private static final int SPARE_SERVER_COUNT = 3;
+
   public ClusterLayout {
     checkRange("servers", serverCount, MAX_SERVER_COUNT);
     checkRange("controllers", controllerCount, MAX_CONTROLLER_COUNT);
@@ -37,9 +40,14 @@ public record ClusterLayout(int serverCount, int controllerCount, int shardCount
         serverCount, controllerCount, serverCount * SHARDS_PER_SERVER, basePort);
   }
 
-  /** Returns a layout with the default number of shards, on ports that are free now. */
+  /**
+   * Returns a layout with the default number of shards, on ports that {@link FreePorts} reserves.
+   */
   public static ClusterLayout onFreePorts(int serverCount, int controllerCount) {
-    int basePort = FreePorts.findRange(countPorts(serverCount, controllerCount));
+    checkRange("servers", serverCount, MAX_SERVER_COUNT);
+    checkRange("controllers", controllerCount, MAX_CONTROLLER_COUNT);
+    int basePort =
+        FreePorts.findRange(countPorts(serverCount + SPARE_SERVER_COUNT, controllerCount));
     return of(serverCount, controllerCount, basePort);
   }
 

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +81,17 @@ final class LocalClusterTest {
   void layoutRefusesPortsBeyondTheRange() {
     assertThatThrownBy(() -> ClusterLayout.of(3, 3, 65_530))
         .hasMessage("base-port=65530 is not between 1 and 65527");
+  }
+
+  @Test
+  void reservedRangesDoNotOverlapAlthoughNothingListens() {
+    // Without the reservation, two of these would overlap with a probability above 99.8%.
+    Stream<Integer> ports =
+        Stream.generate(() -> FreePorts.findRange(50))
+            .limit(40)
+            .flatMap(first -> IntStream.range(first, first + 50).boxed());
+
+    assertThat(ports).doesNotHaveDuplicates();
   }
 
   private LocalCluster createCluster() throws IOException {
