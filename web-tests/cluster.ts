@@ -1,15 +1,11 @@
 import { execFile } from "node:child_process";
-import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 const GEMLOG = fileURLToPath(new URL("../gemlog", import.meta.url));
-const PORT_COUNT = 9;
-const MAX_PORT_ATTEMPTS = 20;
 
 export interface NodeStatus {
   id: string;
@@ -31,8 +27,7 @@ export class Cluster {
     const directory = await mkdtemp(join(tmpdir(), "gemlog-web-"));
     const cluster = new Cluster(directory, environment);
     try {
-      const basePort = String(await findFreePorts());
-      await cluster.runClusterCommand("start", "--base-port", basePort);
+      await cluster.runClusterCommand("start", "--base-port", "0");
       return cluster;
     } catch (error) {
       await cluster.remove();
@@ -86,29 +81,4 @@ export class Cluster {
     const env = { ...process.env, ...this.environment };
     return (await promisify(execFile)(GEMLOG, parameters, { env })).stdout;
   }
-}
-
-/** Returns the first of PORT_COUNT consecutive free ports below the ephemeral range. */
-async function findFreePorts(): Promise<number> {
-  for (let attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
-    const basePort = 20_000 + Math.floor(Math.random() * 10_000);
-    const results = await Promise.all(
-      Array.from({ length: PORT_COUNT }, (_, index) =>
-        isPortFree(basePort + index),
-      ),
-    );
-    if (results.every(Boolean)) return basePort;
-  }
-  throw new Error(`no ${PORT_COUNT} consecutive ports are free`);
-}
-
-async function isPortFree(port: number): Promise<boolean> {
-  const server = createServer().listen(port, "127.0.0.1");
-  try {
-    await once(server, "listening");
-  } catch {
-    return false;
-  }
-  await once(server.close(), "close");
-  return true;
 }

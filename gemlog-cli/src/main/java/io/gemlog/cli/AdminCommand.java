@@ -25,7 +25,7 @@ import picocli.CommandLine.TypeConversionException;
       AdminCommand.BootstrapCommand.class,
       AdminCommand.DrainCommand.class,
       AdminCommand.UndrainCommand.class,
-      AdminCommand.DecommissionCommand.class,
+      AdminDecommissionCommand.class,
       AdminCommand.DeclareLostCommand.class,
       AdminCommand.SalvageCommand.class,
       AdminCommand.ForceRecoveryCommand.class
@@ -33,18 +33,19 @@ import picocli.CommandLine.TypeConversionException;
 final class AdminCommand {
   /** Requests one change, and prints the controllers' description of the result. */
   abstract static class ChangeCommand extends Subcommand {
-    @Mixin private final ClientOptions clientOptions = new ClientOptions();
+    @Mixin final ClientOptions clientOptions = new ClientOptions();
 
     /** Runs before the connection opens, and throws to cancel the change. */
     void prepareChange(StandardStreams streams) throws IOException {}
 
-    abstract CompletableFuture<String> requestChange(AdminClient admin);
+    abstract CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams)
+        throws IOException, InterruptedException;
 
     @Override
-    final void run(StandardStreams streams) throws IOException {
+    final void run(StandardStreams streams) throws IOException, InterruptedException {
       prepareChange(streams);
       try (AdminClient admin = clientOptions.connectAdmin()) {
-        streams.printLine(requestChange(admin).join());
+        streams.printLine(requestChange(admin, streams).join());
       }
     }
   }
@@ -82,7 +83,7 @@ final class AdminCommand {
     }
 
     @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.bootstrap(getShardCount(), serverCount);
     }
 
@@ -92,10 +93,13 @@ final class AdminCommand {
     }
   }
 
-  @Command(name = "drain", description = "Start to move a server's shards to other servers.")
+  @Command(
+      name = "drain",
+      description =
+          "Start to move a server's shards to other servers. 'admin wait' shows the progress.")
   static final class DrainCommand extends ServerCommand {
     @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.drain(serverId);
     }
   }
@@ -103,26 +107,8 @@ final class AdminCommand {
   @Command(name = "undrain", description = "Return a drained or decommissioned server to service.")
   static final class UndrainCommand extends ServerCommand {
     @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.undrain(serverId);
-    }
-  }
-
-  @Command(name = "decommission", description = "Drain a server and wait until no shard needs it.")
-  static final class DecommissionCommand extends ServerCommand {
-    @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
-
-    @Override
-    void prepareChange(StandardStreams streams) throws IOException {
-      confirmation.confirmConsequence(
-          streams,
-          "Every replica on %s moves to another server, and its local copy is then deleted."
-              .formatted(ServerInfo.formatId(serverId)));
-    }
-
-    @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
-      return admin.decommission(serverId);
     }
   }
 
@@ -140,7 +126,7 @@ final class AdminCommand {
     }
 
     @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.declareLost(serverId);
     }
   }
@@ -164,7 +150,7 @@ final class AdminCommand {
     }
 
     @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.salvage(shard);
     }
   }
@@ -183,7 +169,7 @@ final class AdminCommand {
     }
 
     @Override
-    CompletableFuture<String> requestChange(AdminClient admin) {
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.forceRecovery();
     }
   }

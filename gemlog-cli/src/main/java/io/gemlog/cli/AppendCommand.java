@@ -12,6 +12,7 @@ import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,9 @@ final class AppendCommand extends LogCommand {
   @Option(names = "--keep-cr", description = "Keep the carriage return of a CRLF line ending.")
   private boolean keepCarriageReturn;
 
-  private long appendedLineCount;
+  @Mixin private final ProgressOption progress = new ProgressOption();
+
+  private final AtomicLong appendedLineCount = new AtomicLong();
   private long lastEntryNumber;
 
   @Override
@@ -50,7 +53,7 @@ final class AppendCommand extends LogCommand {
       } else {
         appendBatch(client, List.of(data.getBytes(UTF_8)));
       }
-      streams.printLine(appendedLineCount > 0 ? lastEntryNumber : checkCondition(client));
+      streams.printLine(appendedLineCount.get() > 0 ? lastEntryNumber : checkCondition(client));
     }
   }
 
@@ -58,20 +61,24 @@ final class AppendCommand extends LogCommand {
       throws IOException, InterruptedException {
     LineBatcher batcher = LineBatcher.start(new LineReader(streams.input(), keepCarriageReturn));
     List<byte[]> batch = List.of();
-    try {
+    try (var _ =
+        progress.startPrinter(
+            streams,
+            ProgressOption.INPUT_DESCRIPTOR,
+            () -> "appended " + appendedLineCount + " lines")) {
       for (batch = batcher.takeBatch(); !batch.isEmpty(); batch = batcher.takeBatch()) {
         appendBatch(client, batch);
       }
     } catch (IOException | CompletionException e) {
-      if (appendedLineCount > 0) {
+      if (appendedLineCount.get() > 0) {
         streams.printDiagnostic(
             "appended input lines 1 to %d; lastEntryNumber=%d"
-                .formatted(appendedLineCount, lastEntryNumber));
+                .formatted(appendedLineCount.get(), lastEntryNumber));
       }
       if (e.getCause() instanceof OutcomeUnknownException) {
         streams.printDiagnostic(
             "input lines %d to %d are either all appended or all absent; no later line was sent"
-                .formatted(appendedLineCount + 1, appendedLineCount + batch.size()));
+                .formatted(appendedLineCount.get() + 1, appendedLineCount.get() + batch.size()));
       }
       throw e;
     }
@@ -79,12 +86,12 @@ final class AppendCommand extends LogCommand {
 
   private void appendBatch(GemlogClient client, List<byte[]> batch) {
     WriteCondition condition =
-        ifLast.isPresent() && appendedLineCount > 0
+        ifLast.isPresent() && appendedLineCount.get() > 0
             ? WriteCondition.ofLastEntryNumber(lastEntryNumber)
             : ifLast.getCondition();
     lastEntryNumber =
         client.appendBatchIf(log, condition, batch, LogProperties.EMPTY).join().lastEntryNumber();
-    appendedLineCount += batch.size();
+    appendedLineCount.addAndGet(batch.size());
   }
 
   /** Returns the last entry number for an empty input, which must not create the log. */

@@ -10,9 +10,6 @@ import io.gemlog.client.BackupClient;
 import io.gemlog.cluster.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +26,6 @@ import picocli.CommandLine.Parameters;
 final class BackupCommand {
   /** A command on a backup directory, which prints its progress on standard error. */
   abstract static class DirectoryCommand extends Subcommand {
-    private static final long PROGRESS_INTERVAL_SECONDS = 2;
 
     @Parameters(index = "0", paramLabel = "BACKUP_DIR", description = "Directory of the backup.")
     private Path root = Path.of("");
@@ -43,12 +39,7 @@ final class BackupCommand {
     @Override
     final void run(StandardStreams streams) throws IOException, InterruptedException {
       Progress progress = new Progress();
-      try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-        timer.scheduleWithFixedDelay(
-            () -> streams.printDiagnostic(progress.toString()),
-            PROGRESS_INTERVAL_SECONDS,
-            PROGRESS_INTERVAL_SECONDS,
-            TimeUnit.SECONDS);
+      try (var _ = new ProgressPrinter(streams, progress::toString)) {
         Snapshot snapshot = runOperation(new BackupDirectory(root), progress);
         streams.printLine(
             "snapshot=%d clusterId=%s %s"

@@ -57,7 +57,7 @@ final class ClusterCommand {
     @Option(
         names = "--base-port",
         paramLabel = "PORT",
-        description = "First port; each server and its controller take 3. Default: 7400.")
+        description = "First port, or 0 for any free range; each server takes 3. Default: 7400.")
     private @Nullable Integer basePort;
 
     @Option(
@@ -94,13 +94,19 @@ final class ClusterCommand {
     }
 
     private ClusterLayout createLayout(ClusterLayout defaults) {
+      int servers = Objects.requireNonNullElse(serverCount, defaults.serverCount());
+      int controllers = Objects.requireNonNullElse(controllerCount, defaults.controllerCount());
       ClusterLayout layout =
-          ClusterLayout.of(
-              Objects.requireNonNullElse(serverCount, defaults.serverCount()),
-              Objects.requireNonNullElse(controllerCount, defaults.controllerCount()),
-              Objects.requireNonNullElse(basePort, defaults.basePort()));
+          requestsFreePorts()
+              ? ClusterLayout.onFreePorts(servers, controllers)
+              : ClusterLayout.of(
+                  servers, controllers, Objects.requireNonNullElse(basePort, defaults.basePort()));
       int defaultShardCount = (serverCount == null ? defaults : layout).shardCount();
       return layout.withShardCount(Objects.requireNonNullElse(shardCount, defaultShardCount));
+    }
+
+    private boolean requestsFreePorts() {
+      return basePort != null && basePort == 0;
     }
 
     private LocalCluster openCluster(LaunchOptions options) throws IOException {
@@ -115,7 +121,7 @@ final class ClusterCommand {
       }
       checkUnchanged("--controllers", controllerCount, layout.controllerCount());
       checkUnchanged("--shards", shardCount, layout.shardCount());
-      checkUnchanged("--base-port", basePort, layout.basePort());
+      checkUnchanged("--base-port", requestsFreePorts() ? null : basePort, layout.basePort());
       if (serverCount != null && serverCount > layout.serverCount()) {
         cluster.addServers(serverCount - layout.serverCount());
       } else {
@@ -132,9 +138,19 @@ final class ClusterCommand {
       }
     }
 
+    private static String describeStart(LocalCluster cluster) {
+      List<LocalNode> nodes = cluster.getNodes();
+      long runningCount = nodes.stream().filter(LocalNode::isRunning).count();
+      return runningCount < nodes.size()
+          ? "started %d of %d nodes".formatted(runningCount, nodes.size())
+          : "waiting until every shard serves";
+    }
+
     private static void startCluster(LocalCluster cluster, StandardStreams streams)
         throws IOException {
-      cluster.start();
+      try (var _ = new ProgressPrinter(streams, () -> describeStart(cluster))) {
+        cluster.start();
+      }
       ClusterLayout layout = cluster.getLayout();
       streams.printDiagnostic(
           "%d servers and %d controllers serve %d shards from %s"

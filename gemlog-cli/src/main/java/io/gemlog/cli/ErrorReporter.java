@@ -55,6 +55,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
       case OutcomeUnknownException _ -> EXIT_OUTCOME_UNKNOWN;
       case AdminException failure when failure.isTimeout() && isChange(command) ->
           EXIT_OUTCOME_UNKNOWN;
+      case StatusPoller.LimitException _ when isChange(command) -> EXIT_OUTCOME_UNKNOWN;
       default -> EXIT_FAILURE;
     };
   }

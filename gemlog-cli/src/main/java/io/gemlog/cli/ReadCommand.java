@@ -8,8 +8,10 @@ import io.gemlog.protocol.LogState;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Prints a log page by page, fetching the next page while it prints the current one. */
@@ -35,6 +37,10 @@ final class ReadCommand extends LogCommand {
   @Option(names = "--json", description = "Print each entry as JSON, with number and timestamp.")
   private boolean json;
 
+  @Mixin private final ProgressOption progress = new ProgressOption();
+
+  private final AtomicLong printedCount = new AtomicLong();
+
   @Override
   void run(StandardStreams streams) throws IOException, InterruptedException {
     long requestedNumber = fromEntryNumber == null ? 1 : fromEntryNumber;
@@ -49,7 +55,14 @@ final class ReadCommand extends LogCommand {
         streams.printDiagnostic(describeTrim(startNumber, state.firstEntryNumber()));
       }
       startNumber = Math.max(startNumber, state.firstEntryNumber());
-      printRange(client, printer, startNumber, state.lastEntryNumber());
+      long entryCount = state.lastEntryNumber() - startNumber + 1;
+      try (var _ =
+          progress.startPrinter(
+              streams,
+              ProgressOption.OUTPUT_DESCRIPTOR,
+              () -> "read " + printedCount + " of " + entryCount + " entries")) {
+        printRange(client, printer, startNumber, state.lastEntryNumber());
+      }
       if (follow) {
         followLog(client, printer, Math.max(startNumber, state.lastEntryNumber() + 1));
       }
@@ -72,6 +85,7 @@ final class ReadCommand extends LogCommand {
       for (Entry entry : entries) {
         printer.printEntry(entry);
       }
+      printedCount.addAndGet(entries.size());
     }
   }
 

@@ -9,8 +9,13 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Limits;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.Writer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +38,32 @@ final class LogCommandsTest {
     assertThat(runCommand("read", "ranges", "--last=0")).isEmpty();
     assertThat(runCommand("read", "ranges", "--last=9", "--from=2")).isEqualTo("b\nc\nd\n");
     assertThat(runCommand("read", "never-written")).isEmpty();
+  }
+
+  @Test
+  void slowImportPrintsItsProgress() {
+    @SuppressWarnings("InputStreamSlowMultibyteRead")
+    InputStream pause =
+        new InputStream() {
+          @Override
+          public int read() {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+            return -1;
+          }
+        };
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(new byte[] {'a', '\n'}), pause);
+
+    CommandResult result =
+        CommandResult.runCommand(
+            input,
+            "append",
+            "slow",
+            "--progress",
+            "--directory=" + CLUSTER.getCluster().getDirectory());
+
+    assertThat(result.assertSuccess()).isEqualTo("1\n");
+    assertThat(result.error()).containsPattern("appended [01] lines");
   }
 
   @Test

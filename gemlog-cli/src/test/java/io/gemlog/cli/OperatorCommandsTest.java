@@ -104,12 +104,15 @@ final class OperatorCommandsTest {
     String id = primary.getId().toString();
 
     CLUSTER.runCommand("admin", "drain", id).assertSuccess();
-    CLUSTER
-        .runCommand("yes\r\n".getBytes(UTF_8), "admin", "decommission", id, "--timeout=120")
-        .assertSuccess();
+    CLUSTER.runCommand("yes\r\n".getBytes(UTF_8), "admin", "decommission", id).assertSuccess();
 
     assertThat(CLUSTER.getMembers("moved")).map(LocalNode::getId).doesNotContain(primary.getId());
     assertThat(CLUSTER.runCommand("read", "moved").assertSuccess()).isEqualTo("a\n");
+    String neededId = CLUSTER.getMembers("moved").getLast().getId().toString();
+    CLUSTER
+        .runCommand("admin", "decommission", neededId, "--yes", "--timeout=1")
+        .assertFailure(4, neededId + " still holds 160 replicas");
+    CLUSTER.runCommand("admin", "undrain", neededId).assertSuccess();
     CLUSTER.runCommand("admin", "undrain", id).assertSuccess();
   }
 

@@ -226,8 +226,7 @@ public final class LocalCluster {
    * after a repair, has more than three members for a while.
    */
   public void waitUntilSettled(Duration timeout) throws IOException {
-    ClusterHealth.waitUntilHealthy(
-        this, timeout, status -> status.isAtFullStrength() && status.movingShardCount() == 0);
+    ClusterHealth.waitUntilHealthy(this, timeout, ClusterStatus::isSettled);
   }
 
   /**

@@ -150,6 +150,11 @@ public record ClusterStatus(
     return isServing() && degradedShards.isEmpty();
   }
 
+  /** Returns whether every shard is at full strength, and no replica or primary is moving. */
+  public boolean isSettled() {
+    return isAtFullStrength() && movingShardCount == 0;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(viewIndex).writeVarLong(shardCount).writeVarLong(expectedServerCount);
     writer.writeVarLong(servingShardCount).writeVarLong(movingShardCount);
