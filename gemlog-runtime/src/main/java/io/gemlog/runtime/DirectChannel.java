@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +29,24 @@ record DirectChannel(FileChannel channel) implements Closeable {
               ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
 
   /** Opens an existing file, or returns null if its file system has no direct I/O. */
-  static @Nullable DirectChannel tryOpen(Path path) {
+  static @Nullable DirectChannel tryOpen(Path path, OpenOption... extraOptions) {
     try {
       // The option is in jdk.unsupported, which a runtime image may omit.
       Object direct =
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-      return new DirectChannel(FileChannel.open(path, READ, WRITE, (OpenOption) direct));
+      Set<OpenOption> options = new HashSet<>(List.of(READ, WRITE, (OpenOption) direct));
+      options.addAll(List.of(extraOptions));
+      return new DirectChannel(FileChannel.open(path, options));
     } catch (IOException
         | ReflectiveOperationException
         | UnsupportedOperationException unsupported) {
       return null;
     }
+  }
+
+  /** Returns whether {@link #writePages} takes all of these bytes in one system call. */
+  static boolean isOneTransfer(long offset, int length) {
+    return offset % PAGE_BYTES == 0 && length % PAGE_BYTES == 0 && length <= MAX_TRANSFER_BYTES;
   }
 
   /** Writes the whole pages of {@code source}, and returns the offset at which it stopped. */

@@ -28,6 +28,12 @@ public interface DiskFile extends Closeable {
     write(offset, source);
   }
 
+  /** Like {@link #writeUncached}, and makes these bytes and the size that they need durable. */
+  default void writeDurably(long offset, ByteBuffer source) throws IOException {
+    writeUncached(offset, source);
+    sync();
+  }
+
   /** Makes the contents and size durable. After a failure, unsynced writes may be gone for good. */
   void sync() throws IOException;
 

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts the changes of a {@link ChangeBuffer} and iterates over them. */
 final class BufferCursor implements ChangeCursor {
-  private final ChangeBuffer.Snapshot buffer;
+  private static final int PREFETCH_COUNT = 16;
+
+  private final ChangeTable table;
 
   /** The high bits of a change's hash, biased for signed comparison, above its index. */
   private final long[] sortKeys;
@@ -19,6 +21,9 @@ final class BufferCursor implements ChangeCursor {
   private int count;
   private int position;
   private @Nullable LogName lastName;
+
+  @SuppressWarnings("UnusedVariable") // See ChangeTable.prefetchChange.
+  private int prefetchedSum;
 
   /** Selects the changes whose name hash passes {@code hashFilter}. */
   static BufferCursor openSorted(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
@@ -36,11 +41,11 @@ final class BufferCursor implements ChangeCursor {
   }
 
   private BufferCursor(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {
-    this.buffer = buffer;
+    table = buffer.table();
     indexMask = -1L >>> Long.numberOfLeadingZeros(buffer.count() | 1);
     long[] selected = new long[Math.min(buffer.count(), 64)];
     for (int index = 0; index < buffer.count(); index++) {
-      long hash = buffer.getHash(index);
+      long hash = table.getHash(index);
       if (hashFilter.test(hash)) {
         if (count == selected.length) {
           selected = Arrays.copyOf(selected, Math.min(buffer.count(), 8 * count));
@@ -69,7 +74,7 @@ final class BufferCursor implements ChangeCursor {
 
   @Override
   public @Nullable EncodedChange next() {
-    position++;
+    prefetchChanges(++position);
     return getCurrent();
   }
 
@@ -77,12 +82,21 @@ final class BufferCursor implements ChangeCursor {
     return position < count ? readChange(sortKeys[position]) : null;
   }
 
+  /** Key order is scattered over the slabs, so each change would be a cache miss of its own. */
+  private void prefetchChanges(int start) {
+    if (start % PREFETCH_COUNT == 0) {
+      for (int index = start; index < Math.min(start + PREFETCH_COUNT, count); index++) {
+        prefetchedSum += table.prefetchChange((int) (sortKeys[index] & indexMask));
+      }
+    }
+  }
+
   private StoreKey readKey(long sortKey) {
     return readChange(sortKey).key();
   }
 
   private EncodedChange readChange(long sortKey) {
-    EncodedChange change = buffer.readChange((int) (sortKey & indexMask), lastName);
+    EncodedChange change = table.readChange((int) (sortKey & indexMask), lastName);
     lastName = change.key().name();
     return change;
   }
@@ -104,6 +118,7 @@ final class BufferCursor implements ChangeCursor {
   private boolean isSorted(int start, int end) {
     StoreKey previous = readKey(sortKeys[start]);
     for (int index = start + 1; index < end; index++) {
+      prefetchChanges(index);
       StoreKey key = readKey(sortKeys[index]);
       if (previous.compareTo(key) > 0) {
         return false;

@@ -77,11 +77,13 @@ record Checkpoint(ServerImage image, List<Run> runs, List<IndexFile> indexFiles)
     IndexFile.Builder indexBuilder = new IndexFile.Builder(directory);
     for (Map.Entry<Long, ChangeBuffer> buffer : buffers.entrySet()) {
       BufferCursor cursor = BufferCursor.openSorted(buffer.getValue().takeSnapshot(), _ -> true);
+      IndexUpdate.Collector updates = new IndexUpdate.Collector(indexBuilder.getSectionWriter());
       for (EncodedChange change = cursor.seek(_ -> false); change != null; change = cursor.next()) {
         runWriter.addChange(change);
+        updates.addUpdateOf(change);
       }
       runWriter.finishSection(buffer.getKey());
-      buffer.getValue().writeIndexUpdates(buffer.getKey(), indexBuilder);
+      indexBuilder.finishSection(buffer.getKey(), buffer.getValue().getLogCount());
     }
     return new Checkpoint(
         nextImage,

@@ -5,7 +5,6 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
-import java.util.Arrays;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class ClientSessions {
   /** Returns the highest request id of {@code clientId} that the shard has processed, or 0. */
   public long getLastRequestId(long clientId) {
     Session session = sessions.get(clientId);
-    return session == null ? 0 : session.requestIds[session.end - 1];
+    return session == null ? 0 : session.getRequestId(session.count - 1);
   }
 
   public @Nullable Outcome findOutcome(long clientId, long requestId) {
@@ -47,7 +46,7 @@ public final class ClientSessions {
   public void applyRecord(ShardRecord record) {
     Receipt receipt = record.receipt();
     if (receipt != null) {
-      sessions.computeIfAbsent(receipt.clientId(), (long _) -> new Session(2)).addReceipt(receipt);
+      sessions.computeIfAbsent(receipt.clientId(), (long _) -> new Session()).addReceipt(receipt);
     } else if (record.change() instanceof Change.SessionExpiry expiry) {
       horizonMillis = Math.max(horizonMillis, expiry.horizonMillis());
       sessions.values().removeIf(session -> session.createdMillis < horizonMillis);
@@ -73,62 +72,80 @@ public final class ClientSessions {
     return decoded;
   }
 
-  /** At least one outcome, in {@code [start, end)} of two parallel arrays sorted by request id. */
+  /** At least one outcome, in a ring that is sorted by request id. */
   private static final class Session {
-    private long[] requestIds;
+    /** A longer ring shrinks once it is mostly empty. */
+    private static final int MAX_IDLE_RING_LENGTH = 256;
 
-    /** The last entry number, complemented for a conflict. */
-    private long[] outcomes;
+    /** Pairs of a request id and its last entry number, which is complemented for a conflict. */
+    private long[] ring = new long[4];
 
-    private int start;
-    private int end;
+    private int head;
+    private int count;
     private long createdMillis;
 
-    Session(int capacity) {
-      requestIds = new long[capacity];
-      outcomes = new long[capacity];
-    }
-
     void addReceipt(Receipt receipt) {
-      while (start < end && requestIds[start] < receipt.oldestRetainedId()) {
-        start++;
+      while (count > 0 && getRequestId(0) < receipt.oldestRetainedId()) {
+        head = getOffset(1);
+        count--;
       }
-      if (end == requestIds.length) {
-        int capacity = 2 * (end - start) + 8;
-        requestIds = Arrays.copyOfRange(requestIds, start, start + capacity);
-        outcomes = Arrays.copyOfRange(outcomes, start, start + capacity);
-        end -= start;
-        start = 0;
-      }
-      requestIds[end] = receipt.requestId();
-      outcomes[end++] = receipt.applied() ? receipt.lastEntryNumber() : ~receipt.lastEntryNumber();
+      long last = receipt.lastEntryNumber();
+      addOutcome(receipt.requestId(), receipt.applied() ? last : ~last);
       createdMillis = Math.max(createdMillis, receipt.createdMillis());
     }
 
+    long getRequestId(int index) {
+      return ring[getOffset(index)];
+    }
+
     @Nullable Outcome findOutcome(long requestId) {
-      int index = Arrays.binarySearch(requestIds, start, end, requestId);
-      if (index < 0) {
+      int index = ChangeCursor.findBoundary(0, count, i -> getRequestId(i) < requestId);
+      if (index == count || getRequestId(index) != requestId) {
         return null;
       }
-      long outcome = outcomes[index];
+      long outcome = ring[getOffset(index) + 1];
       return new Outcome(outcome >= 0, outcome >= 0 ? outcome : ~outcome);
     }
 
     void writeTo(ByteWriter writer) {
-      writer.writeVarLong(end - start).writeLong(createdMillis);
-      for (int index = start; index < end; index++) {
-        writer.writeVarLong(requestIds[index]).writeLong(outcomes[index]);
+      writer.writeVarLong(count).writeLong(createdMillis);
+      for (int index = 0; index < count; index++) {
+        writer.writeVarLong(getRequestId(index)).writeLong(ring[getOffset(index) + 1]);
       }
     }
 
     static Session readFrom(ByteReader reader) {
-      Session session = new Session(reader.readCount());
+      Session session = new Session();
+      int count = reader.readCount();
       session.createdMillis = reader.readLong();
-      for (; session.end < session.requestIds.length; session.end++) {
-        session.requestIds[session.end] = reader.readVarLong();
-        session.outcomes[session.end] = reader.readLong();
+      while (session.count < count) {
+        session.addOutcome(reader.readVarLong(), reader.readLong());
       }
       return session;
+    }
+
+    private void addOutcome(long requestId, long outcome) {
+      if (2 * count == ring.length) {
+        resizeRing(2 * ring.length);
+      } else if (ring.length > MAX_IDLE_RING_LENGTH && 16 * count < ring.length) {
+        resizeRing(ring.length / 2);
+      }
+      int offset = getOffset(count++);
+      ring[offset] = requestId;
+      ring[offset + 1] = outcome;
+    }
+
+    private void resizeRing(int length) {
+      long[] resized = new long[length];
+      for (int index = 0; index < count; index++) {
+        System.arraycopy(ring, getOffset(index), resized, 2 * index, 2);
+      }
+      ring = resized;
+      head = 0;
+    }
+
+    private int getOffset(int index) {
+      return (head + 2 * index) & (ring.length - 1);
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * An immutable file of {@link LogIndex} updates. Applying a checkpoint's index files in order
@@ -30,8 +29,12 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
       output = new ExtentWriter(directory, DataDirectory.INDEX_PREFIX);
     }
 
-    void addSection(long replicaId, int logCount, Consumer<ByteWriter> encoder) throws IOException {
-      encoder.accept(output.buffer);
+    /** Returns the writer that receives the updates of the next section. */
+    ByteWriter getSectionWriter() {
+      return output.buffer;
+    }
+
+    void finishSection(long replicaId, int logCount) throws IOException {
       sections.put(replicaId, new Section(logCount, output.finishExtent()));
     }
 
@@ -65,7 +68,8 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     Builder builder = new Builder(directory);
     for (long replicaId : replicaIds) {
       LogIndex index = loadIndex(files, replicaId);
-      builder.addSection(replicaId, index.getLogCount(), index::writeAllUpdates);
+      index.writeAllUpdates(builder.getSectionWriter());
+      builder.finishSection(replicaId, index.getLogCount());
     }
     return builder.finishFile();
   }

@@ -109,20 +109,14 @@ final class LogIndex {
     words[slot + LAST_ENTRY] = state.lastEntryNumber();
   }
 
-  /** Encodes one slot as an update for {@link #applyUpdates}. */
-  void writeUpdate(int slot, boolean propertiesChanged, ByteWriter writer) {
-    writer.writeLong(words[slot + FINGERPRINT_HIGH]).writeInt((int) words[slot + FINGERPRINT_LOW]);
-    writer.writeVarLong(getSequence(slot)).writeVarLong(words[slot + LAST_ENTRY]);
-    long first = words[slot + FIRST_ENTRY];
-    writer.writeVarLong(first >>> FLAG_BITS).writeBoolean((first & EXISTS) != 0);
-    writer.writeNullable(propertiesChanged ? getProperties(slot) : null, LogProperties::writeTo);
-  }
-
   /** Encodes every log as an update to an empty index. */
   void writeAllUpdates(ByteWriter writer) {
     for (int slot = 0; slot < words.length; slot += SLOT_WORDS) {
       if (getSequence(slot) != 0) {
-        writeUpdate(slot, !getProperties(slot).isEmpty(), writer);
+        LogState state = getState(slot);
+        IndexUpdate.of(
+                getFingerprint(slot), getSequence(slot), state, !state.properties().isEmpty())
+            .writeTo(writer);
       }
     }
   }
@@ -139,15 +133,10 @@ final class LogIndex {
 
   void applyUpdates(ByteReader reader) {
     while (reader.hasRemaining()) {
-      var fingerprint = new NameHasher.Fingerprint(reader.readLong(), reader.readInt());
-      long sequence = reader.readVarLong();
-      long last = reader.readVarLong();
-      long first = reader.readVarLong();
-      boolean exists = reader.readBoolean();
-      LogProperties changed = reader.readNullable(LogProperties::readFrom);
-      int slot = prepareSlot(fingerprint);
-      LogProperties current = changed != null ? changed : getProperties(slot);
-      putState(slot, fingerprint, sequence, new LogState(exists, first, last, current), 0);
+      IndexUpdate update = IndexUpdate.readFrom(reader);
+      int slot = prepareSlot(update.fingerprint());
+      putState(
+          slot, update.fingerprint(), update.sequence(), update.toState(getProperties(slot)), 0);
     }
   }
 
@@ -155,10 +144,12 @@ final class LogIndex {
     if ((words[slot + FIRST_ENTRY] & HAS_PROPERTIES) == 0) {
       return LogProperties.EMPTY;
     }
-    var fingerprint =
-        new NameHasher.Fingerprint(
-            words[slot + FINGERPRINT_HIGH], (int) words[slot + FINGERPRINT_LOW]);
-    return Objects.requireNonNull(properties.get(fingerprint));
+    return Objects.requireNonNull(properties.get(getFingerprint(slot)));
+  }
+
+  private NameHasher.Fingerprint getFingerprint(int slot) {
+    return new NameHasher.Fingerprint(
+        words[slot + FINGERPRINT_HIGH], (int) words[slot + FINGERPRINT_LOW]);
   }
 
   /** Preserves the order of fingerprints, so a resize reads and writes sequentially. */

@@ -1,6 +1,5 @@
 package io.gemlog.storage;
 
-import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.NodeFailureException;
@@ -10,25 +9,21 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The changes committed between two checkpoints, encoded in reusable slabs. The loop appends;
- * workers may read what was appended before their task was submitted.
+ * The changes committed between two checkpoints. Everything that grows with them is in reusable
+ * slabs, so a collection has nothing to copy. The loop appends; workers may read what was appended
+ * before their task was submitted.
  */
 final class Memtable {
-  static final int OFFSET_BITS = 18;
-  static final int MAX_SLAB_BYTES = 1 << OFFSET_BITS;
-  private static final int MAX_SLAB_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
-
   private final int slabBytes;
   private final Deque<ByteWriter> freeSlabs;
   private final List<ByteWriter> reusableSlabs = new ArrayList<>();
   private final SortedMap<Long, ChangeBuffer> buffers = new TreeMap<>();
-  private byte[][] slabs = new byte[4][];
+  private Slabs slabs;
   private int slabCount;
-  private @Nullable ByteWriter currentSlab;
-  private int currentSlabIndex;
+  private ByteWriter currentSlab = new ByteWriter(0);
+  private int currentSlabAddress;
   private long sizeBytes;
   private boolean hasReset;
   private boolean flushed;
@@ -36,36 +31,34 @@ final class Memtable {
   Memtable(int slabBytes, Deque<ByteWriter> freeSlabs) {
     this.slabBytes = slabBytes;
     this.freeSlabs = freeSlabs;
+    slabs = new Slabs(new byte[4][], Integer.SIZE - Integer.numberOfLeadingZeros(slabBytes - 1));
   }
 
-  static EncodedChange readChange(byte[][] slabs, int address, @Nullable LogName likelyName) {
-    return EncodedChange.readAt(
-        slabs[address >>> OFFSET_BITS], address & (MAX_SLAB_BYTES - 1), likelyName);
-  }
-
-  /** Copies a change and returns its address. */
-  int addChange(long sequence, LogChange change) {
-    int maxBytes = change.estimateBytes() + EncodedChange.MAX_OVERHEAD_BYTES;
-    ByteWriter slab = currentSlab;
-    int slabIndex = currentSlabIndex;
+  /** Copies a change, followed by its index update, and returns its address. */
+  int addChange(long sequence, LogChange change, IndexUpdate update) {
+    int maxBytes = change.estimateBytes() + EncodedChange.MAX_OVERHEAD_BYTES + update.getMaxBytes();
+    ByteWriter slab;
+    int address;
     if (maxBytes > slabBytes) {
       slab = new ByteWriter(maxBytes);
-      slabIndex = addSlab(slab);
-    } else if (slab == null || slab.getSize() + maxBytes > slabBytes) {
-      slab = currentSlab = freeSlabs.isEmpty() ? new ByteWriter(slabBytes) : freeSlabs.pop();
-      slabIndex = currentSlabIndex = addSlab(slab);
-      reusableSlabs.add(slab);
+      address = addSlab(slab);
+    } else {
+      address = reserveBytes(maxBytes);
+      slab = currentSlab;
     }
     int offset = slab.getSize();
     EncodedChange.writeChange(sequence, change, slab);
-    sizeBytes += slab.getSize() - offset;
+    update.writeTo(slab);
+    sizeBytes += slab.getSize() - offset + ChangeTable.ROW_BYTES;
     hasReset |= change instanceof LogChange.Reset;
-    return slabIndex << OFFSET_BITS | offset;
+    return address;
   }
 
-  /** Counts memory that a buffer holds outside the slabs. */
-  void addOverhead(int bytes) {
-    sizeBytes += bytes;
+  /** Returns the address of {@code length} bytes with arbitrary contents. */
+  int allocateBytes(int length) {
+    int address = reserveBytes(length);
+    currentSlab.skipBytes(length);
+    return address;
   }
 
   void addBuffer(long replicaId, ChangeBuffer buffer) {
@@ -77,7 +70,7 @@ final class Memtable {
     return buffers;
   }
 
-  byte[][] getSlabs() {
+  Slabs getSlabs() {
     return slabs;
   }
 
@@ -95,7 +88,6 @@ final class Memtable {
 
   void markFlushed() {
     flushed = true;
-    buffers.values().forEach(ChangeBuffer::discardIndexUpdates);
   }
 
   /** Makes the buffers unreachable from their shards. */
@@ -111,14 +103,24 @@ final class Memtable {
     }
   }
 
+  /** Makes room for {@code length} bytes in the current slab, and returns their address. */
+  private int reserveBytes(int length) {
+    if (currentSlab.getSize() + length > currentSlab.getArray().length) {
+      currentSlab = freeSlabs.isEmpty() ? new ByteWriter(slabBytes) : freeSlabs.pop();
+      currentSlabAddress = addSlab(currentSlab);
+      reusableSlabs.add(currentSlab);
+    }
+    return currentSlabAddress + currentSlab.getSize();
+  }
+
   private int addSlab(ByteWriter slab) {
-    if (slabCount == MAX_SLAB_COUNT) {
+    if (slabCount == 1 << (Integer.SIZE - slabs.offsetBits())) {
       throw new NodeFailureException("memtable exceeds the limit of " + slabCount + " slabs");
     }
-    if (slabCount == slabs.length) {
-      slabs = Arrays.copyOf(slabs, 2 * slabCount);
+    if (slabCount == slabs.arrays().length) {
+      slabs = new Slabs(Arrays.copyOf(slabs.arrays(), 2 * slabCount), slabs.offsetBits());
     }
-    slabs[slabCount] = slab.getArray();
-    return slabCount++;
+    slabs.arrays()[slabCount] = slab.getArray();
+    return slabCount++ << slabs.offsetBits();
   }
 }

@@ -1,14 +1,14 @@
 package io.gemlog.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.StoredChange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class ShardLogs {
   private final LogIndex index;
   private final NameHasher hasher;
   private final Memtables memtables;
-  private final Deque<ChangeBuffer> buffers = new ArrayDeque<>(4);
+  private @Nullable ChangeBuffer newestBuffer;
 
   ShardLogs(long replicaId, LogIndex index, NameHasher hasher, Memtables memtables) {
     this.replicaId = replicaId;
@@ -53,15 +53,22 @@ final class ShardLogs {
     LogState state = change.applyTo(previous);
     ChangeBuffer buffer = getActiveBuffer();
     int pointer = buffer.getNextPointer();
-    buffer.addChange(sequence, change, index.getTailPointer(slot));
+    int previousPointer = index.getTailPointer(slot);
     index.putState(slot, fingerprint, sequence, state, pointer);
-    buffer.addIndexUpdate(index, slot, !state.properties().equals(previous.properties()));
+    boolean propertiesChanged = !state.properties().equals(previous.properties());
+    IndexUpdate update = IndexUpdate.of(fingerprint, sequence, state, propertiesChanged);
+    buffer.addChange(sequence, change, previousPointer, update, index.getLogCount());
   }
 
   /** Stores another copy of a change that has been applied before. */
   void restoreChange(StoredChange stored) {
     ChangeBuffer buffer = getActiveBuffer();
-    buffer.addChange(stored.sequence(), stored.change(), buffer.getNextPointer());
+    buffer.addChange(
+        stored.sequence(),
+        stored.change(),
+        buffer.getNextPointer(),
+        IndexUpdate.NONE,
+        index.getLogCount());
   }
 
   /** Returns the requested entries if they are among the log's last ones in memory, or null. */
@@ -70,7 +77,7 @@ final class ShardLogs {
     int pointer = index.getTailPointer(findSlot(request.name()));
     int stepCount = 0;
     int selectedBytes = 0;
-    for (ChangeBuffer buffer : buffers.reversed()) {
+    for (ChangeBuffer buffer = newestBuffer; buffer != null; buffer = buffer.older) {
       for (; buffer.containsPointer(pointer); pointer = buffer.getPreviousPointer(pointer)) {
         EncodedChange change = buffer.readChange(pointer, request.name());
         if (change.key().lastEntryNumber() - change.entryCount() < request.throughEntryNumber()) {
@@ -105,7 +112,7 @@ final class ShardLogs {
   /** Returns the changes that no run holds yet, newest first. */
   List<ChangeBuffer.Snapshot> snapshotUnflushedBuffers() {
     List<ChangeBuffer.Snapshot> snapshots = new ArrayList<>(2);
-    for (ChangeBuffer buffer : buffers.reversed()) {
+    for (ChangeBuffer buffer = newestBuffer; buffer != null; buffer = buffer.older) {
       if (buffer.memtable.isFlushed()) {
         break;
       }
@@ -114,15 +121,30 @@ final class ShardLogs {
     return snapshots;
   }
 
+  void removeOldestBuffer() {
+    ChangeBuffer newer = null;
+    for (ChangeBuffer buffer = requireNonNull(newestBuffer);
+        buffer.older != null;
+        buffer = buffer.older) {
+      newer = buffer;
+    }
+    if (newer == null) {
+      newestBuffer = null;
+    } else {
+      newer.older = null;
+    }
+  }
+
   private int findSlot(LogName name) {
     return index.findSlot(hasher.computeFingerprint(name));
   }
 
   private ChangeBuffer getActiveBuffer() {
-    ChangeBuffer newest = buffers.peekLast();
     Memtable active = memtables.getActive();
-    return newest != null && newest.memtable.equals(active)
-        ? newest
-        : ChangeBuffer.create(active, replicaId, buffers);
+    if (newestBuffer == null || !newestBuffer.memtable.equals(active)) {
+      newestBuffer = new ChangeBuffer(active, this, newestBuffer);
+      active.addBuffer(replicaId, newestBuffer);
+    }
+    return newestBuffer;
   }
 }

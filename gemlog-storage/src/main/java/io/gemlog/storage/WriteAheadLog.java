@@ -103,8 +103,7 @@ final class WriteAheadLog {
     byte[] array = batch.getArray();
     int checksum = Extent.computeChecksum(array, BatchHeader.SIZE_BYTES, payloadLength);
     new BatchHeader(position, payloadLength, checksum).writeTo(array, nonce);
-    location.file().writeUncached(location.offset(), ByteBuffer.wrap(array, 0, batch.getSize()));
-    location.file().sync();
+    location.file().writeDurably(location.offset(), ByteBuffer.wrap(array, 0, batch.getSize()));
     return loop.getNanoTime() - startNanos;
   }
 

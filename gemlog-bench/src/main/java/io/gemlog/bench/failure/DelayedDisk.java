@@ -93,6 +93,12 @@ record DelayedDisk(Disk disk, FaultFile faults) implements Disk {
     }
 
     @Override
+    public void writeDurably(long offset, ByteBuffer source) throws IOException {
+      owner.delaySync();
+      file.writeDurably(offset, source);
+    }
+
+    @Override
     public void sync() throws IOException {
       owner.delaySync();
       file.sync();

@@ -52,6 +52,12 @@ public final class ByteWriter {
     size = Objects.checkIndex(newSize, size + 1);
   }
 
+  /** Advances by {@code length} bytes, which keep the contents of the backing array. */
+  public void skipBytes(int length) {
+    ensureCapacity(length);
+    size += length;
+  }
+
   public ByteWriter writeByte(int value) {
     ensureCapacity(1);
     array[size++] = (byte) value;
