@@ -83,15 +83,23 @@ public final class FailureBenchmark {
         FailureRun run =
             new FailureRun(cluster, workload, generator, options.dataBytes(), faultyServerId)) {
       scenario.getScript().injectFaults(run);
-      return run.verifyAnswers();
+      FailureRun.Result result = run.verifyAnswers();
+      if (options.logDirectory() != null) {
+        Files.write(createLogDirectory(number).resolve("slow-saves.log"), run.describeSlowSaves());
+      }
+      return result;
     } finally {
       copyLogs(cluster, number);
     }
   }
 
+  private Path createLogDirectory(int runNumber) throws IOException {
+    return Files.createDirectories(requireNonNull(options.logDirectory()).resolve("run-" + runNumber));
+  }
+
   private void copyLogs(LocalCluster cluster, int runNumber) throws IOException {
     if (options.logDirectory() != null) {
-      Path directory = Files.createDirectories(options.logDirectory().resolve("run-" + runNumber));
+      Path directory = createLogDirectory(runNumber);
       for (LocalNode node : cluster.getNodes()) {
         Files.copy(node.getLogFile(), directory.resolve(node + ".log"), REPLACE_EXISTING);
       }

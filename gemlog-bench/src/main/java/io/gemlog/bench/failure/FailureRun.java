@@ -1,5 +1,9 @@
 package io.gemlog.bench.failure;
 
+import java.util.function.LongFunction;
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneId;
+import java.time.OffsetDateTime;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.Interval;
@@ -30,6 +34,10 @@ final class FailureRun implements AutoCloseable {
   private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration SLOW_SAVE_THRESHOLD = Duration.ofMillis(30);
+  private static final Duration SLOW_SAVE_STEP = Duration.ofMillis(10);
+  private static final DateTimeFormatter LOG_TIME_FORMAT = DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
 
   /** A save that was due this long before a phase may still be waiting when the phase begins. */
   private static final Duration PHASE_OVERLAP = Duration.ofMillis(100);
@@ -151,6 +159,27 @@ final class FailureRun implements AutoCloseable {
     figures.merge(Figure.VIOLATIONS, (double) result.violationCount(), Double::sum);
     return new Result(
         figures, Stream.concat(result.violations().stream(), result.errors().stream()).toList());
+  }
+
+  /**
+   * Returns a line for the start of each phase, and one for each 10 ms of due times with a slow
+   * save. They begin with the wall clock, so that they can be merged with the nodes' logs.
+   */
+  List<String> describeSlowSaves() {
+    long nowNanos = System.nanoTime();
+    OffsetDateTime now = OffsetDateTime.now(ZoneId.systemDefault());
+    LongFunction<String> formatTime = nanos -> LOG_TIME_FORMAT.format(now.minusNanos(nowNanos - nanos));
+    List<String> lines = new ArrayList<>();
+    for (int phase = 0; phase < phaseStartNanos.size(); phase++) {
+      lines.add(formatTime.apply(phaseStartNanos.get(phase)) + " Beginning phase=" + phase);
+    }
+    for (long nanos = phaseStartNanos.getFirst(); nanos < nowNanos; nanos += SLOW_SAVE_STEP.toNanos()) {
+      Duration longest = metrics.getLongestSave(nanos, nanos);
+      if (longest.compareTo(SLOW_SAVE_THRESHOLD) >= 0) {
+        lines.add(formatTime.apply(nanos) + " A save due now took " + longest.toMillis() + " ms");
+      }
+    }
+    return lines.stream().sorted().toList();
   }
 
   private void putPhaseFigures(int phase, Figure longestSave, Figure p99) {
