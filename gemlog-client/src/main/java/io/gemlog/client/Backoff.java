@@ -30,6 +30,12 @@ final class Backoff {
     return retryNanos;
   }
 
+  /** Makes the delay after the next failure at least {@code minDelayNanos}. */
+  void raiseDelay(long minDelayNanos) {
+    delayNanos = Math.max(delayNanos, minDelayNanos);
+    retryNanos = loop.getNanoTime();
+  }
+
   long getRetryNanos() {
     return retryNanos;
   }

@@ -46,6 +46,12 @@ final class ServerConnection implements ConnectionHandler {
   private static final int MAX_TIMEOUT_TICKS = 80;
   private static final int IDLE_TIMEOUT_TICKS = 300;
 
+  /**
+   * The least delay after a refused connection. A restart takes longer, and attempts would occupy
+   * the loop just when a failover needs it.
+   */
+  private static final long REFUSED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** Receives the events of every connection. */
   interface Listener {
     void onReady(ServerConnection connection);
@@ -254,6 +260,9 @@ final class ServerConnection implements ConnectionHandler {
 
   @Override
   public void onClose(boolean refused, String reason) {
+    if (refused && !relayed) {
+      backoff.raiseDelay(REFUSED_DELAY_NANOS);
+    }
     // A relay that cannot reach the server adds nothing to what is known.
     fail(relayed && failure != null ? failure : reason, /* permanent= */ false);
   }

@@ -35,7 +35,7 @@ final class Learner implements ReplicaRole {
   private final Replica replica;
   private final ShardStorage storage;
   private final Follower follower;
-  private boolean copying;
+  private boolean started; private boolean copying;
   private boolean lastAttemptFailed;
   private boolean closed;
   private long nextAttemptNanos;
@@ -50,15 +50,20 @@ final class Learner implements ReplicaRole {
   @Override
   public void evaluateMembership() {
     boolean due = context.loop().getNanoTime() >= nextAttemptNanos;
-    if (due && !copying && !context.detector().isQuarantined()) {
+    if (due && !copying && !context.detector().isQuarantined() && tryStart()) {
       copying = true;
       boolean urgent = follower.hasGap() || replica.getConfiguration().members().size() == 1;
       context.transferQueue().addJob(onFinished -> new Attempt(onFinished).startRound(), urgent);
     }
   }
 
-  @Override
-  public void onMessage(Peer sender, ShardMessage message) {
+  /** The first attempt of a planned move waits for the throttle. */
+  private boolean tryStart() {
+    started = started || replica.getConfiguration().lacksCopies() || context.throttle().tryPlannedStep();
+    return started;
+  }
+
+  @Override public void onMessage(Peer sender, ShardMessage message) {
     follower.onMessage(sender, message);
     if (message instanceof StartStream && follower.hasGap()) {
       nextAttemptNanos = 0;

@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.cluster.Member;
@@ -18,12 +19,15 @@ import org.slf4j.LoggerFactory;
  */
 final class MembershipPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPolicy.class);
-  private static final int HANDOFF_GROUPS = 13;
+  
 
   private final ReplicationContext context;
   private final Replica replica;
   private final ReplicaSet replicaSet;
   private final long epochStartSequence;
+
+  /** The learner whose request for a stream waits for the throttle, or null. */
+  private @Nullable Peer waitingLearner;
 
   MembershipPolicy(
       ReplicationContext context, Replica replica, ReplicaSet replicaSet, long epochStartSequence) {
@@ -35,9 +39,22 @@ final class MembershipPolicy {
 
   /** A server that keeps failing waits out its backoff, unless the shard is down to one copy. */
   void onStreamRequested(Peer learner) {
-    boolean urgent = replicaSet.getBackups().isEmpty() && learner.getStatus() == PeerStatus.HEALTHY;
-    if (urgent || learner.isAdmitted(context.loop().getNanoTime())) {
+    if (replicaSet.getBackups().isEmpty() && learner.getStatus() == PeerStatus.HEALTHY) {
       replicaSet.addLearner(learner);
+    } else if (learner.isAdmitted(context.loop().getNanoTime())) {
+      waitingLearner = learner;
+      startWaitingStream();
+    }
+  }
+
+  /** Saves wait for a learner from here on, so a server that cannot keep up gets no more shards. */
+  private void startWaitingStream() {
+    Peer learner = waitingLearner;
+    if (learner != null && context.throttle().tryRepairStep()) {
+      waitingLearner = null;
+      if (learner.isAdmitted(context.loop().getNanoTime())) {
+        replicaSet.addLearner(learner);
+      }
     }
   }
 
@@ -52,8 +69,7 @@ final class MembershipPolicy {
         || replica.getStorage().getCommitSequence() < epochStartSequence) {
       return;
     }
-    if (replicaSet.hasLearners()) {
-      addLearners();
+    startWaitingStream(); if (replicaSet.hasLearners()) { addLearners();
     } else {
       moveToTargets();
     }
@@ -128,7 +144,7 @@ final class MembershipPolicy {
     long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
     if (retained.size() < configuration.members().size() && configuration.getLearners().isEmpty()) {
       replica.proposeMembers(retained, "every target is a member");
-    } else if (!preferred && successor != null && stableNanos >= getHandoffDelayNanos()) {
+    } else if (!preferred && successor != null && stableNanos >= context.settings().handoffDelayNanos() && context.throttle().tryPlannedStep()) {
 
       List<Member> members =
           Stream.concat(
@@ -138,11 +154,7 @@ final class MembershipPolicy {
     }
   }
 
-  /** Varies by shard, so that a server does not receive all of its primaries at one moment. */
-  private long getHandoffDelayNanos() {
-    long delayNanos = context.settings().handoffDelayNanos();
-    return delayNanos + delayNanos / 2 * (replica.getShard() % HANDOFF_GROUPS) / HANDOFF_GROUPS;
-  }
+  
 
   private boolean areBackupsHealthy() {
     return replicaSet.getBackups().stream()

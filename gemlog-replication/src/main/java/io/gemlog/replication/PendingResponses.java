@@ -17,7 +17,9 @@ import java.util.function.Consumer;
  * that their writes hold until then. Owned by the loop.
  */
 final class PendingResponses {
-  /** A response that is due when {@code sequence} commits. */
+  private static final int MIN_STALLED_TICKS = 2;
+
+/** A response that is due when {@code sequence} commits. */
   private record Response(
       long sequence,
       Connection connection,
@@ -32,7 +34,7 @@ final class PendingResponses {
   private final ShardStorage storage;
   private final Consumer<LogName> onCommitted;
   private final Deque<Response> responses = new ArrayDeque<>();
-  private long pendingBytes;
+  private long pendingBytes; private long tickCommitSequence; private int stalledTicks;
 
   /** The one uncommitted record whose latency is being measured, or 0. */
   private long timedSequence;
@@ -78,7 +80,8 @@ final class PendingResponses {
     long commitSequence = storage.getCommitSequence();
     if (timedSequence != 0 && timedSequence <= commitSequence) {
       timedSequence = 0;
-      context.metrics().recordCommitLatency(context.loop().getNanoTime() - timedStartNanos);
+      long latencyNanos = context.loop().getNanoTime() - timedStartNanos;
+context.metrics().recordCommitLatency(latencyNanos); context.throttle().recordCommitLatency(latencyNanos);
     }
     int copyCount = replica.getConfiguration().members().size();
     while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {
@@ -90,6 +93,16 @@ final class PendingResponses {
           new WriteResult(
               response.requestId(), response.applied(), response.lastEntryNumber(), copyCount);
       response.connection().send(result);
+    }
+  }
+
+  /** Tells the admission control if nothing has committed for a while. Call it at each tick. */
+  void reportStall() {
+    long commitSequence = storage.getCommitSequence();
+    stalledTicks = pendingBytes > 0 && commitSequence == tickCommitSequence ? stalledTicks + 1 : 0;
+    tickCommitSequence = commitSequence;
+    if (stalledTicks >= MIN_STALLED_TICKS) {
+      context.admission().addStalledBytes(pendingBytes);
     }
   }
 

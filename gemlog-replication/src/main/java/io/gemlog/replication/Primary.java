@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.LogName;
@@ -37,7 +38,9 @@ public final class Primary implements ReplicaRole {
    */
   private static final long REJOIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ReplicationContext context;
+  private static final int MAX_START_LISTENERS = 1 << 16;
+
+private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
   private final long epoch;
@@ -49,6 +52,9 @@ public final class Primary implements ReplicaRole {
 
   /** Null until the first record of the epoch has committed, and with it every inherited record. */
   private @Nullable WriteQueue writes;
+
+  /** What waits for this primary to serve, for at most one tick. */
+  private final List<Runnable> startListeners = new ArrayList<>(0);
 
   private long reportedSequence;
   private boolean waitingForLease;
@@ -96,6 +102,19 @@ public final class Primary implements ReplicaRole {
   /** Returns whether this is still the primary, and its storage shows everything ever committed. */
   public boolean isServing() {
     return writes != null;
+  }
+
+  /**
+   * Runs {@code listener} when this primary begins to serve, or stops, or at its next tick. Returns
+   * false instead if too many listeners wait.
+   */
+  boolean tryAddStartListener(Runnable listener) {
+    return startListeners.size() < MAX_START_LISTENERS && startListeners.add(listener);
+  }
+
+  private void runStartListeners() {
+    startListeners.forEach(Runnable::run);
+    startListeners.clear();
   }
 
   /** Returns the committed state, which may be read while {@link #isServing}. */
@@ -214,7 +233,7 @@ public final class Primary implements ReplicaRole {
       }
     }
     if (writes == null) {
-      writes = new WriteQueue(context, replica, this::replicateRecord);
+      writes = new WriteQueue(context, replica, this::replicateRecord); runStartListeners();
     }
     writes.sendCommittedResponses();
   }
@@ -226,7 +245,7 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void onTick(long nowNanos) {
-    replicaSet.onTick();
+    replicaSet.onTick(); runStartListeners(); if (writes != null) { writes.reportStall(); }
     if (writes != null && !isSealed()) {
       writes.expireSessions(nowNanos);
       writes.expireLogs(nowNanos);
@@ -273,7 +292,7 @@ public final class Primary implements ReplicaRole {
       writes.interruptWrites();
       writes = null;
     }
-    reads.abortReads();
+    reads.abortReads(); runStartListeners();
     context.listener().onPrimaryStopped(replica.getShard());
   }
 }

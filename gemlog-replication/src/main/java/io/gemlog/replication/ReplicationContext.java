@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.replication.control.ControllerLink;
@@ -24,7 +25,7 @@ record ReplicationContext(
     FloorRecorder floors,
     ReadConfirmer reads,
     WriteAdmission admission,
-    TransferClient transfers,
+    Throttle throttle, TransferClient transfers,
     TransferQueue transferQueue,
     ServerMetrics metrics,
     CommitListener listener) {}

@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -52,7 +53,7 @@ public final class Replicator {
   private final ReplicationContext context;
   private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
-  private final ReplicaReporter reporter;
+  private final ReplicaReporter reporter; private final TransferSource transferSource;
 
   /** The shards that were on the disk at the start, and have no replica yet. */
   private final Set<Integer> recoveredShards;
@@ -72,7 +73,7 @@ public final class Replicator {
     Events events = new Events();
     Peers peers = new Peers(node, settings, self, views, events);
     ReadConfirmer reads = new ReadConfirmer(loop);
-    this.storage = storage;
+    Throttle throttle = new Throttle(); this.storage = storage; this.transferSource = new TransferSource(loop, this::findSource, throttle, settings);
     this.recoveredShards = new HashSet<>(storage.getShards());
     this.context =
         new ReplicationContext(
@@ -86,8 +87,8 @@ public final class Replicator {
             new ProposalSender(loop, self, controllers, peers::sendToAnyPeer),
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
-            new WriteAdmission(storage, metrics, settings.maxPendingBytes()),
-            new TransferClient(loop, storage, settings.transferBytesPerSecond()),
+            new WriteAdmission(storage, metrics, settings),
+            throttle, new TransferClient(loop, storage, throttle, settings.transferBytesPerSecond()),
             new TransferQueue(loop),
             metrics,
             listener);
@@ -104,6 +105,22 @@ public final class Replicator {
     return replica != null && replica.getRole() instanceof Primary primary && primary.isServing()
         ? primary
         : null;
+  }
+
+  /**
+   * Runs {@code redirect} for a request that {@link #findPrimary} cannot route. If this server is
+   * about to serve the shard, it runs then, so that the client's first retry succeeds.
+   */
+  public void scheduleRedirect(int shard, Runnable redirect) {
+    Replica replica = replicasByShard.get(shard);
+    if (replica == null || !(replica.getRole() instanceof Primary primary) || !primary.tryAddStartListener(redirect)) {
+      redirect.run();
+    }
+  }
+
+  /** Returns whether the server should read no more writes from busy clients for now. */
+  public boolean isBacklogged() {
+    return context.admission().isBacklogged();
   }
 
   public ReplicaStatus inspectReplica(InspectReplica request) {
@@ -192,7 +209,7 @@ public final class Replicator {
     if (closed || !context.detector().onTick(nowNanos)) {
       return;
     }
-    replicas.forEach(replica -> replica.onTick(nowNanos));
+    context.admission().clearStalledBytes(); context.throttle().onTick(replicas.size()); replicas.forEach(replica -> replica.onTick(nowNanos));
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
     context.transfers().onTick(nowNanos);
@@ -231,7 +248,7 @@ public final class Replicator {
     storage.dropShard(replica.getShard());
   }
 
-  private static @Nullable ShardStorage findSource(@Nullable Replica replica) {
+  private @Nullable ShardStorage findSource(int shard) { Replica replica = replicasByShard.get(shard);
     return replica != null && replica.isValidSource() ? replica.getStorage() : null;
   }
 
@@ -239,10 +256,9 @@ public final class Replicator {
     Replica replica = replicasByShard.get(message.shard());
 
     switch (message) {
-      case FetchSnapshot fetch -> TransferSource.answerFetch(sender, fetch, findSource(replica));
+      case FetchSnapshot fetch -> transferSource.answerFetch(sender, fetch);
       case FetchChanges fetch ->
-          TransferSource.answerFetch(
-              sender, fetch, findSource(replica), context.settings().transferPageBytes());
+          transferSource.answerFetch(sender, fetch);
       case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
       case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
       default -> {

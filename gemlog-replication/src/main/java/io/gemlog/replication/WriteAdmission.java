@@ -5,7 +5,9 @@ import io.gemlog.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the memory of uncommitted writes, per server and per shard, so that no shard takes it all.
+ * Bounds uncommitted writes at two levels. Above the window, busy clients are made to wait, which
+ * keeps the queues to the disk and the backups short. Above the memory limits, per server and per
+ * shard, writes are refused. See journal/overload.md.
  */
 final class WriteAdmission {
   private static final int SHARD_FRACTION = 4;
@@ -13,12 +15,15 @@ final class WriteAdmission {
   private final Storage storage;
   private final ServerMetrics metrics;
   private final long maxBytes;
-  private long pendingBytes;
+  private final long windowBytes; private long pendingBytes;
 
-  WriteAdmission(Storage storage, ServerMetrics metrics, long maxBytes) {
+  /** The pending bytes of the shards that wait for a reconfiguration, as of the last tick. */
+  private long stalledBytes;
+
+  WriteAdmission(Storage storage, ServerMetrics metrics, ReplicationSettings settings) {
     this.storage = storage;
     this.metrics = metrics;
-    this.maxBytes = maxBytes;
+    this.maxBytes = settings.maxPendingBytes(); this.windowBytes = settings.writeWindowBytes();
   }
 
   long getMaxShardBytes() {
@@ -37,6 +42,15 @@ final class WriteAdmission {
     }
     return storage.isOverloaded() ? "the server's flushes have fallen behind" : null;
   }
+
+  /** Stalled shards do not count, since clients must keep reaching the others. */
+  boolean isBacklogged() {
+    return pendingBytes - stalledBytes > windowBytes;
+  }
+
+  void clearStalledBytes() { stalledBytes = 0; }
+
+  void addStalledBytes(long bytes) { stalledBytes += bytes; }
 
   void addPendingBytes(long bytes) {
     pendingBytes += bytes;

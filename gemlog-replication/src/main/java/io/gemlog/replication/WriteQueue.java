@@ -209,7 +209,9 @@ final class WriteQueue {
     return outcome != null && outcome.applied();
   }
 
-  void sendCommittedResponses() {
+  void reportStall() { responses.reportStall(); }
+
+ void sendCommittedResponses() {
     responses.sendCommittedResponses();
   }
 

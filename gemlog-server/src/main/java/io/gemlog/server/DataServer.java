@@ -61,7 +61,7 @@ public final class DataServer implements Node {
         new Subscriptions(new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS), metrics);
     this.runningReads =
         new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS));
-    this.inputs = new InputScheduler(node.loop(), views.getView());
+    this.inputs = new InputScheduler(node.loop(), views.getView(), this::isBacklogged);
     this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
@@ -81,7 +81,9 @@ public final class DataServer implements Node {
     replicator = new Replicator(node, self, storage, views, controllers, metrics, subscriptions);
   }
 
-  private void onDatagram(Message message) {
+  private boolean isBacklogged() { return replicator != null && replicator.isBacklogged(); }
+
+private void onDatagram(Message message) {
     if (replicator != null && message instanceof Heartbeat heartbeat) {
       replicator.onHeartbeat(heartbeat);
     }

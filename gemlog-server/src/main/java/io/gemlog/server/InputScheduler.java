@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import java.util.function.BooleanSupplier;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.runtime.Connection;
@@ -12,14 +13,15 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the client requests that one iteration of the event loop reads. Under overload the busiest
- * connections take turns, so the excess waits in the clients, and heartbeats, replication and quiet
- * clients are still served promptly. Owned by the loop. See journal/failure-detection.md.
+ * Bounds the client requests that one iteration of the event loop reads, and reads no writes from
+ * busy connections while earlier ones are backlogged. Under overload the busiest connections take
+ * turns, so the excess waits in the clients, and heartbeats, replication and quiet clients are still
+ * served promptly. Owned by the loop. See journal/overload.md.
  */
 final class InputScheduler {
   static final int MAX_REQUESTS_PER_ITERATION = 1024;
 
-  /** A connection that delivers fewer requests in an iteration is never paused. */
+  /** A connection is paused only after this many requests in an iteration, or writes in a backlog. */
   static final int MIN_REQUESTS_TO_PAUSE = 16;
 
   /** The other iterations read peer links, each of which carries the writes of many clients. */
@@ -28,7 +30,9 @@ final class InputScheduler {
   /** A waiting client cannot get its pings through, and would conclude that the path is broken. */
   private static final long PONG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final EventLoop loop;
+  private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+private final EventLoop loop; private final BooleanSupplier isBacklogged;
   private final ClusterView view;
   private final DeferredTask iterationTask;
   private final List<Input> activeInputs = new ArrayList<>();
@@ -37,16 +41,33 @@ final class InputScheduler {
   private long nextPongNanos;
   private boolean iterationScheduled;
 
+  /** Rises with each iteration that ends without a backlog, and so identifies the next backlog. */
+  private long backlogId;
+
   /** The input of one client connection. */
   final class Input {
     private final Connection connection;
     private int requestCount;
+
+    /** The writes since the start of the backlog {@link #countedBacklogId}. */
+    private int backlogWriteCount;
+
+    private long countedBacklogId;
 
     /** The requests of the iteration that paused it, or 0 while it is not paused. */
     private int turnSize;
 
     private Input(Connection connection) {
       this.connection = connection;
+    }
+
+    void countWrite() {
+      backlogWriteCount = countedBacklogId == backlogId ? backlogWriteCount + 1 : 1;
+      countedBacklogId = backlogId;
+    }
+
+    private boolean isFeedingBacklog() {
+      return countedBacklogId == backlogId && backlogWriteCount >= MIN_REQUESTS_TO_PAUSE;
     }
 
     void countRequest() {
@@ -57,8 +78,7 @@ final class InputScheduler {
     }
   }
 
-  InputScheduler(EventLoop loop, ClusterView view) {
-    this.view = view;
+  InputScheduler(EventLoop loop, ClusterView view, BooleanSupplier isBacklogged) { this.isBacklogged = isBacklogged; this.view = view;
     this.loop = loop;
     this.iterationTask = new DeferredTask(loop, this::endIteration);
   }
@@ -73,8 +93,11 @@ final class InputScheduler {
       requestCount += input.requestCount;
     }
     boolean overloaded = requestCount > MAX_REQUESTS_PER_ITERATION || !pausedInputs.isEmpty();
+    boolean backlogged = isBacklogged.getAsBoolean();
+    backlogId += backlogged ? 0 : 1;
     for (Input input : activeInputs) {
-      if (overloaded && input.requestCount >= MIN_REQUESTS_TO_PAUSE && input.turnSize == 0) {
+      boolean busy = input.isFeedingBacklog() || (overloaded && input.requestCount >= MIN_REQUESTS_TO_PAUSE);
+      if (busy && input.turnSize == 0) {
         input.turnSize = input.requestCount;
         input.connection.setReadEnabled(false);
         pausedInputs.add(input);
@@ -82,13 +105,10 @@ final class InputScheduler {
       input.requestCount = 0;
     }
     activeInputs.clear();
-    if (!pausedInputs.isEmpty() && ++iterationsSinceTurn >= ITERATIONS_PER_TURN) {
-      startTurn();
-    }
-    if (!pausedInputs.isEmpty() && !iterationScheduled) {
-      iterationScheduled = true;
-      loop.schedule(0, this::onNextIteration);
-    }
+    if (pausedInputs.isEmpty()) { return; }
+    if (++iterationsSinceTurn >= ITERATIONS_PER_TURN && !backlogged) { startTurn(); }
+    sendPongsIfDue();
+    if (!iterationScheduled) { iterationScheduled = true; loop.schedule(backlogged ? BACKLOG_POLL_NANOS : 0, this::onNextIteration); }
   }
 
   private void onNextIteration() {
@@ -104,7 +124,9 @@ final class InputScheduler {
       input.turnSize = 0;
       input.connection.setReadEnabled(true);
     }
-    if (loop.getNanoTime() >= nextPongNanos) {
+    }
+
+private void sendPongsIfDue() { if (loop.getNanoTime() >= nextPongNanos) {
       nextPongNanos = loop.getNanoTime() + PONG_INTERVAL_NANOS;
       pausedInputs.forEach(input -> input.connection.send(new Pong(view.getIndex())));
     }

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class InputSchedulerTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.addMachine("server").startProcess();
-  private final InputScheduler scheduler = new InputScheduler(process, new ClusterView());
-  private final List<String> events = new ArrayList<>();
+  private final InputScheduler scheduler = new InputScheduler(process, new ClusterView(), () -> this.backlogged);
+  private final List<String> events = new ArrayList<>(); private boolean backlogged;
 
   @Test
   void pausesNothingWithinTheLimit() {
@@ -32,6 +32,23 @@ class InputSchedulerTest {
     runIteration(MAX_REQUESTS_PER_ITERATION, MIN_REQUESTS_TO_PAUSE - 1, MAX_REQUESTS_PER_ITERATION);
 
     assertThat(events).containsExactly("pause 0", "pause 2", "resume 0", "Pong 2", "resume 2");
+  }
+
+  @Test
+  void backlogPausesOnlyConnectionsThatKeepWritingUntilItEnds() {
+    backlogged = true;
+    InputScheduler.Input writer = scheduler.createInput(new RecordingConnection(0, events));
+    InputScheduler.Input reader = scheduler.createInput(new RecordingConnection(1, events));
+    for (int iteration = 0; iteration < MIN_REQUESTS_TO_PAUSE; iteration++) {
+      process.runNow(() -> { writer.countRequest(); writer.countWrite(); reader.countRequest(); });
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(events).containsExactly("pause 0", "Pong 0", "Pong 0");
+
+    backlogged = false;
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(events).endsWith("resume 0");
   }
 
   private void runIteration(int... requestCounts) {

@@ -49,6 +49,11 @@ public record ShardConfiguration(
     return findMember(serverId) != null || targets.contains(serverId);
   }
 
+  /** Returns whether a learner would restore a lost copy, rather than replace a member. */
+  public boolean lacksCopies() {
+    return members.size() < targets.size();
+  }
+
   /** Returns the ids of the targets that are not members. */
   public List<Integer> getLearners() {
     return targets.stream().filter(serverId -> findMember(serverId) == null).toList();

@@ -1,5 +1,6 @@
 package io.gemlog.replication.control;
 
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -31,10 +32,24 @@ public final class ViewTracker {
   }
 
   public void applyDelta(ClusterDelta delta) {
-    if (view.applyDelta(delta)) {
+    boolean reroutes = changesRoutes(delta); if (view.applyDelta(delta)) {
       List.copyOf(listeners).forEach(listener -> listener.accept(delta));
-      pushChanges();
+      if (reroutes) { pushChanges(); } } }
+
+  /**
+   * Returns whether {@code delta} changes where clients send requests. The other changes are far
+   * more frequent while replicas move, and clients fetch them after their next ping.
+   */
+  private boolean changesRoutes(ClusterDelta delta) {
+    if (delta.shardCount() != view.getShardCount() || !delta.servers().isEmpty()) {
+      return true;
     }
+    for (ShardConfiguration configuration : delta.shards()) {
+      if (configuration.epoch() != view.getShard(configuration.shard()).epoch()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void answerFetch(Connection connection, FetchView request) {

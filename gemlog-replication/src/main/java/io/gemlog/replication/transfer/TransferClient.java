@@ -36,19 +36,19 @@ public final class TransferClient {
 
   private final EventLoop loop;
   private final Storage storage;
-  private final long bytesPerSecond;
+  private final ByteBudget budget;
   private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
   private long lastRequestId;
-  private long nextFetchNanos;
+  
   private long receivedBytes;
 
   /** Short, since a closing link can lose a reply unnoticed, unless replies have been slow. */
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
-  public TransferClient(EventLoop loop, Storage storage, long bytesPerSecond) {
+  public TransferClient(EventLoop loop, Storage storage, Throttle throttle, long bytesPerSecond) {
     this.loop = loop;
     this.storage = storage;
-    this.bytesPerSecond = bytesPerSecond;
+    this.budget = new ByteBudget(loop, throttle, bytesPerSecond);
   }
 
   /** Returns the size of all changes fetched so far. */
@@ -70,7 +70,7 @@ public final class TransferClient {
   public void fetchChanges(
       Peer source, int shard, ChangeRange range, Consumer<@Nullable ChangePage> callback) {
     long delayNanos =
-        storage.isOverloaded() ? OVERLOAD_DELAY_NANOS : nextFetchNanos - loop.getNanoTime();
+        storage.isOverloaded() ? OVERLOAD_DELAY_NANOS : budget.getDelayNanos();
     if (delayNanos > 0) {
       loop.schedule(delayNanos, () -> fetchChanges(source, shard, range, callback));
       return;
@@ -93,17 +93,12 @@ public final class TransferClient {
     return lastRequestId;
   }
 
-  /**
-   * Time spent waiting for a page counts towards its cost, up to one overload delay. The cost rises
-   * with the sync latency, which live saves wait for too.
-   */
+  /** The cost rises with the sync latency, which a server without primaries can observe too. */
   private void chargeBytes(long bytes) {
     long syncNanos = Math.min(storage.getSyncLatencyNanos(), MAX_SLOWDOWN * TARGET_SYNC_NANOS);
     double slowdown = Math.max(1, (double) syncNanos / TARGET_SYNC_NANOS);
     receivedBytes += bytes;
-    nextFetchNanos =
-        Math.max(nextFetchNanos, loop.getNanoTime() - OVERLOAD_DELAY_NANOS)
-            + (long) (slowdown * TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond);
+    budget.chargeBytes((long) (slowdown * bytes));
   }
 
   public void onReply(long requestId, Message reply) {

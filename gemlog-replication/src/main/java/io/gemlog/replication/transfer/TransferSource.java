@@ -1,5 +1,10 @@
 package io.gemlog.replication.transfer;
 
+import io.gemlog.replication.ReplicationSettings;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntFunction;
+import io.gemlog.runtime.EventLoop;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
@@ -9,38 +14,76 @@ import io.gemlog.replication.peer.Peer;
 import io.gemlog.storage.ShardStorage;
 import org.jspecify.annotations.Nullable;
 
-/** Answers other replicas' requests for committed state. It keeps nothing between requests. */
+/**
+ * Answers other replicas' requests for committed state, at a bounded rate that yields to live
+ * traffic. It keeps nothing between requests. Owned by the loop.
+ */
 public final class TransferSource {
-  private TransferSource() {}
+  /** Further requests are refused, and their senders repeat them. */
+  private static final int MAX_WAITING_FETCHES = 1024;
 
-  /** {@code storage} is null if this server does not hold the shard. */
-  public static void answerFetch(
-      Peer sender, FetchSnapshot request, @Nullable ShardStorage storage) {
+  private final EventLoop loop;
+  private final IntFunction<@Nullable ShardStorage> sources;
+  private final ByteBudget budget;
+  private final int pageBytes;
+  private final Deque<Runnable> waitingFetches = new ArrayDeque<>();
+
+  /** {@code sources} returns the storage of a shard, or null if others may not copy it from here. */
+  public TransferSource(EventLoop loop, IntFunction<@Nullable ShardStorage> sources, Throttle throttle, ReplicationSettings settings) {
+    this.loop = loop;
+    this.sources = sources;
+    this.budget = new ByteBudget(loop, throttle, settings.transferBytesPerSecond());
+    this.pageBytes = settings.transferPageBytes();
+  }
+
+  public void answerFetch(Peer sender, FetchSnapshot request) {
+    ShardStorage storage = sources.apply(request.shard());
     sender.send(
         new SnapshotResult(
             request.shard(), request.requestId(), storage == null ? null : storage.takeSnapshot()));
   }
 
-  /** {@code storage} is null if this server does not hold the shard. */
-  public static void answerFetch(
-      Peer sender, FetchChanges request, @Nullable ShardStorage storage, int pageBytes) {
-    ChangesResult refusal = new ChangesResult(request.shard(), request.requestId(), null);
-    if (storage == null || storage.getCommitSequence() < request.range().throughSequence()) {
-      sender.send(refusal);
+  public void answerFetch(Peer sender, FetchChanges request) {
+    if (waitingFetches.size() == MAX_WAITING_FETCHES) {
+      refuseFetch(sender, request);
       return;
+    }
+    waitingFetches.add(() -> readPage(sender, request));
+    if (waitingFetches.size() == 1) {
+      startDueFetches();
+    }
+  }
+
+  private void startDueFetches() {
+    while (!waitingFetches.isEmpty() && budget.getDelayNanos() <= 0) {
+      waitingFetches.remove().run();
+    }
+    if (!waitingFetches.isEmpty()) {
+      loop.schedule(budget.getDelayNanos(), this::startDueFetches);
+    }
+  }
+
+  private static void refuseFetch(Peer sender, FetchChanges request) {
+    sender.send(new ChangesResult(request.shard(), request.requestId(), null));
+  }
+
+  private void readPage(Peer sender, FetchChanges request) {
+    ShardStorage storage = sources.apply(request.shard());
+    if (storage == null || storage.getCommitSequence() < request.range().throughSequence()) {
+      refuseFetch(sender, request); return;
     }
     storage.readChanges(
         request.range(),
         pageBytes,
         new ShardStorage.Callback<>() {
           @Override
-          public void onResult(ChangePage page) {
+          public void onResult(ChangePage page) { budget.chargeBytes(page.estimateBytes());
             sender.send(new ChangesResult(request.shard(), request.requestId(), page));
           }
 
           @Override
           public void onUnavailable(String reason) {
-            sender.send(refusal);
+            refuseFetch(sender, request);
           }
         });
   }
