@@ -24,7 +24,8 @@ final class ClientEngine implements ServerConnection.Listener {
   private static final String CLOSE_MESSAGE = "the client is closed";
 
   /** A request that survives this many ticks suggests that the followed servers are stale. */
-  private static final int STALL_TICKS = 5;
+  private static final long STALL_TICKS =
+      OverloadGuard.CHECK_INTERVAL_NANOS / ServerConnection.TICK_NANOS;
 
   final EventLoop loop;
   final ClientOptions options;
@@ -78,6 +79,7 @@ final class ClientEngine implements ServerConnection.Listener {
     pool.handleTick();
     follower.handleTick();
     if (++tickCount % STALL_TICKS == 0 && inbox.hasTimedRequests()) {
+      router.checkOverload();
       rotateIfStalled();
     }
   }

@@ -10,7 +10,10 @@ public final class RejectedException extends GemlogException {
   public enum Reason {
     /** An argument is malformed or exceeds a limit. */
     INVALID,
-    /** The client holds too many incomplete requests, bytes or subscriptions. */
+    /**
+     * The client holds too many incomplete requests, bytes or subscriptions, or more writes than an
+     * overloaded shard can complete soon.
+     */
     BUFFER_FULL,
     /** The timeout passed. The message names the last obstacle. */
     TIMEOUT,

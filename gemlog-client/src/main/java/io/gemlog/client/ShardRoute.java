@@ -45,6 +45,10 @@ final class ShardRoute {
     }
   }
 
+  void checkOverload() {
+    writes.checkOverload();
+  }
+
   void forEachTimedRequest(Consumer<Request> action) {
     writes.forEachRequest(action);
     reads.forEachRequest(action);

@@ -27,12 +27,15 @@ final class WriteQueue extends RequestQueue {
   private static final int MAX_WINDOW = 1 << 20;
 
   private final RequestList<WriteRequest> writes = new RequestList<>();
+  private final OverloadGuard guard = new OverloadGuard();
+  private final EventLoop loop;
   private final DeferredTask sendTask;
 
   /** Writes that completed without a success, and whose outcome a queued successor depends on. */
   private final SortedSet<Long> failedPredecessorIds = new TreeSet<>();
 
   private @Nullable WriteRequest nextToSend;
+  private int writeCount;
   private int attemptCount;
   private int window = MAX_WINDOW;
 
@@ -41,6 +44,7 @@ final class WriteQueue extends RequestQueue {
 
   WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
+    this.loop = loop;
     this.sendTask = new DeferredTask(loop, this::sendWaitingRequests);
   }
 
@@ -53,6 +57,7 @@ final class WriteQueue extends RequestQueue {
     }
     table.assignId(write);
     writes.addLast(write);
+    writeCount++;
     if (predecessor != null) {
       predecessor.successorCount++;
       if (predecessor.queue == null) {
@@ -62,7 +67,21 @@ final class WriteQueue extends RequestQueue {
     if (nextToSend == null) {
       nextToSend = write;
     }
-    sendWaitingRequests();
+    String rejection =
+        guard.isOverloaded()
+            ? guard.findRejection(writeCount, write.deadlineNanos - loop.getNanoTime())
+            : null;
+    if (rejection == null) {
+      sendWaitingRequests();
+    } else {
+      write.abort(Reason.BUFFER_FULL, rejection);
+    }
+  }
+
+  /** Call it once per {@link OverloadGuard#CHECK_INTERVAL_NANOS}, before marking the requests. */
+  void checkOverload() {
+    WriteRequest oldest = writes.getFirst();
+    guard.endInterval(oldest != null && oldest.seenByStallCheck);
   }
 
   private void retainIfFailed(WriteRequest completed) {
@@ -96,6 +115,7 @@ final class WriteQueue extends RequestQueue {
   void handleResult(Request request, ClientMessage result) {
     if (result instanceof WriteResult writeResult) {
       recordSuccess();
+      guard.recordCompletion();
       window = Math.min(window + 1, MAX_WINDOW);
       ((WriteRequest) request).complete(writeResult);
     }
@@ -152,6 +172,10 @@ final class WriteQueue extends RequestQueue {
       nextToSend = writes.getNext(write);
     }
     writes.remove(write);
+    writeCount--;
+    if (writeCount == 0) {
+      guard.endInterval(/* delayed= */ false);
+    }
     table.removeRequest(write);
     retainIfFailed(write);
     WriteRequest predecessor = write.predecessor;

@@ -35,7 +35,8 @@ final class Learner implements ReplicaRole {
   private final Replica replica;
   private final ShardStorage storage;
   private final Follower follower;
-  private boolean started; private boolean copying;
+  private boolean started;
+  private boolean copying;
   private boolean lastAttemptFailed;
   private boolean closed;
   private long nextAttemptNanos;
@@ -59,11 +60,13 @@ final class Learner implements ReplicaRole {
 
   /** The first attempt of a planned move waits for the throttle. */
   private boolean tryStart() {
-    started = started || replica.getConfiguration().lacksCopies() || context.throttle().tryPlannedStep();
+    started =
+        started || replica.getConfiguration().lacksCopies() || context.throttle().tryPlannedStep();
     return started;
   }
 
-  @Override public void onMessage(Peer sender, ShardMessage message) {
+  @Override
+  public void onMessage(Peer sender, ShardMessage message) {
     follower.onMessage(sender, message);
     if (message instanceof StartStream && follower.hasGap()) {
       nextAttemptNanos = 0;

@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.cluster.Member;
@@ -11,6 +10,7 @@ import io.gemlog.replication.peer.PeerStatus;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MembershipPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPolicy.class);
-  
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -69,7 +68,9 @@ final class MembershipPolicy {
         || replica.getStorage().getCommitSequence() < epochStartSequence) {
       return;
     }
-    startWaitingStream(); if (replicaSet.hasLearners()) { addLearners();
+    startWaitingStream();
+    if (replicaSet.hasLearners()) {
+      addLearners();
     } else {
       moveToTargets();
     }
@@ -144,7 +145,10 @@ final class MembershipPolicy {
     long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
     if (retained.size() < configuration.members().size() && configuration.getLearners().isEmpty()) {
       replica.proposeMembers(retained, "every target is a member");
-    } else if (!preferred && successor != null && stableNanos >= context.settings().handoffDelayNanos() && context.throttle().tryPlannedStep()) {
+    } else if (!preferred
+        && successor != null
+        && stableNanos >= context.settings().handoffDelayNanos()
+        && context.throttle().tryPlannedStep()) {
 
       List<Member> members =
           Stream.concat(
@@ -153,8 +157,6 @@ final class MembershipPolicy {
       replica.proposeMembers(members, "handoff to the preferred primary");
     }
   }
-
-  
 
   private boolean areBackupsHealthy() {
     return replicaSet.getBackups().stream()

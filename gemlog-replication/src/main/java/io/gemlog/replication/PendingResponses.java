@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class PendingResponses {
   private static final int MIN_STALLED_TICKS = 2;
 
-/** A response that is due when {@code sequence} commits. */
+  /** A response that is due when {@code sequence} commits. */
   private record Response(
       long sequence,
       Connection connection,
@@ -34,7 +34,9 @@ final class PendingResponses {
   private final ShardStorage storage;
   private final Consumer<LogName> onCommitted;
   private final Deque<Response> responses = new ArrayDeque<>();
-  private long pendingBytes; private long tickCommitSequence; private int stalledTicks;
+  private long pendingBytes;
+  private long tickCommitSequence;
+  private int stalledTicks;
 
   /** The one uncommitted record whose latency is being measured, or 0. */
   private long timedSequence;
@@ -81,7 +83,8 @@ final class PendingResponses {
     if (timedSequence != 0 && timedSequence <= commitSequence) {
       timedSequence = 0;
       long latencyNanos = context.loop().getNanoTime() - timedStartNanos;
-context.metrics().recordCommitLatency(latencyNanos); context.throttle().recordCommitLatency(latencyNanos);
+      context.metrics().recordCommitLatency(latencyNanos);
+      context.throttle().recordCommitLatency(latencyNanos);
     }
     int copyCount = replica.getConfiguration().members().size();
     while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {

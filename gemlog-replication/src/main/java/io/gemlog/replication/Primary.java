@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.LogName;
@@ -23,6 +22,7 @@ import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.runtime.Connection;
 import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class Primary implements ReplicaRole {
 
   private static final int MAX_START_LISTENERS = 1 << 16;
 
-private final ReplicationContext context;
+  private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
   private final long epoch;
@@ -233,7 +233,8 @@ private final ReplicationContext context;
       }
     }
     if (writes == null) {
-      writes = new WriteQueue(context, replica, this::replicateRecord); runStartListeners();
+      writes = new WriteQueue(context, replica, this::replicateRecord);
+      runStartListeners();
     }
     writes.sendCommittedResponses();
   }
@@ -245,7 +246,11 @@ private final ReplicationContext context;
 
   @Override
   public void onTick(long nowNanos) {
-    replicaSet.onTick(); runStartListeners(); if (writes != null) { writes.reportStall(); }
+    replicaSet.onTick();
+    runStartListeners();
+    if (writes != null) {
+      writes.reportStall();
+    }
     if (writes != null && !isSealed()) {
       writes.expireSessions(nowNanos);
       writes.expireLogs(nowNanos);
@@ -292,7 +297,8 @@ private final ReplicationContext context;
       writes.interruptWrites();
       writes = null;
     }
-    reads.abortReads(); runStartListeners();
+    reads.abortReads();
+    runStartListeners();
     context.listener().onPrimaryStopped(replica.getShard());
   }
 }

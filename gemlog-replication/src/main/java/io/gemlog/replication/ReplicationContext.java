@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.replication.control.ControllerLink;
@@ -8,6 +7,7 @@ import io.gemlog.replication.control.FloorRecorder;
 import io.gemlog.replication.control.ProposalSender;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.transfer.TransferQueue;
 import io.gemlog.runtime.EventLoop;
@@ -25,7 +25,8 @@ record ReplicationContext(
     FloorRecorder floors,
     ReadConfirmer reads,
     WriteAdmission admission,
-    Throttle throttle, TransferClient transfers,
+    Throttle throttle,
+    TransferClient transfers,
     TransferQueue transferQueue,
     ServerMetrics metrics,
     CommitListener listener) {}

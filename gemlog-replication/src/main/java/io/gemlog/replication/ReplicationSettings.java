@@ -17,7 +17,8 @@ public record ReplicationSettings(
     long readLeaseNanos,
     long deduplicationHorizonMillis,
     int minReplicas,
-    long maxPendingBytes, long writeWindowBytes,
+    long maxPendingBytes,
+    long writeWindowBytes,
     long transferBytesPerSecond,
     int transferPageBytes) {
 
@@ -78,10 +79,16 @@ public record ReplicationSettings(
           "max-pending-bytes",
           "64MiB",
           "Uncommitted writes that a server accepts as primary; a quarter of it per shard.");
-  public static final Setting<Long> WRITE_WINDOW = Setting.ofBytes("write-window", "2MiB", "Uncommitted writes above which busy clients wait. Keep it above write throughput times commit latency.");
+  public static final Setting<Long> WRITE_WINDOW =
+      Setting.ofBytes(
+          "write-window",
+          "2MiB",
+          "Uncommitted writes above which busy clients wait. Keep it above write throughput times commit latency.");
   public static final Setting<Long> TRANSFER_RATE =
       Setting.ofBytes(
-          "transfer-rate", "160MiB", "Most bytes per second that a server copies to catch up, or supplies to others.");
+          "transfer-rate",
+          "160MiB",
+          "Most bytes per second that a server copies to catch up, or supplies to others.");
   public static final Setting<Long> TRANSFER_PAGE_SIZE =
       Setting.ofBytes(
           "transfer-page-size",
@@ -101,7 +108,9 @@ public record ReplicationSettings(
           READ_LEASE,
           DEDUPLICATION_HORIZON,
           MIN_REPLICAS,
-          MAX_PENDING_BYTES, WRITE_WINDOW, TRANSFER_RATE,
+          MAX_PENDING_BYTES,
+          WRITE_WINDOW,
+          TRANSFER_RATE,
           TRANSFER_PAGE_SIZE);
 
   public static ReplicationSettings from(Settings settings) {
@@ -115,7 +124,8 @@ public record ReplicationSettings(
         settings.get(READ_LEASE),
         TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
         settings.get(MIN_REPLICAS),
-        settings.get(MAX_PENDING_BYTES), settings.get(WRITE_WINDOW),
+        settings.get(MAX_PENDING_BYTES),
+        settings.get(WRITE_WINDOW),
         Math.max(1, settings.get(TRANSFER_RATE)),
         Math.clamp(settings.get(TRANSFER_PAGE_SIZE), 1, Limits.MAX_ENTRY_BYTES));
   }

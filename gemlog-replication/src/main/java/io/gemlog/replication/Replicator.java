@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -23,6 +22,7 @@ import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.transfer.TransferQueue;
 import io.gemlog.replication.transfer.TransferSource;
@@ -53,7 +53,8 @@ public final class Replicator {
   private final ReplicationContext context;
   private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
-  private final ReplicaReporter reporter; private final TransferSource transferSource;
+  private final ReplicaReporter reporter;
+  private final TransferSource transferSource;
 
   /** The shards that were on the disk at the start, and have no replica yet. */
   private final Set<Integer> recoveredShards;
@@ -73,7 +74,9 @@ public final class Replicator {
     Events events = new Events();
     Peers peers = new Peers(node, settings, self, views, events);
     ReadConfirmer reads = new ReadConfirmer(loop);
-    Throttle throttle = new Throttle(); this.storage = storage; this.transferSource = new TransferSource(loop, this::findSource, throttle, settings);
+    Throttle throttle = new Throttle();
+    this.storage = storage;
+    this.transferSource = new TransferSource(loop, this::findSource, throttle, settings);
     this.recoveredShards = new HashSet<>(storage.getShards());
     this.context =
         new ReplicationContext(
@@ -88,7 +91,8 @@ public final class Replicator {
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
             new WriteAdmission(storage, metrics, settings),
-            throttle, new TransferClient(loop, storage, throttle, settings.transferBytesPerSecond()),
+            throttle,
+            new TransferClient(loop, storage, throttle, settings.transferBytesPerSecond()),
             new TransferQueue(loop),
             metrics,
             listener);
@@ -113,7 +117,9 @@ public final class Replicator {
    */
   public void scheduleRedirect(int shard, Runnable redirect) {
     Replica replica = replicasByShard.get(shard);
-    if (replica == null || !(replica.getRole() instanceof Primary primary) || !primary.tryAddStartListener(redirect)) {
+    if (replica == null
+        || !(replica.getRole() instanceof Primary primary)
+        || !primary.tryAddStartListener(redirect)) {
       redirect.run();
     }
   }
@@ -209,7 +215,9 @@ public final class Replicator {
     if (closed || !context.detector().onTick(nowNanos)) {
       return;
     }
-    context.admission().clearStalledBytes(); context.throttle().onTick(replicas.size()); replicas.forEach(replica -> replica.onTick(nowNanos));
+    context.admission().clearStalledBytes();
+    context.throttle().onTick(replicas.size());
+    replicas.forEach(replica -> replica.onTick(nowNanos));
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
     context.transfers().onTick(nowNanos);
@@ -248,7 +256,8 @@ public final class Replicator {
     storage.dropShard(replica.getShard());
   }
 
-  private @Nullable ShardStorage findSource(int shard) { Replica replica = replicasByShard.get(shard);
+  private @Nullable ShardStorage findSource(int shard) {
+    Replica replica = replicasByShard.get(shard);
     return replica != null && replica.isValidSource() ? replica.getStorage() : null;
   }
 
@@ -257,8 +266,7 @@ public final class Replicator {
 
     switch (message) {
       case FetchSnapshot fetch -> transferSource.answerFetch(sender, fetch);
-      case FetchChanges fetch ->
-          transferSource.answerFetch(sender, fetch);
+      case FetchChanges fetch -> transferSource.answerFetch(sender, fetch);
       case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
       case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
       default -> {

@@ -15,7 +15,8 @@ final class WriteAdmission {
   private final Storage storage;
   private final ServerMetrics metrics;
   private final long maxBytes;
-  private final long windowBytes; private long pendingBytes;
+  private final long windowBytes;
+  private long pendingBytes;
 
   /** The pending bytes of the shards that wait for a reconfiguration, as of the last tick. */
   private long stalledBytes;
@@ -23,7 +24,8 @@ final class WriteAdmission {
   WriteAdmission(Storage storage, ServerMetrics metrics, ReplicationSettings settings) {
     this.storage = storage;
     this.metrics = metrics;
-    this.maxBytes = settings.maxPendingBytes(); this.windowBytes = settings.writeWindowBytes();
+    this.maxBytes = settings.maxPendingBytes();
+    this.windowBytes = settings.writeWindowBytes();
   }
 
   long getMaxShardBytes() {
@@ -48,9 +50,13 @@ final class WriteAdmission {
     return pendingBytes - stalledBytes > windowBytes;
   }
 
-  void clearStalledBytes() { stalledBytes = 0; }
+  void clearStalledBytes() {
+    stalledBytes = 0;
+  }
 
-  void addStalledBytes(long bytes) { stalledBytes += bytes; }
+  void addStalledBytes(long bytes) {
+    stalledBytes += bytes;
+  }
 
   void addPendingBytes(long bytes) {
     pendingBytes += bytes;

@@ -209,9 +209,11 @@ final class WriteQueue {
     return outcome != null && outcome.applied();
   }
 
-  void reportStall() { responses.reportStall(); }
+  void reportStall() {
+    responses.reportStall();
+  }
 
- void sendCommittedResponses() {
+  void sendCommittedResponses() {
     responses.sendCommittedResponses();
   }
 

@@ -83,7 +83,8 @@ final class ClientSession implements ConnectionHandler {
     }
   }
 
-  private void onWrite(Write write) { input.countWrite();
+  private void onWrite(Write write) {
+    input.countWrite();
     try {
       write.name().validate();
       write.operation().validate();
@@ -193,7 +194,11 @@ final class ClientSession implements ConnectionHandler {
   private @Nullable Primary findPrimary(long requestId, int shard) {
     Replicator replicator = server.getReplicator();
     Primary primary = replicator == null ? null : replicator.findPrimary(shard);
-    if (replicator == null) { redirectRequest(requestId); } else if (primary == null) { replicator.scheduleRedirect(shard, () -> redirectRequest(requestId)); }
+    if (replicator == null) {
+      redirectRequest(requestId);
+    } else if (primary == null) {
+      replicator.scheduleRedirect(shard, () -> redirectRequest(requestId));
+    }
     return primary;
   }
 

@@ -81,9 +81,11 @@ public final class DataServer implements Node {
     replicator = new Replicator(node, self, storage, views, controllers, metrics, subscriptions);
   }
 
-  private boolean isBacklogged() { return replicator != null && replicator.isBacklogged(); }
+  private boolean isBacklogged() {
+    return replicator != null && replicator.isBacklogged();
+  }
 
-private void onDatagram(Message message) {
+  private void onDatagram(Message message) {
     if (replicator != null && message instanceof Heartbeat heartbeat) {
       replicator.onHeartbeat(heartbeat);
     }

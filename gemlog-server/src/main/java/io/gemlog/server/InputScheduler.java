@@ -1,6 +1,5 @@
 package io.gemlog.server;
 
-import java.util.function.BooleanSupplier;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.runtime.Connection;
@@ -11,17 +10,20 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the client requests that one iteration of the event loop reads, and reads no writes from
  * busy connections while earlier ones are backlogged. Under overload the busiest connections take
- * turns, so the excess waits in the clients, and heartbeats, replication and quiet clients are still
- * served promptly. Owned by the loop. See journal/overload.md.
+ * turns, so the excess waits in the clients, and heartbeats, replication and quiet clients are
+ * still served promptly. Owned by the loop. See journal/overload.md.
  */
 final class InputScheduler {
   static final int MAX_REQUESTS_PER_ITERATION = 1024;
 
-  /** A connection is paused only after this many requests in an iteration, or writes in a backlog. */
+  /**
+   * A connection is paused only after this many requests in an iteration, or writes in a backlog.
+   */
   static final int MIN_REQUESTS_TO_PAUSE = 16;
 
   /** The other iterations read peer links, each of which carries the writes of many clients. */
@@ -32,7 +34,8 @@ final class InputScheduler {
 
   private static final long BACKLOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-private final EventLoop loop; private final BooleanSupplier isBacklogged;
+  private final EventLoop loop;
+  private final BooleanSupplier isBacklogged;
   private final ClusterView view;
   private final DeferredTask iterationTask;
   private final List<Input> activeInputs = new ArrayList<>();
@@ -78,7 +81,9 @@ private final EventLoop loop; private final BooleanSupplier isBacklogged;
     }
   }
 
-  InputScheduler(EventLoop loop, ClusterView view, BooleanSupplier isBacklogged) { this.isBacklogged = isBacklogged; this.view = view;
+  InputScheduler(EventLoop loop, ClusterView view, BooleanSupplier isBacklogged) {
+    this.isBacklogged = isBacklogged;
+    this.view = view;
     this.loop = loop;
     this.iterationTask = new DeferredTask(loop, this::endIteration);
   }
@@ -96,7 +101,8 @@ private final EventLoop loop; private final BooleanSupplier isBacklogged;
     boolean backlogged = isBacklogged.getAsBoolean();
     backlogId += backlogged ? 0 : 1;
     for (Input input : activeInputs) {
-      boolean busy = input.isFeedingBacklog() || (overloaded && input.requestCount >= MIN_REQUESTS_TO_PAUSE);
+      boolean busy =
+          input.isFeedingBacklog() || (overloaded && input.requestCount >= MIN_REQUESTS_TO_PAUSE);
       if (busy && input.turnSize == 0) {
         input.turnSize = input.requestCount;
         input.connection.setReadEnabled(false);
@@ -105,10 +111,19 @@ private final EventLoop loop; private final BooleanSupplier isBacklogged;
       input.requestCount = 0;
     }
     activeInputs.clear();
-    if (pausedInputs.isEmpty()) { return; }
-    if (++iterationsSinceTurn >= ITERATIONS_PER_TURN && !backlogged) { startTurn(); }
-    sendPongsIfDue();
-    if (!iterationScheduled) { iterationScheduled = true; loop.schedule(backlogged ? BACKLOG_POLL_NANOS : 0, this::onNextIteration); }
+    if (pausedInputs.isEmpty()) {
+      return;
+    }
+    if (++iterationsSinceTurn >= ITERATIONS_PER_TURN) {
+      if (!backlogged) {
+        startTurn();
+      }
+      sendPongsIfDue();
+    }
+    if (!iterationScheduled) {
+      iterationScheduled = true;
+      loop.schedule(backlogged ? BACKLOG_POLL_NANOS : 0, this::onNextIteration);
+    }
   }
 
   private void onNextIteration() {
@@ -124,9 +139,10 @@ private final EventLoop loop; private final BooleanSupplier isBacklogged;
       input.turnSize = 0;
       input.connection.setReadEnabled(true);
     }
-    }
+  }
 
-private void sendPongsIfDue() { if (loop.getNanoTime() >= nextPongNanos) {
+  private void sendPongsIfDue() {
+    if (loop.getNanoTime() >= nextPongNanos) {
       nextPongNanos = loop.getNanoTime() + PONG_INTERVAL_NANOS;
       pausedInputs.forEach(input -> input.connection.send(new Pong(view.getIndex())));
     }

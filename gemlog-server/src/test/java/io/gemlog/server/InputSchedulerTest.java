@@ -17,8 +17,10 @@ import org.junit.jupiter.api.Test;
 class InputSchedulerTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.addMachine("server").startProcess();
-  private final InputScheduler scheduler = new InputScheduler(process, new ClusterView(), () -> this.backlogged);
-  private final List<String> events = new ArrayList<>(); private boolean backlogged;
+  private final InputScheduler scheduler =
+      new InputScheduler(process, new ClusterView(), () -> this.backlogged);
+  private final List<String> events = new ArrayList<>();
+  private boolean backlogged;
 
   @Test
   void pausesNothingWithinTheLimit() {
@@ -40,7 +42,12 @@ class InputSchedulerTest {
     InputScheduler.Input writer = scheduler.createInput(new RecordingConnection(0, events));
     InputScheduler.Input reader = scheduler.createInput(new RecordingConnection(1, events));
     for (int iteration = 0; iteration < MIN_REQUESTS_TO_PAUSE; iteration++) {
-      process.runNow(() -> { writer.countRequest(); writer.countWrite(); reader.countRequest(); });
+      process.runNow(
+          () -> {
+            writer.countRequest();
+            writer.countWrite();
+            reader.countRequest();
+          });
       simulation.runFor(Duration.ofMillis(1));
     }
     simulation.runFor(Duration.ofMillis(300));

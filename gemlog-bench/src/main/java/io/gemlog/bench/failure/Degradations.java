@@ -77,18 +77,24 @@ final class Degradations {
     Thread.sleep(run.workload.duration());
   }
 
-  /** Doubles the rate until the cluster falls behind, and then offers twice that rate. */
+  /**
+   * Doubles the rate until the cluster falls behind, and then offers twice the highest rate that it
+   * achieved.
+   */
   static void overloadCluster(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
     double offeredRate = run.workload.rate();
+    double peakRate = 0;
     double achievedRate;
     do {
       offeredRate *= 2;
       run.generator.stopLoad();
       run.generator.startLoad(offeredRate, Duration.ZERO);
       achievedRate = run.generator.measure(PEAK_SEARCH_STEP).sumSeries().getRate(Latency.APPEND);
+      peakRate = Math.max(peakRate, achievedRate);
     } while (achievedRate >= SUSTAINED_SHARE * offeredRate);
-    offeredRate *= 2;
+    offeredRate = 2 * peakRate;
+    run.putFigure(Figure.PEAK_RATE, peakRate);
     run.putFigure(Figure.OFFERED_RATE, offeredRate);
     run.restartPhase();
     run.generator.startLoad(offeredRate, Duration.ZERO);

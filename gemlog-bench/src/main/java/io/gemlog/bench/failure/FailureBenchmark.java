@@ -94,7 +94,8 @@ public final class FailureBenchmark {
   }
 
   private Path createLogDirectory(int runNumber) throws IOException {
-    return Files.createDirectories(requireNonNull(options.logDirectory()).resolve("run-" + runNumber));
+    return Files.createDirectories(
+        requireNonNull(options.logDirectory()).resolve("run-" + runNumber));
   }
 
   private void copyLogs(LocalCluster cluster, int runNumber) throws IOException {

@@ -1,9 +1,5 @@
 package io.gemlog.bench.failure;
 
-import java.util.function.LongFunction;
-import java.time.format.DateTimeFormatter;
-import java.time.ZoneId;
-import java.time.OffsetDateTime;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.Interval;
@@ -19,10 +15,14 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +37,8 @@ final class FailureRun implements AutoCloseable {
 
   private static final Duration SLOW_SAVE_THRESHOLD = Duration.ofMillis(30);
   private static final Duration SLOW_SAVE_STEP = Duration.ofMillis(10);
-  private static final DateTimeFormatter LOG_TIME_FORMAT = DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+  private static final DateTimeFormatter LOG_TIME_FORMAT =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
 
   /** A save that was due this long before a phase may still be waiting when the phase begins. */
   private static final Duration PHASE_OVERLAP = Duration.ofMillis(100);
@@ -141,6 +142,11 @@ final class FailureRun implements AutoCloseable {
     putFigure(
         Figure.FAILED_SAVES,
         sumCounter(Counter.REJECTED_APPENDS) + sumCounter(Counter.UNKNOWN_OUTCOMES));
+    putFigure(Figure.UNKNOWN_OUTCOMES, sumCounter(Counter.UNKNOWN_OUTCOMES));
+    if (phases.get(1).getCount(Latency.REJECTION) > 0) {
+      putFigure(Figure.REJECTION_MEDIAN, phases.get(1).getPercentileMillis(Latency.REJECTION, 50));
+      putFigure(Figure.REJECTION_P99, phases.get(1).getPercentileMillis(Latency.REJECTION, 99));
+    }
     putFigure(Figure.OTHER_ERRORS, sumCounter(Counter.OTHER_ERRORS));
     putFigure(Figure.UNDER_REPLICATED, sumCounter(Counter.UNDER_REPLICATED_APPENDS));
     putFigure(Figure.FALSE_REMOVALS, (double) monitor.getFalseRemovalCount());
@@ -168,12 +174,15 @@ final class FailureRun implements AutoCloseable {
   List<String> describeSlowSaves() {
     long nowNanos = System.nanoTime();
     OffsetDateTime now = OffsetDateTime.now(ZoneId.systemDefault());
-    LongFunction<String> formatTime = nanos -> LOG_TIME_FORMAT.format(now.minusNanos(nowNanos - nanos));
+    LongFunction<String> formatTime =
+        nanos -> LOG_TIME_FORMAT.format(now.minusNanos(nowNanos - nanos));
     List<String> lines = new ArrayList<>();
     for (int phase = 0; phase < phaseStartNanos.size(); phase++) {
       lines.add(formatTime.apply(phaseStartNanos.get(phase)) + " Beginning phase=" + phase);
     }
-    for (long nanos = phaseStartNanos.getFirst(); nanos < nowNanos; nanos += SLOW_SAVE_STEP.toNanos()) {
+    for (long nanos = phaseStartNanos.getFirst();
+        nanos < nowNanos;
+        nanos += SLOW_SAVE_STEP.toNanos()) {
       Duration longest = metrics.getLongestSave(nanos, nanos);
       if (longest.compareTo(SLOW_SAVE_THRESHOLD) >= 0) {
         lines.add(formatTime.apply(nanos) + " A save due now took " + longest.toMillis() + " ms");

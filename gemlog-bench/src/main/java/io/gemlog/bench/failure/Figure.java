@@ -14,8 +14,13 @@ enum Figure {
   COPIED_RATIO("copiedPerMissingByte"),
   APPEND_RATE("appendsPerSecond"),
   OFFERED_RATE("offeredAppendsPerSecond"),
+  PEAK_RATE("peakAppendsPerSecond"),
+  HOT_LOG_RATE("hotLogAppendsPerSecond"),
+  REJECTION_MEDIAN("rejectionP50Millis"),
+  REJECTION_P99("rejectionP99Millis"),
   PEAK_MEMORY("peakResidentMib"),
   FAILED_SAVES("failedSaveCount"),
+  UNKNOWN_OUTCOMES("unknownOutcomeCount"),
   OTHER_ERRORS("otherErrorCount"),
   UNDER_REPLICATED("underReplicatedCount"),
   FALSE_REMOVALS("falseRemovalCount"),
@@ -32,7 +37,11 @@ enum Figure {
   }
 
   double selectWorse(double first, double second) {
-    return this == COPY_RATE || this == APPEND_RATE || this == OFFERED_RATE
+    return this == COPY_RATE
+            || this == APPEND_RATE
+            || this == OFFERED_RATE
+            || this == PEAK_RATE
+            || this == HOT_LOG_RATE
         ? Math.min(first, second)
         : Math.max(first, second);
   }

@@ -22,7 +22,12 @@ enum Scenario {
   SHORT_PAUSES(Degradations::pauseServerBriefly, withDuration(300)),
   SHARED_STALLS(Degradations::stallAllDisks, withDuration(300)),
   PACKET_LOSS(Degradations::dropDatagrams, withDuration(300)),
-  OVERLOAD(Degradations::overloadCluster, withDuration(300)),
+  // Without a limit on outstanding operations, so that the excess reaches the clients.
+  OVERLOAD(
+      Degradations::overloadCluster,
+      Map.of("durationSeconds", "300", "generator.maxOutstanding", "100000000")),
+  HOT_LOG(NoisyNeighbors::floodLog, withDuration(20)),
+  STALLED_SUBSCRIBERS(NoisyNeighbors::stallSubscribers, withDuration(20)),
   REJOIN(Repairs::rejoinServer, withServers(3, withDuration(130))),
   SERVER_LOSS(Repairs::loseServer, withServers(4, Map.of())),
   DRAIN(Repairs::drainServer, Map.of()),

@@ -4,6 +4,8 @@ package io.gemlog.bench.result;
 public enum Latency {
   /** Until an append is acknowledged or conflicts. */
   APPEND,
+  /** Until an append is rejected. */
+  REJECTION,
   READ,
   /** From an append's due time until a subscriber has the entry. */
   DELIVERY,

@@ -83,7 +83,7 @@ public final class Metrics {
           }
           case REJECTED -> {
             recordError(Counter.REJECTED_APPENDS, outcome.message());
-            yield getMicrosSince(dueNanos);
+            yield recordLatency(Latency.REJECTION, dueNanos);
           }
           case UNKNOWN -> {
             recordError(Counter.UNKNOWN_OUTCOMES, outcome.message());

@@ -1,8 +1,8 @@
 package io.gemlog.replication.control;
 
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
@@ -32,9 +32,14 @@ public final class ViewTracker {
   }
 
   public void applyDelta(ClusterDelta delta) {
-    boolean reroutes = changesRoutes(delta); if (view.applyDelta(delta)) {
+    boolean reroutes = changesRoutes(delta);
+    if (view.applyDelta(delta)) {
       List.copyOf(listeners).forEach(listener -> listener.accept(delta));
-      if (reroutes) { pushChanges(); } } }
+      if (reroutes) {
+        pushChanges();
+      }
+    }
+  }
 
   /**
    * Returns whether {@code delta} changes where clients send requests. The other changes are far

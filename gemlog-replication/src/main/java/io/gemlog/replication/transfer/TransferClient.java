@@ -39,7 +39,7 @@ public final class TransferClient {
   private final ByteBudget budget;
   private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
   private long lastRequestId;
-  
+
   private long receivedBytes;
 
   /** Short, since a closing link can lose a reply unnoticed, unless replies have been slow. */
@@ -69,8 +69,7 @@ public final class TransferClient {
   /** Passes the first page of {@code range}, or null after any failure, to {@code callback}. */
   public void fetchChanges(
       Peer source, int shard, ChangeRange range, Consumer<@Nullable ChangePage> callback) {
-    long delayNanos =
-        storage.isOverloaded() ? OVERLOAD_DELAY_NANOS : budget.getDelayNanos();
+    long delayNanos = storage.isOverloaded() ? OVERLOAD_DELAY_NANOS : budget.getDelayNanos();
     if (delayNanos > 0) {
       loop.schedule(delayNanos, () -> fetchChanges(source, shard, range, callback));
       return;

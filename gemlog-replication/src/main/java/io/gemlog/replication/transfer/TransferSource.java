@@ -1,17 +1,17 @@
 package io.gemlog.replication.transfer;
 
-import io.gemlog.replication.ReplicationSettings;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.IntFunction;
-import io.gemlog.runtime.EventLoop;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
 import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.ShardStorage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +28,14 @@ public final class TransferSource {
   private final int pageBytes;
   private final Deque<Runnable> waitingFetches = new ArrayDeque<>();
 
-  /** {@code sources} returns the storage of a shard, or null if others may not copy it from here. */
-  public TransferSource(EventLoop loop, IntFunction<@Nullable ShardStorage> sources, Throttle throttle, ReplicationSettings settings) {
+  /**
+   * {@code sources} returns the storage of a shard, or null if others may not copy it from here.
+   */
+  public TransferSource(
+      EventLoop loop,
+      IntFunction<@Nullable ShardStorage> sources,
+      Throttle throttle,
+      ReplicationSettings settings) {
     this.loop = loop;
     this.sources = sources;
     this.budget = new ByteBudget(loop, throttle, settings.transferBytesPerSecond());
@@ -70,14 +76,16 @@ public final class TransferSource {
   private void readPage(Peer sender, FetchChanges request) {
     ShardStorage storage = sources.apply(request.shard());
     if (storage == null || storage.getCommitSequence() < request.range().throughSequence()) {
-      refuseFetch(sender, request); return;
+      refuseFetch(sender, request);
+      return;
     }
     storage.readChanges(
         request.range(),
         pageBytes,
         new ShardStorage.Callback<>() {
           @Override
-          public void onResult(ChangePage page) { budget.chargeBytes(page.estimateBytes());
+          public void onResult(ChangePage page) {
+            budget.chargeBytes(page.estimateBytes());
             sender.send(new ChangesResult(request.shard(), request.requestId(), page));
           }
 
