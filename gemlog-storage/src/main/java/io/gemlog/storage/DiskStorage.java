@@ -55,7 +55,10 @@ public final class DiskStorage implements Storage {
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
     store = new Store(directory, workers, damage, recovery.checkpoint());
     queries =
-        new QueryExecutor(store, new ReadCache(settings.get(StorageSettings.READ_CACHE_SIZE)));
+        new QueryExecutor(
+            store,
+            new ReadCache(settings.get(StorageSettings.READ_CACHE_SIZE)),
+            new ReadAhead(context.loop(), settings.get(StorageSettings.READ_AHEAD_SIZE)));
     WalSegments segments = new WalSegments(directory, workers, settings, recovery.segments());
     wal = new WriteAheadLog(context.loop(), workers, segments, image);
     Compactor compactor = new Compactor(store, settings);

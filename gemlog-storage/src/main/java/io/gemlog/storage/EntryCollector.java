@@ -20,6 +20,14 @@ final class EntryCollector {
     nextEntryNumber = request.fromEntryNumber();
   }
 
+  /** Takes the log's changes from {@code cursor}, up to a gap or the end of the request. */
+  void addChanges(ChangeCursor cursor) throws DamagedChunkException {
+    EncodedChange change = cursor.seek(request::isBefore);
+    while (change != null && change.key().name().equals(request.name()) && addChange(change)) {
+      change = cursor.next();
+    }
+  }
+
   /** Takes the log's next change, and returns whether a further one could contribute. */
   boolean addChange(EncodedChange change) {
     if (!complete

@@ -9,4 +9,10 @@ record EntryRequest(LogName name, long fromEntryNumber, long throughEntryNumber,
     int order = key.name().compareTo(name);
     return order < 0 || (order == 0 && key.lastEntryNumber() < fromEntryNumber);
   }
+
+  /** Returns whether the change at {@code key} precedes the last requested entry. */
+  boolean isBeforeEnd(StoreKey key) {
+    int order = key.name().compareTo(name);
+    return order < 0 || (order == 0 && key.lastEntryNumber() < throughEntryNumber);
+  }
 }

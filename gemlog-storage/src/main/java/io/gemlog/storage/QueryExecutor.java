@@ -17,14 +17,16 @@ final class QueryExecutor {
 
   private final Store store;
   private final ReadCache cache;
+  private final ReadAhead readAhead;
   private int pendingCount;
 
-  QueryExecutor(Store store, ReadCache cache) {
+  QueryExecutor(Store store, ReadCache cache, ReadAhead readAhead) {
     this.store = store;
     this.cache = cache;
+    this.readAhead = readAhead;
   }
 
-  /** Answers {@code request} from the cache, or else on a worker. */
+  /** Answers {@code request} from the cache or the read-ahead, or else on a worker. */
   void readEntries(
       ShardLogs logs,
       BooleanSupplier isDropped,
@@ -35,15 +37,22 @@ final class QueryExecutor {
       callback.onResult(cached);
       return;
     }
-    long lastSequence = logs.getLastSequence(request.name());
-    submitQuery(
-        logs,
-        isDropped,
-        view -> view.readEntries(request, lastSequence),
+    if (readAhead.tryRead(logs, request, callback)) {
+      return;
+    }
+    ReadAhead.EntryReader reader =
+        (range, rangeCallback) -> {
+          long lastSequence = logs.getLastSequence(range.name());
+          submitQuery(
+              logs, isDropped, view -> view.readEntries(range, lastSequence), rangeCallback);
+        };
+    reader.readEntries(
+        request,
         new ShardStorage.Callback<List<Entry>>() {
           @Override
           public void onResult(List<Entry> entries) {
             cache.addEntries(logs.replicaId, request, entries);
+            readAhead.startStream(logs, reader, request.name(), entries);
             callback.onResult(entries);
           }
 

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor implements ChangeCursor {
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
+  /** Larger reads bypass the page cache, whose own read-ahead would triple the bytes read. */
+  private static final int MAX_CACHED_READ_BYTES = 96 << 10;
+
   private final Run run;
   private final Run.Section section;
   private final Set<Chunk.Id> repairedChunks;
   private final Predicate<Summary> filter;
 
   private boolean scanning;
+  private @Nullable EntryRequest request;
   private int chunkIndex = -1;
   private List<Summary> blocks = List.of();
   private int blockIndex = -1;
@@ -49,6 +53,18 @@ final class RunCursor implements ChangeCursor {
     RunCursor cursor = new RunCursor(run, section, repairedChunks, _ -> true);
     cursor.scanning = true;
     return cursor;
+  }
+
+  /** Returns true only if the section has a change of the log at or after the first entry. */
+  boolean hasSummaryFrom(EntryRequest entries) {
+    List<Summary> chunks = section.chunks();
+    int index = findBoundary(chunks, 0, entries::isBefore);
+    return index < chunks.size() && chunks.get(index).lastKey().name().equals(entries.name());
+  }
+
+  /** Makes each read of the file cover as many of the blocks of {@code entries} as it may. */
+  void readAheadFor(EntryRequest entries) {
+    request = entries;
   }
 
   @Override
@@ -108,13 +124,16 @@ final class RunCursor implements ChangeCursor {
   /** Returns the index of the first relevant summary after {@code index}, or the list's size. */
   private int findNext(List<Summary> summaries, int index, Predicate<StoreKey> isBefore) {
     int size = summaries.size();
-    int next =
-        ChangeCursor.findBoundary(
-            Math.min(index + 1, size), size, i -> isBefore.test(summaries.get(i).lastKey()));
+    int next = findBoundary(summaries, Math.min(index + 1, size), isBefore);
     while (next < size && !filter.test(summaries.get(next))) {
       next++;
     }
     return next;
+  }
+
+  private static int findBoundary(List<Summary> summaries, int from, Predicate<StoreKey> isBefore) {
+    return ChangeCursor.findBoundary(
+        from, summaries.size(), index -> isBefore.test(summaries.get(index).lastKey()));
   }
 
   /** A chunk's directory follows its last block. */
@@ -122,20 +141,30 @@ final class RunCursor implements ChangeCursor {
     return section.chunks().get(chunkIndex).extent().offset();
   }
 
-  /** Reads further ahead, within the chunk, for as long as the accesses are sequential. */
+  /** Without a scan or a request, the reads grow for as long as the accesses are sequential. */
+  private long getReadAheadBytes(Extent block) {
+    if (scanning) {
+      return MAX_READ_AHEAD_BYTES;
+    }
+    if (request != null) {
+      int last =
+          Math.min(findBoundary(blocks, blockIndex, request::isBeforeEnd), blocks.size() - 1);
+      return Math.min(
+          blocks.get(last).extent().getEndOffset() - block.offset(), request.maxBytes());
+    }
+    boolean sequential = block.offset() - (bufferOffset + bufferLength) < bufferLength;
+    return sequential ? 4L * bufferLength : 0;
+  }
+
+  /** Reads ahead, within the chunk. */
   private void loadBlock(Extent block) throws IOException {
     if (block.offset() < bufferOffset
         || block.length() == 0
         || block.offset() > getChunkEnd() - block.length()) {
       throw new MalformedDataException(block + " is outside its chunk");
     }
-    long bufferEnd = bufferOffset + bufferLength;
-    if (block.getEndOffset() > bufferEnd) {
-      boolean sequential = block.offset() - bufferEnd < bufferLength;
-      long readAhead =
-          scanning
-              ? MAX_READ_AHEAD_BYTES
-              : sequential ? Math.min(4L * bufferLength, MAX_READ_AHEAD_BYTES) : 0;
+    if (block.getEndOffset() > bufferOffset + bufferLength) {
+      long readAhead = Math.min(getReadAheadBytes(block), MAX_READ_AHEAD_BYTES);
 
       bufferOffset = block.offset();
       bufferLength = Math.clamp(readAhead, block.length(), (int) (getChunkEnd() - bufferOffset));
@@ -143,7 +172,7 @@ final class RunCursor implements ChangeCursor {
         buffer = new byte[bufferLength];
       }
       ByteBuffer target = ByteBuffer.wrap(buffer, 0, bufferLength);
-      if (scanning) {
+      if (scanning || bufferLength > MAX_CACHED_READ_BYTES) {
         run.file().readUncached(bufferOffset, target);
       } else {
         run.file().read(bufferOffset, target);

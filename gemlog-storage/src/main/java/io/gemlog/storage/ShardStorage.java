@@ -67,8 +67,8 @@ public interface ShardStorage {
 
   /**
    * Reads the entries from {@code fromEntryNumber} through {@code throughEntryNumber}, all of which
-   * exist now. The result ends early with the entry at which its cost reaches {@code maxBytes}. A
-   * later trim or delete does not affect it.
+   * exist now. The result ends early with the entry at which its cost reaches {@code maxBytes}, or
+   * with the last that has been read ahead. A later trim or delete does not affect it.
    */
   void readEntries(
       LogName name,

@@ -35,26 +35,53 @@ record ShardView(
       throws DamagedChunkException {
     long hash = request.name().getHash();
     LongPredicate isOfLog = other -> other == hash;
-    // Later entries are in newer sources, so the sources older than the first entry's are skipped.
-    List<ChangeCursor> sources = new ArrayList<>();
-    for (ChangeCursor cursor :
-        openCursors(0, lastSequence, buffer -> BufferCursor.openOptimistic(buffer, isOfLog))) {
-      EncodedChange change = cursor.seek(request::isBefore);
-      if (change != null && change.key().name().equals(request.name())) {
-        sources.add(cursor);
-        if (change.containsEntry(request.fromEntryNumber())) {
-          break;
-        }
-      }
+    List<Entry> entries =
+        readInAgeOrder(
+            request,
+            openCursors(0, lastSequence, buffer -> BufferCursor.openOptimistic(buffer, isOfLog)));
+    if (entries != null) {
+      return entries;
     }
-    List<Entry> entries = collectEntries(request, sources);
     // A repair, or a merge that left out a damaged run, puts old changes in a newer source.
     // A repair or a hash collision can also make an optimistic cursor miss an entry.
-    return entries != null
-        ? entries
-        : collectEntries(
-            request,
-            openCursors(0, lastSequence, buffer -> BufferCursor.openSorted(buffer, isOfLog)));
+    EntryCollector collector = new EntryCollector(request);
+    collector.addChanges(
+        new MergingCursor(
+            openCursors(0, lastSequence, buffer -> BufferCursor.openSorted(buffer, isOfLog))));
+    return collector.getEntries();
+  }
+
+  /**
+   * Assumes that later entries are in newer sources: finds the source of the first entry, and then
+   * reads one source after the other, for as long as entries are missing.
+   */
+  private static @Nullable List<Entry> readInAgeOrder(
+      EntryRequest request, List<ChangeCursor> newestFirst) throws DamagedChunkException {
+    // The summaries in memory spare a read of the runs that are newer than one with later entries.
+    int index = newestFirst.size() - 1;
+    while (index > 0
+        && !(newestFirst.get(index) instanceof RunCursor run && run.hasSummaryFrom(request))) {
+      index--;
+    }
+    while (index < newestFirst.size() - 1 && !startsWithRequest(newestFirst.get(index), request)) {
+      index++;
+    }
+    EntryCollector collector = new EntryCollector(request);
+    for (; index >= 0 && collector.getEntries() == null; index--) {
+      if (newestFirst.get(index) instanceof RunCursor run) {
+        run.readAheadFor(request);
+      }
+      collector.addChanges(newestFirst.get(index));
+    }
+    return collector.getEntries();
+  }
+
+  private static boolean startsWithRequest(ChangeCursor cursor, EntryRequest request)
+      throws DamagedChunkException {
+    EncodedChange change = cursor.seek(request::isBefore);
+    return change != null
+        && change.key().name().equals(request.name())
+        && change.containsEntry(request.fromEntryNumber());
   }
 
   ChangePage readChanges(ChangeRange range, int maxBytes) throws DamagedChunkException {
@@ -103,19 +130,6 @@ record ShardView(
       }
     }
     return names;
-  }
-
-  private static @Nullable List<Entry> collectEntries(
-      EntryRequest request, List<ChangeCursor> sources) throws DamagedChunkException {
-    ChangeCursor cursor = new MergingCursor(sources);
-    EntryCollector collector = new EntryCollector(request);
-    EncodedChange change = cursor.seek(request::isBefore);
-    while (change != null
-        && change.key().name().equals(request.name())
-        && collector.addChange(change)) {
-      change = cursor.next();
-    }
-    return collector.getEntries();
   }
 
   private ChangeCursor openCursorFrom(

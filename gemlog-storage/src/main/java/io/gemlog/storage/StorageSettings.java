@@ -17,6 +17,8 @@ public final class StorageSettings {
   public static final Setting<Long> READ_CACHE_SIZE =
       Setting.ofBytes(
           "read-cache-size", "32MiB", "Results of small reads from runs that are kept in memory.");
+  public static final Setting<Long> READ_AHEAD_SIZE =
+      declareSize("read-ahead-size", "4MiB", "Entries read ahead of each of up to 8 long reads.");
   public static final Setting<Long> BLOCK_SIZE =
       declareSize("block-size", "16KiB", "Unit in which runs are read and checksummed.");
   public static final Setting<Integer> COMPACTION_FAN_IN =
@@ -42,6 +44,7 @@ public final class StorageSettings {
           MEMTABLE_SIZE,
           TAIL_CACHE_SIZE,
           READ_CACHE_SIZE,
+          READ_AHEAD_SIZE,
           BLOCK_SIZE,
           COMPACTION_FAN_IN,
           MAX_RUN_SIZE,
