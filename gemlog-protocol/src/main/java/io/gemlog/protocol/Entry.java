@@ -21,6 +21,9 @@ public record Entry(long number, long timestampMillis, byte[] data) {
   }
 
   public static long getCostBytes(List<Entry> entries) {
+    if (entries instanceof EncodedEntries encoded) {
+      return encoded.getCostBytes();
+    }
     long costBytes = 0;
     for (Entry entry : entries) {
       costBytes += entry.getCostBytes();

@@ -52,12 +52,17 @@ record EncodedChange(StoreKey key, int entryCount, byte[] array, int offset, int
   }
 
   LogChange decodeChange() {
+    return LogChange.readFrom(openBody());
+  }
+
+  /** Returns a reader of what {@link LogChange#writeTo} wrote. */
+  ByteReader openBody() {
     ByteReader reader = new ByteReader(array, offset, length);
     reader.skipBytes(
         Integer.BYTES
             + ByteWriter.getVarLongSize(key.sequence())
             + ByteWriter.getVarLongSize(key.lastEntryNumber())
             + ByteWriter.getVarLongSize(entryCount));
-    return LogChange.readFrom(reader);
+    return reader;
   }
 }

@@ -1,18 +1,22 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
-import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.shard.LogChange;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts the requested entries from a log's changes, and never returns a result with a gap. */
 final class EntryCollector {
+  /** The first allocation assumes this size for each entry after the first. */
+  private static final int TYPICAL_ENTRY_BYTES = 320;
+
+  private static final int MAX_INITIAL_BYTES = 1 << 20;
+
   private final EntryRequest request;
-  private final List<Entry> entries = new ArrayList<>();
+  private EncodedEntries.@Nullable Builder entries;
   private long nextEntryNumber;
-  private long costBytes;
   private boolean complete;
 
   EntryCollector(EntryRequest request) {
@@ -30,29 +34,38 @@ final class EntryCollector {
 
   /** Takes the log's next change, and returns whether a further one could contribute. */
   boolean addChange(EncodedChange change) {
-    if (!complete
-        && change.containsEntry(nextEntryNumber)
-        && change.decodeChange() instanceof LogChange.Append append) {
-      if (append.getLastEntryNumber() != change.key().lastEntryNumber()
-          || append.entries().count() != change.entryCount()) {
-        throw new MalformedDataException(
-            "the entry numbers of a change differ from its key=" + change.key());
-      }
-      List<Entry> batch = append.toEntries();
-      int index = (int) (nextEntryNumber - append.firstEntryNumber());
-      for (; index < batch.size() && !complete; index++) {
-        entries.add(batch.get(index));
-        costBytes += batch.get(index).getCostBytes();
-        nextEntryNumber++;
-        complete =
-            nextEntryNumber > request.throughEntryNumber() || costBytes >= request.maxBytes();
+    if (!complete && change.containsEntry(nextEntryNumber)) {
+      long lastEntryNumber = change.key().lastEntryNumber();
+      long number = lastEntryNumber - change.entryCount() + 1;
+      ByteReader reader = change.openBody();
+      long timestampMillis = LogChange.Append.skipToPayloads(reader, number, change.entryCount());
+      for (; number <= lastEntryNumber && !complete; number++) {
+        int length = reader.readVarInt();
+        int offset = reader.skipBytes(length);
+        if (number == nextEntryNumber) {
+          addEntry(timestampMillis, change.array(), offset, length);
+        }
       }
     }
     return !complete && change.key().lastEntryNumber() < nextEntryNumber;
   }
 
+  private void addEntry(long timestampMillis, byte[] array, int offset, int length) {
+    if (entries == null) {
+      long laterCount = Math.min(request.throughEntryNumber() - nextEntryNumber, MAX_INITIAL_BYTES);
+      long laterBytes = Math.min(laterCount * TYPICAL_ENTRY_BYTES, request.maxBytes());
+      entries =
+          new EncodedEntries.Builder(
+              length + Entry.OVERHEAD_BYTES + Math.clamp(laterBytes, 0, MAX_INITIAL_BYTES));
+    }
+    entries.addEntry(nextEntryNumber++, timestampMillis, array, offset, length);
+    complete =
+        nextEntryNumber > request.throughEntryNumber()
+            || entries.getCostBytes() >= request.maxBytes();
+  }
+
   /** Returns the result, or null if an entry of it is missing. */
   @Nullable List<Entry> getEntries() {
-    return complete ? entries : null;
+    return complete && entries != null ? entries.build() : null;
   }
 }

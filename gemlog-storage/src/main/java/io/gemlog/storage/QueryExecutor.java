@@ -52,7 +52,7 @@ final class QueryExecutor {
           @Override
           public void onResult(List<Entry> entries) {
             cache.addEntries(logs.replicaId, request, entries);
-            readAhead.startStream(logs, reader, request.name(), entries);
+            readAhead.startStream(logs, reader, request, entries);
             callback.onResult(entries);
           }
 

@@ -19,10 +19,13 @@ final class ReadAhead {
   /** Further readers get no read-ahead. */
   private static final int MAX_STREAMS = 8;
 
-  private static final int SEGMENTS_PER_WINDOW = 8;
+  private static final int SEGMENTS_PER_WINDOW = 4;
 
-  /** A smaller page than this fraction of the window starts no stream. */
-  private static final int MAX_PAGES_PER_WINDOW = 64;
+  /** A smaller page than this fraction of a segment starts no stream. */
+  private static final int MAX_PAGES_PER_SEGMENT = 16;
+
+  /** The share of a segment that entries of the last page's size would fill. Sizes vary. */
+  private static final double SEGMENT_FILL = 0.85;
 
   private static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -34,12 +37,12 @@ final class ReadAhead {
   private record Waiter(EntryRequest request, ShardStorage.Callback<List<Entry>> callback) {}
 
   private final EventLoop loop;
-  private final long maxWindowBytes;
+  private final int maxSegmentBytes;
   private final List<Stream> streams = new ArrayList<>();
 
   ReadAhead(EventLoop loop, long maxWindowBytes) {
     this.loop = loop;
-    this.maxWindowBytes = maxWindowBytes;
+    maxSegmentBytes = (int) Math.ceilDiv(maxWindowBytes, SEGMENTS_PER_WINDOW);
   }
 
   /** Answers {@code request} if it continues a stream, and otherwise returns false. */
@@ -57,13 +60,15 @@ final class ReadAhead {
   }
 
   /** Starts a stream after {@code page}, if that is large and the log continues. */
-  void startStream(ShardLogs logs, EntryReader reader, LogName name, List<Entry> page) {
-    if (streams.size() < MAX_STREAMS
-        && Entry.getCostBytes(page) >= maxWindowBytes / MAX_PAGES_PER_WINDOW) {
-      Stream stream = new Stream(logs, reader, name);
+  void startStream(ShardLogs logs, EntryReader reader, EntryRequest request, List<Entry> page) {
+    long nextEntryNumber = request.fromEntryNumber() + page.size();
+    if (Entry.getCostBytes(page) >= maxSegmentBytes / MAX_PAGES_PER_SEGMENT
+        && streams.size() < MAX_STREAMS
+        && nextEntryNumber <= logs.getState(request.name()).lastEntryNumber()) {
+      Stream stream = new Stream(logs, reader, request);
+      stream.advancePast(page);
       streams.add(stream);
       loop.schedule(IDLE_CHECK_NANOS, stream::endIfIdle);
-      stream.advancePast(page);
     }
   }
 
@@ -73,10 +78,7 @@ final class ReadAhead {
     private final EntryReader reader;
     private final LogName name;
 
-    /** The consecutive entries from {@link #nextEntryNumber} that have arrived. */
-    private final Deque<Entry> ready = new ArrayDeque<>();
-
-    /** The reads of the entries after those, in order. */
+    /** The reads of the entries from {@link #nextEntryNumber}. A listed stream has one. */
     private final Deque<Segment> segments = new ArrayDeque<>();
 
     private long nextEntryNumber;
@@ -84,10 +86,11 @@ final class ReadAhead {
     private @Nullable Waiter waiter;
     private boolean used = true;
 
-    Stream(ShardLogs logs, EntryReader reader, LogName name) {
+    Stream(ShardLogs logs, EntryReader reader, EntryRequest firstRequest) {
       this.logs = logs;
       this.reader = reader;
-      this.name = name;
+      name = firstRequest.name();
+      nextEntryNumber = firstRequest.fromEntryNumber();
     }
 
     boolean isContinuedBy(ShardLogs requestedLogs, EntryRequest request) {
@@ -100,95 +103,75 @@ final class ReadAhead {
     /** Fills the window, which grows with the bytes served, so that a short read wastes little. */
     void advancePast(List<Entry> page) {
       long pageBytes = Entry.getCostBytes(page);
-      long entryBytes = pageBytes / page.size();
-      int segmentBytes = (int) (maxWindowBytes / SEGMENTS_PER_WINDOW);
-      long segmentEntries = Math.max(1, segmentBytes / entryBytes);
       servedBytes += pageBytes;
-      nextEntryNumber = page.getLast().number() + 1;
-      long windowEnd = nextEntryNumber + Math.min(2 * servedBytes, maxWindowBytes) / entryBytes;
+      nextEntryNumber += page.size();
+      int segmentBytes = (int) Math.min(servedBytes, maxSegmentBytes);
+      long segmentCount = Math.min(2 * servedBytes / segmentBytes, SEGMENTS_PER_WINDOW);
+      long entryCount = Math.max(1, (long) (SEGMENT_FILL * segmentBytes * page.size() / pageBytes));
       long lastEntryNumber = logs.getState(name).lastEntryNumber();
-      long from =
-          segments.isEmpty()
-              ? nextEntryNumber + ready.size()
-              : segments.getLast().request.throughEntryNumber() + 1;
-      for (;
-          from < windowEnd && from <= lastEntryNumber && segments.size() < SEGMENTS_PER_WINDOW;
-          from += segmentEntries) {
-        long through = Math.min(from + segmentEntries - 1, lastEntryNumber);
-        Segment segment = new Segment(new EntryRequest(name, from, through, 2 * segmentBytes));
+      long from = segments.isEmpty() ? nextEntryNumber : segments.getLast().throughEntryNumber + 1;
+      for (; from <= lastEntryNumber && segments.size() < segmentCount; from += entryCount) {
+        long through = Math.min(from + entryCount - 1, lastEntryNumber);
+        Segment segment = new Segment(through);
         segments.addLast(segment);
-        reader.readEntries(segment.request, segment);
+        reader.readEntries(new EntryRequest(name, from, through, segmentBytes), segment);
       }
-      endIfEmpty();
     }
 
     void answerIfReady() {
       Waiter current = waiter;
-      if (current == null || ready.isEmpty()) {
+      List<Entry> entries = current == null ? null : segments.getFirst().entries;
+      if (current == null || entries == null) {
         return;
       }
       waiter = null;
-      List<Entry> page = new ArrayList<>();
-      long pageBytes = 0;
-      do {
-        page.add(ready.removeFirst());
-        pageBytes += page.getLast().getCostBytes();
-      } while (!ready.isEmpty()
-          && pageBytes < current.request().maxBytes()
-          && page.getLast().number() < current.request().throughEntryNumber());
-      advancePast(page);
-      current.callback().onResult(page);
-    }
-
-    private void takeCompletedSegments() {
-      while (!segments.isEmpty() && segments.getFirst().completed) {
-        Segment segment = segments.removeFirst();
-        if (segment.request.fromEntryNumber() == nextEntryNumber + ready.size()) {
-          ready.addAll(segment.entries);
-        }
-        // The segment has failed, or its entries were larger than those before it.
-        if (nextEntryNumber + ready.size() <= segment.request.throughEntryNumber()) {
+      if (entries.isEmpty()) {
+        // The request gets a read of its own, which reports any failure.
+        streams.remove(this);
+        reader.readEntries(current.request(), current.callback());
+        return;
+      }
+      Segment segment = segments.getFirst();
+      List<Entry> page = current.request().selectPage(entries);
+      segment.entries = entries.subList(page.size(), entries.size());
+      if (page.size() == entries.size()) {
+        segments.removeFirst();
+        // The segment ended early, since its entries were larger than those before it.
+        if (nextEntryNumber + page.size() <= segment.throughEntryNumber) {
           segments.clear();
         }
       }
-      answerIfReady();
-      endIfEmpty();
-    }
-
-    /** A waiting request then gets a read of its own, which reports any failure. */
-    private void endIfEmpty() {
-      if (ready.isEmpty() && segments.isEmpty() && streams.remove(this) && waiter != null) {
-        reader.readEntries(waiter.request(), waiter.callback());
-        waiter = null;
+      advancePast(page);
+      if (segments.isEmpty()) {
+        streams.remove(this);
       }
+      current.callback().onResult(page);
     }
 
     void endIfIdle() {
-      if (!used && waiter == null) {
-        ready.clear();
-        segments.clear();
-        endIfEmpty();
-      } else {
+      if (used || waiter != null) {
         used = false;
         loop.schedule(IDLE_CHECK_NANOS, this::endIfIdle);
+      } else {
+        streams.remove(this);
       }
     }
 
     /** One read on a worker. */
     private final class Segment implements ShardStorage.Callback<List<Entry>> {
-      final EntryRequest request;
-      List<Entry> entries = List.of();
-      boolean completed;
+      final long throughEntryNumber;
 
-      Segment(EntryRequest request) {
-        this.request = request;
+      /** What has not been served: null until the read ends, and empty if it has failed. */
+      @Nullable List<Entry> entries;
+
+      Segment(long throughEntryNumber) {
+        this.throughEntryNumber = throughEntryNumber;
       }
 
       @Override
       public void onResult(List<Entry> result) {
         entries = result;
-        completed = true;
-        takeCompletedSegments();
+        answerIfReady();
       }
 
       @Override

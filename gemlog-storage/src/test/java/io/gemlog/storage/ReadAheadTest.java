@@ -69,6 +69,6 @@ class ReadAheadTest {
       entries.addAll(page);
     }
 
-    assertThat(entries.stream().map(Entry::data).toArray()).isEqualTo(expected.toArray());
+    assertThat(entries).extracting(Entry::data).containsExactlyElementsOf(expected);
   }
 }

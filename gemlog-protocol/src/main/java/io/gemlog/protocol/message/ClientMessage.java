@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -130,7 +131,7 @@ public sealed interface ClientMessage extends Message {
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId);
       state.writeTo(writer);
-      writer.writeList(entries, Entry::writeTo);
+      EncodedEntries.writeList(entries, writer);
     }
 
     static ReadResult readFrom(ByteReader reader) {
@@ -243,7 +244,7 @@ public sealed interface ClientMessage extends Message {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(requestId).writeList(entries, Entry::writeTo);
+      EncodedEntries.writeList(entries, writer.writeVarLong(requestId));
     }
 
     static Delivery readFrom(ByteReader reader) {

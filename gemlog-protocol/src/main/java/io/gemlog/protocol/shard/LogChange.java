@@ -49,6 +49,25 @@ public sealed interface LogChange extends Change {
       implements LogChange {
     private static final int TAG = 2;
 
+    /**
+     * Checks that {@code reader} is at an encoded append of {@code count} entries from {@code
+     * firstEntryNumber}, and returns its timestamp. The reader is then at the first of the payloads
+     * of {@link EntryBatch#encoded}.
+     */
+    public static long skipToPayloads(ByteReader reader, long firstEntryNumber, int count) {
+      boolean matches = reader.readByte() == TAG;
+      reader.skipBytes(reader.readVarInt());
+      matches &= reader.readVarLong() == firstEntryNumber;
+      long timestampMillis = reader.readLong();
+      matches &= reader.readVarInt() == count;
+      reader.readVarInt();
+      if (!matches) {
+        throw new MalformedDataException(
+            "expected an append of count=" + count + " from firstEntryNumber=" + firstEntryNumber);
+      }
+      return timestampMillis;
+    }
+
     public long getLastEntryNumber() {
       return firstEntryNumber + entries.count() - 1;
     }
