@@ -145,7 +145,8 @@ final class AdminCommand {
           streams,
           ("Shard %d restarts from the best replica on a reachable server. Unless that replica"
                   + " provably holds every acknowledged entry, the shard's logs may lack their last"
-                  + " entries and become read-only. This cannot be undone.")
+                  + " entries and become read-only. This cannot be undone, so first start every"
+                  + " server that still has its disk.")
               .formatted(shard));
     }
 

@@ -13,7 +13,6 @@ import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
-import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
@@ -21,29 +20,17 @@ import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
-import io.gemlog.protocol.message.Message;
-import io.gemlog.protocol.message.SessionMessage;
-import io.gemlog.protocol.message.SessionMessage.FetchView;
-import io.gemlog.protocol.message.SessionMessage.Hello;
-import io.gemlog.protocol.message.SessionMessage.Role;
-import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,17 +39,9 @@ import org.jspecify.annotations.Nullable;
  * changes something completes with a sentence that describes the result.
  */
 public final class AdminClient implements AutoCloseable {
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private final EventLoop loop;
-  private final Network network;
-  private final List<Address> seeds;
-  private final Duration timeout;
-  private final @Nullable ClientTls tls;
-  private final Supplier<String> tokenSupplier;
+  private final AdminOperation.Context context;
   private final Runnable closer;
-  private final Set<Address> controllers = new LinkedHashSet<>();
-  private final Set<Operation<?>> operations = new LinkedHashSet<>();
+  private final Set<AdminOperation<?>> operations = new LinkedHashSet<>();
   private volatile boolean closed;
 
   /**
@@ -84,12 +63,9 @@ public final class AdminClient implements AutoCloseable {
       Supplier<String> tokenSupplier,
       Runnable closer) {
     checkArgument(!seeds.isEmpty(), "seeds must hold at least one address");
-    this.loop = loop;
-    this.network = network;
-    this.seeds = List.copyOf(seeds);
-    this.timeout = timeout;
-    this.tls = tls;
-    this.tokenSupplier = tokenSupplier;
+    this.context =
+        new AdminOperation.Context(
+            loop, network, List.copyOf(seeds), new LinkedHashSet<>(), timeout, tls, tokenSupplier);
     this.closer = closer;
   }
 
@@ -155,14 +131,9 @@ public final class AdminClient implements AutoCloseable {
         .thenCompose(status -> startOperation(operation -> addStatistics(operation, status)));
   }
 
-  private static void addStatistics(Operation<ClusterReport> operation, ClusterStatus status) {
-    List<Address> servers =
-        status.servers().stream()
-            .filter(ClusterStatus.ServerStatus::live)
-            .map(server -> server.info().location().address())
-            .toList();
+  private static void addStatistics(AdminOperation<ClusterReport> operation, ClusterStatus status) {
     operation.exchangeMessages(
-        servers,
+        getLiveAddresses(status),
         new FetchStatistics(1),
         reply -> false,
         result ->
@@ -206,32 +177,48 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Restarts a blocked shard from the best replica on any reachable server. The shard reopens if
-   * that replica provably holds every acknowledged write, and is sealed otherwise.
+   * that replica provably holds every acknowledged write, and is sealed otherwise. Since that is
+   * final, it waits for a response from every running server.
    */
   public CompletableFuture<String> salvage(int shard) {
-    return startOperation(
-        operation ->
+    return startOperation(operation -> attemptSalvage(operation, shard));
+  }
+
+  private static void attemptSalvage(AdminOperation<String> operation, int shard) {
+    operation.callLeader(
+        new GetStatus(),
+        reply ->
             operation.fetchView(
-                view -> {
-                  if (shard < 0 || shard >= view.getShardCount()) {
-                    operation.fail(
-                        "shard=" + shard + " is outside shardCount=" + view.getShardCount(), false);
-                    return;
-                  }
-                  List<Address> servers =
-                      view.getServers().stream()
-                          .map(server -> server.location().address())
-                          .toList();
-                  long version = view.getShard(shard).version();
-                  operation.exchangeMessages(
-                      servers,
-                      new InspectReplica(1, shard),
-                      reply -> false,
-                      result ->
-                          sendCommand(
-                              operation,
-                              new Salvage(shard, version, result.getReplies(ReplicaStatus.class))));
-                }));
+                view -> inspectReplicas(operation, ((StatusResult) reply).status(), view, shard)));
+  }
+
+  private static void inspectReplicas(
+      AdminOperation<String> operation, ClusterStatus status, ClusterView view, int shard) {
+    if (shard < 0 || shard >= view.getShardCount()) {
+      operation.fail("shard=" + shard + " is outside shardCount=" + view.getShardCount(), false);
+      return;
+    }
+    operation.exchangeMessages(
+        view.getServers().stream().map(server -> server.location().address()).toList(),
+        new InspectReplica(1, shard),
+        reply -> false,
+        result -> {
+          if (getLiveAddresses(status).stream()
+              .allMatch(address -> result.replies().get(address) instanceof ReplicaStatus)) {
+            long version = view.getShard(shard).version();
+            sendCommand(
+                operation, new Salvage(shard, version, result.getReplies(ReplicaStatus.class)));
+          } else {
+            operation.retryStep(() -> attemptSalvage(operation, shard));
+          }
+        });
+  }
+
+  private static List<Address> getLiveAddresses(ClusterStatus status) {
+    return status.servers().stream()
+        .filter(ClusterStatus.ServerStatus::live)
+        .map(server -> server.info().location().address())
+        .toList();
   }
 
   /**
@@ -246,7 +233,7 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    loop.execute(() -> failOperations("the client is closed"));
+    context.loop().execute(() -> failOperations("the client is closed"));
     closer.run();
   }
 
@@ -259,159 +246,24 @@ public final class AdminClient implements AutoCloseable {
     return startOperation(operation -> sendCommand(operation, request));
   }
 
-  private static void sendCommand(Operation<String> operation, AdminMessage request) {
+  private static void sendCommand(AdminOperation<String> operation, AdminMessage request) {
     operation.callLeader(request, reply -> operation.future.complete(((AdminResult) reply).text()));
   }
 
-  private <T> CompletableFuture<T> startOperation(Consumer<Operation<T>> firstStep) {
+  private <T> CompletableFuture<T> startOperation(Consumer<AdminOperation<T>> firstStep) {
     if (closed) {
       return CompletableFuture.failedFuture(new AdminException("the client is closed", false));
     }
-    Operation<T> operation = new Operation<>();
-    loop.execute(
-        () -> {
-          operations.add(operation);
-          loop.schedule(timeout.toNanos(), operation::expire);
-          firstStep.accept(operation);
-        });
+    AdminOperation<T> operation = new AdminOperation<>(context);
+    context
+        .loop()
+        .execute(
+            () -> {
+              operations.removeIf(earlier -> earlier.future.isDone());
+              operations.add(operation);
+              context.loop().schedule(context.timeout().toNanos(), operation::expire);
+              firstStep.accept(operation);
+            });
     return operation.future;
-  }
-
-  private static boolean isFinalReply(Message reply) {
-    return reply instanceof StatusResult
-        || (reply instanceof AdminResult result && result.outcome() != Outcome.RETRY);
-  }
-
-  /** The steps of one call, which stop when its future completes. */
-  private final class Operation<T> {
-    private final CompletableFuture<T> future = new CompletableFuture<>();
-    private final Map<Address, String> obstacles = new LinkedHashMap<>();
-
-    void fetchView(Consumer<ClusterView> next) {
-      discoverControllers(
-          () -> {
-            List<Address> nodes = Stream.concat(seeds.stream(), controllers.stream()).toList();
-            exchangeMessages(
-                nodes,
-                new FetchView(0, false),
-                reply -> false,
-                result -> {
-                  ClusterView view = new ClusterView();
-                  result
-                      .getReplies(ViewUpdate.class)
-                      .forEach(update -> view.applyDelta(update.delta()));
-                  if (view.getIndex() > 0) {
-                    next.accept(view);
-                  } else {
-                    retryStep(() -> fetchView(next));
-                  }
-                });
-          });
-    }
-
-    void callLeader(AdminMessage request, Consumer<Message> next) {
-      discoverControllers(
-          () ->
-              exchangeMessages(
-                  controllers,
-                  request,
-                  AdminClient::isFinalReply,
-                  result -> {
-                    Message reply =
-                        result.replies().values().stream()
-                            .filter(AdminClient::isFinalReply)
-                            .findFirst()
-                            .orElse(null);
-                    if (reply == null) {
-                      retryStep(() -> callLeader(request, next));
-                    } else if (reply instanceof AdminResult refusal
-                        && refusal.outcome() == Outcome.REFUSED) {
-                      fail(refusal.text(), false);
-                    } else {
-                      next.accept(reply);
-                    }
-                  }));
-    }
-
-    /** Asks the seeds and the known controllers for the controllers that they know. */
-    private void discoverControllers(Runnable next) {
-      List<Address> nodes = Stream.concat(seeds.stream(), controllers.stream()).toList();
-      exchangeMessages(
-          nodes,
-          new FetchView(Long.MAX_VALUE, false),
-          reply -> reply instanceof ViewUpdate update && !update.delta().controllers().isEmpty(),
-          result -> {
-            result
-                .getReplies(ViewUpdate.class)
-                .forEach(update -> controllers.addAll(update.delta().controllers()));
-            if (result.replies().isEmpty() && !result.finalRefusals().isEmpty()) {
-              fail(result.finalRefusals().get(0), false);
-            } else if (controllers.isEmpty()) {
-              retryStep(() -> discoverControllers(next));
-            } else {
-              next.run();
-            }
-          });
-    }
-
-    void exchangeMessages(
-        Collection<Address> nodes,
-        Message request,
-        Predicate<Message> isFinal,
-        Consumer<Exchange.Result> next) {
-      Hello hello =
-          new Hello(
-              SessionMessage.PROTOCOL_VERSION,
-              "",
-              Role.CLIENT,
-              loop.getRandom().nextLong(),
-              0,
-              loop.getClockMillis(),
-              tokenSupplier.get());
-      new Exchange(
-              loop,
-              isFinal,
-              result -> {
-                recordObstacles(result);
-                if (!future.isDone()) {
-                  next.accept(result);
-                }
-                if (future.isDone()) {
-                  operations.remove(this);
-                }
-              })
-          .sendRequest(network, tls, nodes, hello, request);
-    }
-
-    private void recordObstacles(Exchange.Result result) {
-      obstacles.putAll(result.failures());
-      result
-          .replies()
-          .forEach(
-              (address, reply) -> {
-                if (reply instanceof AdminResult answer) {
-                  obstacles.put(address, answer.text());
-                } else if (reply instanceof ViewUpdate update && update.delta().index() == 0) {
-                  obstacles.putIfAbsent(address, "has no view of the cluster yet");
-                }
-              });
-    }
-
-    private void retryStep(Runnable step) {
-      loop.schedule(RETRY_DELAY_NANOS, step);
-    }
-
-    void expire() {
-      StringBuilder text =
-          new StringBuilder("no result within timeout=" + timeout.toMillis() + "ms");
-      obstacles.forEach(
-          (address, reason) -> text.append("\n  ").append(address).append(": ").append(reason));
-      fail(text.toString(), true);
-    }
-
-    void fail(String reason, boolean timedOut) {
-      operations.remove(this);
-      future.completeExceptionally(new AdminException(reason, timedOut));
-    }
   }
 }

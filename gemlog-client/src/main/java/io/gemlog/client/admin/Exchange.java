@@ -3,12 +3,13 @@ package io.gemlog.client.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.EventLoop;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How long the other nodes may take after a first reply, so that a paused node costs little. */
+  /**
+   * How long the other nodes may take after a first view or first statistics, so that a paused node
+   * costs little.
+   */
   private static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The replies, why each other node gave none, and the reasons that a retry will not cure. */
@@ -112,7 +116,7 @@ final class Exchange {
           pending.values().forEach(Connection::close);
           pending.clear();
           finishExchange();
-        } else if (!(message instanceof AdminResult)) {
+        } else if (message instanceof ViewUpdate || message instanceof StatisticsResult) {
           loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishExchange);
         }
       }

@@ -3,8 +3,10 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
@@ -128,6 +130,25 @@ final class RecoveryScenarioTest extends ShardScenario {
     salvageAsAdvised();
 
     assertEveryReplicaHolds(entries.toArray(String[]::new));
+  }
+
+  @Test
+  void salvageWaitsForEveryRunningServer() {
+    removeBackup2();
+    append("n");
+    powerOff(backup1);
+    waitForMembers(primary);
+    messages.select(FetchChanges.class).drop();
+    wipe(primary);
+    restart(primary, backup1, backup2);
+    runFor(ofSeconds(2));
+    var descriptions = messages.select(ReplicaStatus.class).from(backup1).drop();
+
+    assertThatThrownBy(this::salvageAsAdvised).hasMessageContaining(backup1.toString());
+
+    descriptions.stopDropping();
+    salvageAsAdvised();
+    assertEntries("a", "n");
   }
 
   @Test
