@@ -14,6 +14,7 @@ public record ReplicationSettings(
     long soleStallTimeoutNanos,
     long quarantineNanos,
     long handoffDelayNanos,
+    long coldRecoveryWaitNanos,
     long readLeaseNanos,
     long deduplicationHorizonMillis,
     int minReplicas,
@@ -55,6 +56,12 @@ public record ReplicationSettings(
           "handoff-delay",
           "3s",
           "Time for which a configuration must be stable before a planned change of primary.");
+
+  public static final Setting<Long> COLD_RECOVERY_WAIT =
+      Setting.ofNanos(
+          "cold-recovery-wait",
+          "2s",
+          "Time for which two restarted members wait for the others, in case both have lost synced writes.");
 
   /**
    * Saves a read its round trip to the backups. It is off because it makes reads depend on clock
@@ -105,6 +112,7 @@ public record ReplicationSettings(
           SOLE_STALL_TIMEOUT,
           QUARANTINE_TIME,
           HANDOFF_DELAY,
+          COLD_RECOVERY_WAIT,
           READ_LEASE,
           DEDUPLICATION_HORIZON,
           MIN_REPLICAS,
@@ -121,6 +129,7 @@ public record ReplicationSettings(
         settings.get(SOLE_STALL_TIMEOUT),
         settings.get(QUARANTINE_TIME),
         settings.get(HANDOFF_DELAY),
+        settings.get(COLD_RECOVERY_WAIT),
         settings.get(READ_LEASE),
         TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
         settings.get(MIN_REPLICAS),

@@ -7,9 +7,12 @@ import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.RecoveryTail;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +23,24 @@ import org.slf4j.LoggerFactory;
  * A server that the configuration names by an earlier incarnation. Normally a running member
  * removes it. If none is left, it takes part in cold recovery.
  *
- * <p>An unclean restart cannot prove that its disk is complete, so two restarted members compare
- * their tails, and the higher proposes itself. The controllers know the cases in which one
- * suffices.
+ * <p>An unclean restart cannot prove that its disk is complete, so the restarted members compare
+ * their tails, and the highest proposes itself. Two suffice once the others have had {@code
+ * cold-recovery-wait} to return. The controllers know the cases in which one suffices.
  */
 final class RestartedMember implements ReplicaRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestartedMember.class);
   private static final long EXCHANGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long LONE_ATTEMPT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A member that stops repeating its tail no longer counts after this long. */
+  private static final long TAIL_TIMEOUT_NANOS = 4 * EXCHANGE_INTERVAL_NANOS;
+
+  private record ReceivedTail(Position position, long receivedNanos) {}
+
   private final ReplicationContext context;
   private final Replica replica;
+  private final Map<Integer, ReceivedTail> tailsByServerId = new HashMap<>();
+  private long firstTailNanos;
   private long nextExchangeNanos;
   private long nextLoneAttemptNanos;
 
@@ -70,11 +80,26 @@ final class RestartedMember implements ReplicaRole {
     if (message instanceof RecoveryTail other
         && other.version() == replica.getConfiguration().version()
         && canRecover()) {
-      int order = replica.getHistory().getDurablePosition().compareTo(other.tail());
-      if (order > 0 || (order == 0 && getRank(context.self()) < getRank(sender.getMember()))) {
+      long nowNanos = context.loop().getNanoTime();
+      if (tailsByServerId.isEmpty()) {
+        firstTailNanos = nowNanos;
+      }
+      tailsByServerId.put(sender.getMember().serverId(), new ReceivedTail(other.tail(), nowNanos));
+      if (getOtherMembers().allMatch(member -> precedesMember(member, nowNanos))) {
         proposeRecovery(sender.getMember());
       }
     }
+  }
+
+  /** Returns whether this server, rather than {@code member}, should recover the shard. */
+  private boolean precedesMember(Member member, long nowNanos) {
+    ReceivedTail tail = tailsByServerId.get(member.serverId());
+    if (tail == null || nowNanos - tail.receivedNanos() > TAIL_TIMEOUT_NANOS) {
+      return !hasTrustedDisk(member)
+          || nowNanos - firstTailNanos >= context.settings().coldRecoveryWaitNanos();
+    }
+    int order = replica.getHistory().getDurablePosition().compareTo(tail.position());
+    return order > 0 || (order == 0 && getRank(context.self()) < getRank(member));
   }
 
   private boolean canRecover() {
