@@ -172,6 +172,7 @@ final class WriteQueue {
     LogState state = pendingLog == null ? storage.getLogState(name) : pendingLog.state();
     if (expiry.isExpired(name, state)
         && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
+      LOGGER.debug("Deleting the expired log={}", name);
       state = deletion.applyTo(state);
       long sequence = sink.replicateRecord(null, deletion).sequence();
       pendingLogs.put(name, new PendingLog(sequence, state));

@@ -57,8 +57,13 @@ public final class LogHistory {
   private final EntryHistory entries;
   private final List<Removal> removals = new ArrayList<>();
   private final Map<PipelineEnd, Append> conditionalAppends = new HashMap<>();
+
+  /** The appends with a TTL that were called so recently that it cannot have passed. */
+  private final List<Append> unexpiredAppends = new ArrayList<>();
+
+  private boolean expiryPossible;
   private long firstEntryNumber = 1;
-  private boolean deleteCalled;
+  private boolean deletePossible;
   private boolean appendCalled;
   private @Nullable Bounds sealedBounds;
 
@@ -129,11 +134,23 @@ public final class LogHistory {
     }
   }
 
+  /** Records that {@code append} sets a TTL, and that no expiry may remove its entries yet. */
+  public void forbidExpiry(Append append) {
+    unexpiredAppends.add(append);
+  }
+
+  /** Records that the TTL of {@code append} may have passed. */
+  public void permitExpiry(Append append) {
+    unexpiredAppends.remove(append);
+    expiryPossible = true;
+    deletePossible = true;
+  }
+
   /** Records the call of a trim, or of a delete if {@code beforeEntryNumber} is {@link #DELETE}. */
   public Removal beginRemoval(long beforeEntryNumber) {
     Removal removal = new Removal(getBounds(), beforeEntryNumber);
     removals.add(removal);
-    deleteCalled |= beforeEntryNumber == DELETE;
+    deletePossible |= beforeEntryNumber == DELETE;
     return removal;
   }
 
@@ -162,7 +179,7 @@ public final class LogHistory {
   public void observeFirstEntryNumber(long number) {
     P1_DURABILITY.check(
         isRemovalPossible(number),
-        "log=%s lacks entries below %d that nobody removed",
+        "log=%s lacks entries below %d that nobody removed and that cannot have expired",
         name,
         number);
     firstEntryNumber = Math.max(firstEntryNumber, number);
@@ -186,7 +203,9 @@ public final class LogHistory {
     }
     boolean empty = state.firstEntryNumber() == state.lastEntryNumber() + 1;
     INTEGRITY.check(
-        state.lastEntryNumber() == 0 ? !state.exists() : state.exists() || (deleteCalled && empty),
+        state.lastEntryNumber() == 0
+            ? !state.exists()
+            : state.exists() || (deletePossible && empty),
         "log=%s has the impossible %s",
         name,
         state);
@@ -237,7 +256,7 @@ public final class LogHistory {
     P4_LINEARIZABILITY.check(
         listed
             ? appendCalled
-            : deleteCalled || precedesLoss(boundsAtCall) || boundsAtCall.lastEntryNumber == 0,
+            : deletePossible || precedesLoss(boundsAtCall) || boundsAtCall.lastEntryNumber == 0,
         "log=%s has listed=%b with %s",
         name,
         listed,
@@ -260,6 +279,14 @@ public final class LogHistory {
 
   private boolean isRemovalPossible(long beforeEntryNumber) {
     return beforeEntryNumber <= 1
-        || removals.stream().anyMatch(removal -> removal.beforeEntryNumber >= beforeEntryNumber);
+        || removals.stream().anyMatch(removal -> removal.beforeEntryNumber >= beforeEntryNumber)
+        || isExpiryPossible(beforeEntryNumber);
+  }
+
+  private boolean isExpiryPossible(long beforeEntryNumber) {
+    return expiryPossible
+        && unexpiredAppends.stream()
+            .noneMatch(
+                append -> append.acknowledged && append.firstEntryNumber < beforeEntryNumber);
   }
 }

@@ -7,6 +7,7 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.GemlogException;
 import io.gemlog.client.LogSlice;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.simulation.Simulation;
@@ -30,6 +31,14 @@ public final class CheckedClient {
   /** Logs under this prefix record their latest append in a property. */
   static final String PROPERTY_LOG_PREFIX = "property/";
 
+  /** Every append to a log under this prefix sets {@link #TTL}. */
+  static final String EXPIRING_LOG_PREFIX = "expiring/";
+
+  private static final Duration TTL = Duration.ofSeconds(2);
+
+  /** The least true time that {@link #TTL} takes, since a clock may run twice as fast. */
+  private static final Duration MIN_LIFETIME = TTL.dividedBy(2);
+
   private final Simulation simulation;
   private final int id;
   private final GemlogClient client;
@@ -51,17 +60,17 @@ public final class CheckedClient {
   public CompletableFuture<Acknowledgment> append(
       LogHistory log, int entryCount, int fillerBytes, long expectedLastEntryNumber) {
     Append append = log.beginAppend(id, entryCount, fillerBytes, expectedLastEntryNumber);
-    LogProperties updates =
-        hasProperties(log)
-            ? LogProperties.of(Map.of(LogHistory.WRITER_PROPERTY, String.valueOf(append.getId())))
-            : LogProperties.EMPTY;
+    if (canExpire(log)) {
+      log.forbidExpiry(append);
+      simulation.schedule(MIN_LIFETIME, () -> log.permitExpiry(append));
+    }
     LOGGER.trace("Calling {} on log={}", append, log.getName());
     CompletableFuture<Acknowledgment> future =
         client.appendBatchIf(
             log.getName(),
             WriteCondition.ofLastEntryNumber(expectedLastEntryNumber),
             append.createPayloads(),
-            updates);
+            createUpdates(log, append));
     simulation.schedule(
         outcomeDeadline,
         () ->
@@ -149,6 +158,20 @@ public final class CheckedClient {
 
   void close() {
     client.close();
+  }
+
+  private static LogProperties createUpdates(LogHistory log, Append append) {
+    if (canExpire(log)) {
+      return LogProperties.of(
+          Map.of(LifecycleProperties.TTL_SECONDS, String.valueOf(TTL.toSeconds())));
+    }
+    return hasProperties(log)
+        ? LogProperties.of(Map.of(LogHistory.WRITER_PROPERTY, String.valueOf(append.getId())))
+        : LogProperties.EMPTY;
+  }
+
+  private static boolean canExpire(LogHistory log) {
+    return log.getName().startsWith(EXPIRING_LOG_PREFIX);
   }
 
   private static boolean hasProperties(LogHistory log) {

@@ -23,7 +23,8 @@ public final class Workload {
   private static final int MAX_SUBSCRIPTIONS = 12;
   private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final List<String> PREFIXES =
-      List.of("doc/", "chat/", CheckedClient.PROPERTY_LOG_PREFIX);
+      List.of(
+          "doc/", "chat/", CheckedClient.PROPERTY_LOG_PREFIX, CheckedClient.EXPIRING_LOG_PREFIX);
 
   private final Simulation simulation;
   private final Choices choices;
