@@ -71,7 +71,7 @@ final class DatagramEndpoint {
       return null;
     }
     try {
-      ByteReader payload = new FrameParser(buffers.getDecodeArray()).readPayload(datagram);
+      ByteReader payload = new FrameParser(buffers).readPayload(datagram);
       if (payload == null) {
         return null;
       }

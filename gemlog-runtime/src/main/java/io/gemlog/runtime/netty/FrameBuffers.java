@@ -14,14 +14,34 @@ final class FrameBuffers {
 
   private static final int INITIAL_WRITER_BYTES = 512;
   private static final int MAX_POOLED_BYTES = 8 << 20;
+  private static final int MAX_SPARE_BYTES = 2 << 20;
+  static final byte[] EMPTY = new byte[0];
 
   private final byte[] decodeArray = new byte[MAX_READ_BYTES];
   private final Deque<ByteWriter> writers = new ArrayDeque<>();
   private int pooledBytes;
+  private byte[] spareArray = EMPTY;
 
   /** Returns the array in which a frame that arrived in one read is decoded. */
   byte[] getDecodeArray() {
     return decodeArray;
+  }
+
+  /** Returns the array of an earlier frame that spanned reads, if it suits, or an empty one. */
+  byte[] acquireArray(int payloadBytes) {
+    byte[] array = spareArray;
+    if (payloadBytes > array.length || payloadBytes < array.length / 4) {
+      return EMPTY;
+    }
+    spareArray = EMPTY;
+    return array;
+  }
+
+  /** Keeps the largest array, since a large allocation usually touches new pages. */
+  void releaseArray(byte[] array) {
+    if (array.length > spareArray.length && array.length <= MAX_SPARE_BYTES) {
+      spareArray = array;
+    }
   }
 
   /** Returns a writer that holds the header of an open frame. */

@@ -1,5 +1,7 @@
 package io.gemlog.runtime.netty;
 
+import static io.gemlog.runtime.netty.FrameBuffers.EMPTY;
+
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.MalformedDataException;
@@ -9,22 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a byte stream into the payloads of its {@link Frames}. It holds memory only during a frame
- * that spans reads, in proportion to the bytes received, whatever the length field says.
+ * that spans reads, and allocates in proportion to the bytes received, whatever the length field
+ * says.
  */
 final class FrameParser {
   private static final int GROWTH_FACTOR = 4;
-  private static final byte[] EMPTY = new byte[0];
 
-  private final byte[] decodeArray;
+  private final FrameBuffers buffers;
   private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
   private long header;
   private int headerBytes;
   private byte[] partialPayload = EMPTY;
   private int partialPayloadBytes;
 
-  /** The parser may overwrite {@code decodeArray} during any call to {@link #readPayload}. */
-  FrameParser(byte[] decodeArray) {
-    this.decodeArray = decodeArray;
+  /** A payload is valid until any parser of {@code buffers} is called again. */
+  FrameParser(FrameBuffers buffers) {
+    this.buffers = buffers;
   }
 
   /**
@@ -40,6 +42,7 @@ final class FrameParser {
       header = header >>> Byte.SIZE | (long) input.readByte() << (Long.SIZE - Byte.SIZE);
     }
     int length = getPayloadLength();
+    byte[] decodeArray = buffers.getDecodeArray();
     if (partialPayloadBytes == 0 && length <= Math.min(input.readableBytes(), decodeArray.length)) {
       input.readBytes(decodeArray, 0, length);
       return completeFrame(decodeArray, length);
@@ -62,6 +65,7 @@ final class FrameParser {
 
   void discardFrame() {
     headerBytes = 0;
+    buffers.releaseArray(partialPayload);
     partialPayload = EMPTY;
     partialPayloadBytes = 0;
   }
@@ -78,6 +82,9 @@ final class FrameParser {
   private void appendToPartialPayload(ByteBuf input, int length) {
     int count = Math.min(input.readableBytes(), length - partialPayloadBytes);
     int newSize = partialPayloadBytes + count;
+    if (partialPayload.length == 0) {
+      partialPayload = buffers.acquireArray(length);
+    }
     if (newSize > partialPayload.length) {
       partialPayload = Arrays.copyOf(partialPayload, Math.min(length, newSize * GROWTH_FACTOR));
     }

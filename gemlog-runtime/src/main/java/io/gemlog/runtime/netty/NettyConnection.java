@@ -76,7 +76,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   NettyConnection(LoopThread loop, FrameBuffers buffers) {
     this.loop = loop;
     this.buffers = buffers;
-    this.parser = new FrameParser(buffers.getDecodeArray());
+    this.parser = new FrameParser(buffers);
   }
 
   void setHandler(ConnectionHandler handler) {

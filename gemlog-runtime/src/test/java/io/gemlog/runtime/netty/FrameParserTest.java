@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 final class FrameParserTest {
   private static final int SEED_COUNT = 1000;
-  private static final int DECODE_ARRAY_BYTES = 128;
+  private static final int MAX_PAYLOAD_BYTES = 256;
 
   private record Stream(List<String> payloads, byte[] bytes) {}
 
@@ -24,7 +24,7 @@ final class FrameParserTest {
     List<String> payloads = new ArrayList<>();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (int index = 0; index < 8; index++) {
-      byte[] data = new byte[random.nextInt(2 * DECODE_ARRAY_BYTES)];
+      byte[] data = new byte[random.nextInt(MAX_PAYLOAD_BYTES)];
       random.nextBytes(data);
       payloads.add(HexFormat.of().formatHex(data));
       bytes.writeBytes(TestFrames.encodeFrame(ByteWriter.encode(out -> out.writeBytes(data))));
@@ -34,7 +34,7 @@ final class FrameParserTest {
 
   /** Returns the payloads before the first error, with the input split at random offsets. */
   private static List<String> parseInChunks(byte[] bytes, Random random) {
-    FrameParser parser = new FrameParser(new byte[DECODE_ARRAY_BYTES]);
+    FrameParser parser = new FrameParser(new FrameBuffers());
     List<String> payloads = new ArrayList<>();
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     while (input.isReadable()) {
