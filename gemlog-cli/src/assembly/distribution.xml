@@ -21,6 +21,10 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>${project.basedir}/../docs</directory>
+      <outputDirectory>docs</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>src/distribution</directory>
       <outputDirectory>etc</outputDirectory>
     </fileSet>

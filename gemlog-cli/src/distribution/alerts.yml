@@ -1,4 +1,5 @@
 # Prometheus alert rules for Gemlog's data servers. docs/runbooks.md has the response to each.
+# They assume one cluster, in a job named gemlog that is scraped at least once a minute.
 groups:
   - name: gemlog
     rules:
@@ -7,16 +8,22 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is down or has not registered" }
+      # The rules below need at least one server that answers.
+      - alert: GemlogClusterDown
+        expr: absent(up{job="gemlog"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No server answers" }
       - alert: GemlogShardsWithoutPrimary
         expr: sum(gemlog_primary_shards) < max(gemlog_cluster_shards)
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "Some shards have no primary, so their logs are unavailable" }
       - alert: GemlogSingleCopyWrites
-        expr: sum(rate(gemlog_single_copy_writes_total[1m])) > 0
+        expr: sum(rate(gemlog_single_copy_writes_total[3m])) > 0
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "Writes are being acknowledged with one copy" }
+        annotations: { summary: "Writes were acknowledged with one copy" }
       - alert: GemlogShardsDegraded
         expr: sum(gemlog_degraded_shards) > 0
         for: 15m
@@ -27,6 +34,11 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The controllers have no leader, so no failure can be handled" }
+      - alert: GemlogControllerDown
+        expr: quantile(0.5, gemlog_unreachable_controllers) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Most servers cannot reach one or more controllers" }
       - alert: GemlogSlowDisk
         expr: gemlog_quarantined == 1
         for: 5m
@@ -38,7 +50,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has corrupt data that no replica has repaired" }
       - alert: GemlogOverload
-        expr: rate(gemlog_overload_refusals_total[5m]) > 0
+        expr: rate(gemlog_overload_refusals_total[3m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is refusing writes" }

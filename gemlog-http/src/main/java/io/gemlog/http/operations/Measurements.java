@@ -11,9 +11,7 @@ public record Measurements(ServerStatistics statistics, LatencyHistogram commitL
   String formatForPrometheus() {
     StringBuilder text = new StringBuilder();
     for (Metric metric : Metric.values()) {
-      String name = "gemlog_" + metric.name().toLowerCase(Locale.ROOT);
-      appendHeader(text, name, metric.isCounter() ? "counter" : "gauge", metric.getDescription());
-      text.append(name).append(' ').append(statistics.getValue(metric)).append('\n');
+      appendMetric(text, metric);
     }
     String name = "gemlog_commit_latency_seconds";
     appendHeader(
@@ -30,6 +28,18 @@ public record Measurements(ServerStatistics statistics, LatencyHistogram commitL
     }
     text.append(name + "_sum " + commitLatency.getSumMicros() / 1e6 + "\n");
     return text.append(name + "_count " + count + "\n").toString();
+  }
+
+  /** Converts microseconds to seconds, the base unit of Prometheus. */
+  private void appendMetric(StringBuilder text, Metric metric) {
+    String name = "gemlog_" + metric.name().toLowerCase(Locale.ROOT);
+    String value = Long.toString(statistics.getValue(metric));
+    if (name.endsWith("_microseconds")) {
+      name = name.replace("_microseconds", "_seconds");
+      value = Double.toString(statistics.getValue(metric) / 1e6);
+    }
+    appendHeader(text, name, metric.isCounter() ? "counter" : "gauge", metric.getDescription());
+    text.append(name).append(' ').append(value).append('\n');
   }
 
   private static void appendHeader(StringBuilder text, String name, String type, String help) {

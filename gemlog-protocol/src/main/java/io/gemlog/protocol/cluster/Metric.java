@@ -23,7 +23,8 @@ public enum Metric {
   SYNC_LATENCY_MICROSECONDS("Moving average of the write-ahead log's sync time."),
   QUARANTINED("1 while the server finds its own disk too slow to be a member."),
   CONTROLLER_CONNECTED("1 while the server follows a controller leader."),
-  READY("1 once the server has an incarnation and may be a member.");
+  READY("1 once the server has an incarnation and may be a member."),
+  UNREACHABLE_CONTROLLERS("Controllers to which the server has no connection.");
 
   private final String description;
 

@@ -79,6 +79,14 @@ public final class ControllerLink {
     return leader != null;
   }
 
+  /** Returns how many controllers of the view have not completed a handshake on an open channel. */
+  public long countUnreachableControllers() {
+    return views.getView().getControllers().stream()
+        .map(channels::get)
+        .filter(channel -> channel == null || !channel.established)
+        .count();
+  }
+
   /** Sends {@code command} to the leader, or drops it if there is none. */
   public void send(ControlMessage command) {
     if (leader != null) {
@@ -130,6 +138,7 @@ public final class ControllerLink {
   private final class Channel implements ConnectionHandler {
     private final Address address;
     private final Connection connection;
+    private boolean established;
 
     Channel(Address address) {
       this.address = address;
@@ -142,6 +151,7 @@ public final class ControllerLink {
       switch (message) {
         case Hello hello -> {
           String incompatibility = handshake.findIncompatibility(hello);
+          established = incompatibility == null;
           if (incompatibility != null) {
             onRefusal(incompatibility);
           }
