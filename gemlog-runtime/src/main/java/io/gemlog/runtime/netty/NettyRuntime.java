@@ -198,12 +198,20 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** Returns a bootstrap for a listener of another protocol, whose channels share this loop. */
   public ServerBootstrap createServerBootstrap() {
     ChannelFactory<ServerChannel> factory = transport::createListenerChannel;
-    return new ServerBootstrap().group(loop.getNettyLoop()).channelFactory(factory);
+    ServerBootstrap bootstrap =
+        new ServerBootstrap().group(loop.getNettyLoop()).channelFactory(factory);
+    transport.configureAcceptedStreams(bootstrap);
+    return bootstrap;
   }
 
   /** Returns a bootstrap for connections of another protocol, which share this loop. */
   public Bootstrap createBootstrap() {
-    ChannelFactory<Channel> factory = transport::createStreamChannel;
+    ChannelFactory<Channel> factory =
+        () -> {
+          Channel channel = transport.createStreamChannel();
+          transport.configureStream(channel);
+          return channel;
+        };
     return new Bootstrap()
         .group(loop.getNettyLoop())
         .channelFactory(factory)
