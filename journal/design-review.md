@@ -32,7 +32,6 @@ A duplicate detector reported 221 pairs, 217 of them by shape alone. The eight t
 
 | Finding | Why it stays, and the likely fix |
 |---|---|
-| Beyond `max-subscriptions` the code is `INVALID`, but beyond `max-pending-reads` it is `OVERLOADED` | It changes whether clients retry. |
 | "Sealed" means both a salvaged shard and a write-ahead log batch that takes no more entries; `DiskShard.sealedSequence` is the latter | Storage was being tuned at the time. Call the batch "submitted". |
 | `Primary.sealStorage` moves the commit point through an empty transfer | A detour, but it reuses a crash-safe path, where a direct one needs a new log entry type. |
 | `Replica` still mixes role transitions with predicates about sealing, and selects roles through `Class` objects | Safety-critical, and 50 seeds are too few to justify moving it. |

@@ -15,6 +15,7 @@ import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Role;
@@ -151,6 +152,7 @@ final class ConnectionLimitsAcceptanceTest {
     Refusal refusal = connectClient().send(requests).receive(Refusal.class);
 
     assertThat(refusal.requestId()).isEqualTo(401);
+    assertThat(refusal.code()).isEqualTo(RefusalCode.OVERLOADED);
     assertThat(refusal.message()).contains("max-subscriptions=1000");
   }
 

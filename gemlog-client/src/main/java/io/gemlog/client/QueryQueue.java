@@ -59,6 +59,9 @@ final class QueryQueue extends RequestQueue {
     } else if (refusal.code() == RefusalCode.CONDITION_FAILED
         && request instanceof Subscription subscription) {
       subscription.handleConflict(refusal.message(), refusal.value());
+    } else if (refusal.code() == RefusalCode.OVERLOADED && request instanceof Subscription) {
+      // A subscription has no timeout, so its retries would hide the limit from the subscriber.
+      request.abort(RejectedException.Reason.BUFFER_FULL, refusal.message());
     } else if (!abortIfFinal(request, refusal)) {
       scheduleRetry();
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.RefusalCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,19 @@ class SubscriptionTest {
     var subscriber = RecordingSubscriber.subscribe(client, "log", 1);
     var failure = cluster.awaitFailure(subscriber.termination, TrimmedException.class);
     assertThat(failure.getFirstEntryNumber()).isEqualTo(4);
+  }
+
+  @Test
+  void reportsTheLimitOfTheServer() {
+    primary.script =
+        (message, normal) ->
+            message instanceof Subscribe request
+                ? new Refusal(request.requestId(), RefusalCode.OVERLOADED, 0, "max-subscriptions")
+                : normal.get();
+    var subscriber = RecordingSubscriber.subscribe(client, "log", 1);
+    var failure = cluster.awaitFailure(subscriber.termination, RejectedException.class);
+    assertThat(failure.getReason()).isEqualTo(RejectedException.Reason.BUFFER_FULL);
+    assertThat(failure).hasMessageContaining("max-subscriptions");
   }
 
   @Test

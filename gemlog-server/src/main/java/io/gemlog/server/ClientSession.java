@@ -152,7 +152,7 @@ final class ClientSession implements ConnectionHandler {
 
   private void startSubscription(Subscribe request, Subscription subscription) {
     if (!subscriptions.tryAdd(subscription)) {
-      refuseRequest(request.requestId(), RefusalCode.INVALID, subscriptions.describeRefusal());
+      refuseRequest(request.requestId(), RefusalCode.OVERLOADED, subscriptions.describeRefusal());
       return;
     }
     subscriptionsById.put(request.requestId(), subscription);
