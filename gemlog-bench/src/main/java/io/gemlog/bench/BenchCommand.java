@@ -27,7 +27,6 @@ import io.gemlog.bench.workload.Workload;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.ClientOptions;
-import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import java.io.IOException;
@@ -137,7 +136,8 @@ public final class BenchCommand implements Callable<Integer> {
                     (long) options.dataMib << 20,
                     options.temporaryDirectory,
                     options.serverCores,
-                    options.logDirectory))
+                    options.logDirectory,
+                    options::createLaunchOptions))
             .runScenario(this::printProgress);
     command.commandLine().getOut().println(options.json ? report.toJson() : report.toText());
     return report.hasViolations() ? 1 : 0;
@@ -149,7 +149,11 @@ public final class BenchCommand implements Callable<Integer> {
         "http starts its own cluster: --bootstrap, --directory, --search and --output do not apply");
     HttpBenchmark.Result result =
         new HttpBenchmark(HttpWorkload.of(options.getWorkloadOverrides()))
-            .runBenchmark(options.temporaryDirectory, options.serverCores, this::printProgress);
+            .runBenchmark(
+                options.temporaryDirectory,
+                options.serverCores,
+                options.createLaunchOptions(),
+                this::printProgress);
     printJson(result);
     return result.violationCount() > 0 ? 1 : 0;
   }
@@ -292,10 +296,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
     printProgress("starting a temporary cluster of " + shape.servers() + " servers");
     return BenchCluster.startTemporary(
-        shape,
-        options.temporaryDirectory,
-        options.serverCores,
-        options.secure ? new LaunchOptions().enableSecurity() : new LaunchOptions());
+        shape, options.temporaryDirectory, options.serverCores, options.createLaunchOptions());
   }
 
   private ClientBuilder configureClient(BenchCluster cluster) throws IOException {

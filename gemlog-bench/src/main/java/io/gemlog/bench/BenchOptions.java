@@ -1,6 +1,7 @@
 package io.gemlog.bench;
 
 import io.gemlog.bench.load.RateSearch;
+import io.gemlog.cluster.LaunchOptions;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -112,5 +113,10 @@ final class BenchOptions {
       values.put("warmupSeconds", warmup);
     }
     return values;
+  }
+
+  /** Returns the options of a temporary cluster. */
+  LaunchOptions createLaunchOptions() {
+    return secure ? new LaunchOptions().enableSecurity() : new LaunchOptions();
   }
 }

@@ -9,7 +9,6 @@ import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.result.HostFacts;
 import io.gemlog.bench.workload.Partition;
 import io.gemlog.bench.workload.Workload;
-import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code gemlog bench failure}: runs a {@link Scenario}, each time on a new temporary cluster. */
@@ -36,7 +36,8 @@ public final class FailureBenchmark {
       long dataBytes,
       Path temporaryDirectory,
       @Nullable String serverCores,
-      @Nullable Path logDirectory) {}
+      @Nullable Path logDirectory,
+      Supplier<LaunchOptions> launchOptions) {}
 
   private final Scenario scenario;
   private final Workload workload;
@@ -62,7 +63,7 @@ public final class FailureBenchmark {
               workload.cluster(),
               options.temporaryDirectory(),
               options.serverCores(),
-              new LaunchOptions().setServerCommand(FaultInjector.SERVER_COMMAND))) {
+              options.launchOptions().get().setServerCommand(FaultInjector.SERVER_COMMAND))) {
         host = cluster.probeHost();
         results.add(runOnce(requireNonNull(cluster.getLocalCluster()), number));
       }
@@ -76,7 +77,7 @@ public final class FailureBenchmark {
     int faultyServerId = 1 + Math.floorMod(seed, workload.cluster().servers());
     try (GemlogDriver driver =
             new GemlogDriver(
-                GemlogClient.builder(cluster.getBootstrapAddresses()),
+                cluster.createClientBuilder(),
                 workload.generator().clients(),
                 workload.generator().eventLoops());
         LoadGenerator generator = LoadGenerator.prepare(driver, workload, Partition.ALL, seed);

@@ -67,15 +67,16 @@ final class FailureRun implements AutoCloseable {
       Workload workload,
       LoadGenerator generator,
       long dataBytes,
-      int faultyServerId) {
+      int faultyServerId)
+      throws IOException {
     this.cluster = cluster;
     this.workload = workload;
     this.generator = generator;
     this.dataBytes = dataBytes;
     faultyServer = cluster.getServer(faultyServerId);
     metrics = generator.getMetrics();
-    client = GemlogClient.builder(cluster.getBootstrapAddresses()).build();
-    admin = AdminClient.connect(cluster.getControllerAddresses(), ADMIN_TIMEOUT);
+    client = cluster.createClientBuilder().build();
+    admin = cluster.connectAdmin(ADMIN_TIMEOUT);
     monitor = new MembershipMonitor(admin);
   }
 

@@ -1,46 +1,39 @@
 package io.gemlog.bench.http;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.gemlog.bench.workload.Partition;
 import io.gemlog.bench.workload.ZipfSampler;
 import io.gemlog.runtime.netty.NettyRuntime;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.AsciiString;
-import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.HexFormat;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /**
- * The appends of one event loop: one entry per request, one request at a time per connection. An
- * append that finds no idle connection is issued late, and the delay counts as latency.
+ * The appends of one event loop: one entry per request. An append that finds no idle connection or
+ * stream is issued late, and the delay counts as latency.
  */
 final class AppendLoad {
   private static final long TICK_NANOS = 200_000;
   private static final double ZIPF_EXPONENT = 0.8;
-  private static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
-  private static final byte[] FILLER =
-      "x".repeat(Ledger.ENTRY_BYTES - 1 - Ledger.TIME_DIGITS).getBytes(US_ASCII);
+
+  /** Stands for the entry number of an append that got an error or no response. */
+  static final long FAILED = -1;
+
+  record Append(int logIndex, long dueNanos) {}
+
+  /** A connection. It reports the result of each append to {@link #completeAppend}. */
+  interface Appender {
+    void sendAppend(Append append);
+  }
 
   private final NettyRuntime runtime;
   private final Ledger ledger;
   private final ZipfSampler logSampler;
-  private final byte[][] requestPrefixes;
   private final long intervalNanos;
+
+  /** Holds a connection once for each further append that it can take. */
   private final Queue<Appender> idleAppenders = new ArrayDeque<>();
+
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private int pendingCount;
   private long rampEndNanos;
@@ -55,33 +48,25 @@ final class AppendLoad {
         workload.rate() == 0
             ? 0
             : TimeUnit.SECONDS.toNanos(workload.threadCount()) / workload.rate();
-    this.requestPrefixes =
-        IntStream.range(0, workload.logCount())
-            .mapToObj(AppendLoad::encodePrefix)
-            .toArray(byte[][]::new);
   }
 
-  private static byte[] encodePrefix(int logIndex) {
-    return "POST /v1/stream/%s HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\nContent-Length: %d\r\n\r\n%c"
-        .formatted(Ledger.getLogName(logIndex), Ledger.ENTRY_BYTES, Ledger.MARKER)
-        .getBytes(US_ASCII);
+  void addIdleAppender(Appender appender) {
+    idleAppenders.add(appender);
   }
 
-  /** Blocks until the connection is open. */
-  void addConnection(URI server) {
-    runtime
-        .createBootstrap()
-        .handler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                Appender appender = new Appender(channel);
-                channel.pipeline().addLast(new HttpResponseDecoder(), appender);
-                idleAppenders.add(appender);
-              }
-            })
-        .connect(server.getHost(), server.getPort())
-        .syncUninterruptibly();
+  /** Counts the loss of a connection as an error. */
+  void removeAppender(Appender appender) {
+    ledger.errorCount.increment();
+    idleAppenders.removeIf(appender::equals);
+  }
+
+  void completeAppend(Append append, long entryNumber) {
+    pendingCount--;
+    if (entryNumber == FAILED) {
+      ledger.errorCount.increment();
+    } else {
+      ledger.recordAppend(append.logIndex(), entryNumber, append.dueNanos());
+    }
   }
 
   /** Starts the load. For {@code rampNanos} it drops its backlog, while the JVMs compile. */
@@ -108,7 +93,11 @@ final class AppendLoad {
   private void issueDueAppends() {
     long nowNanos = System.nanoTime();
     while (running && !idleAppenders.isEmpty() && nextDueNanos <= nowNanos) {
-      idleAppenders.remove().sendAppend(intervalNanos == 0 ? System.nanoTime() : nextDueNanos);
+      long dueNanos = intervalNanos == 0 ? System.nanoTime() : nextDueNanos;
+      pendingCount++;
+      idleAppenders
+          .remove()
+          .sendAppend(new Append(logSampler.sampleIndex(runtime.getRandom()), dueNanos));
       nextDueNanos += intervalNanos;
     }
     if (nowNanos < rampEndNanos) {
@@ -116,51 +105,6 @@ final class AppendLoad {
     }
     if (!running && pendingCount == 0) {
       drained.complete(true);
-    }
-  }
-
-  private final class Appender extends SimpleChannelInboundHandler<HttpObject> {
-    private final Channel channel;
-    private int logIndex;
-    private long dueNanos;
-
-    Appender(Channel channel) {
-      this.channel = channel;
-    }
-
-    void sendAppend(long appendDueNanos) {
-      logIndex = logSampler.sampleIndex(runtime.getRandom());
-      dueNanos = appendDueNanos;
-      byte[] prefix = requestPrefixes[logIndex];
-      ByteBuf request =
-          channel.alloc().ioBuffer(prefix.length + Ledger.ENTRY_BYTES).writeBytes(prefix);
-      request.writeCharSequence(HexFormat.of().toHexDigits(dueNanos), US_ASCII);
-      pendingCount++;
-      channel.writeAndFlush(request.writeBytes(FILLER), channel.voidPromise());
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-      if (message instanceof HttpResponse response) {
-        if (response.status().equals(NO_CONTENT)) {
-          ledger.recordAppend(
-              logIndex, Long.parseLong(response.headers().get(LAST_ENTRY)), dueNanos);
-        } else {
-          ledger.errorCount.increment();
-        }
-      }
-      if (message instanceof LastHttpContent) {
-        pendingCount--;
-        idleAppenders.add(this);
-      }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      ledger.errorCount.increment();
-      if (!idleAppenders.remove(this)) {
-        pendingCount--;
-      }
     }
   }
 }

@@ -17,13 +17,15 @@ final class EventSubscriber extends SimpleChannelInboundHandler<ByteBuf> {
   final CompletableFuture<Boolean> started = new CompletableFuture<>();
 
   private final Ledger ledger;
+  private final Connector connector;
   private final int logIndex;
   private int missingDigitCount;
   private long dueNanos;
   private long entryNumber;
   private volatile long checksum;
 
-  EventSubscriber(Ledger ledger, int logIndex) {
+  EventSubscriber(Ledger ledger, Connector connector, int logIndex) {
+    this.connector = connector;
     this.ledger = ledger;
     this.logIndex = logIndex;
   }
@@ -35,9 +37,8 @@ final class EventSubscriber extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     String request =
-        "GET /v1/stream/"
-            + Ledger.getLogName(logIndex)
-            + "?offset=-1&live=sse HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        connector.formatRequestStart("GET", Ledger.getLogPath(logIndex) + "?offset=-1&live=sse")
+            + "\r\n";
     context.writeAndFlush(Unpooled.copiedBuffer(request, US_ASCII));
   }
 

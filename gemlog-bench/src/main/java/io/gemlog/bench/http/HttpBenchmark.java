@@ -8,6 +8,7 @@ import io.gemlog.bench.result.Metrics;
 import io.gemlog.bench.workload.Workload;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.LogProperties;
@@ -51,6 +52,7 @@ public final class HttpBenchmark {
       double deliveryP50Millis,
       double deliveryP99Millis,
       double serverCoresUsed,
+      double generatorCoresUsed,
       long errorCount,
       long violationCount) {}
 
@@ -67,11 +69,13 @@ public final class HttpBenchmark {
 
   /** Runs once, with the cluster of the workload append-only. */
   public Result runBenchmark(
-      Path parentDirectory, @Nullable String serverCores, Consumer<String> progress)
+      Path parentDirectory,
+      @Nullable String serverCores,
+      LaunchOptions options,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     // The subscribers do not reconnect.
-    LaunchOptions options =
-        new LaunchOptions().putSetting(NodeId.Role.SERVER, "sse-lifetime", "24h");
+    options.putSetting(NodeId.Role.SERVER, "sse-lifetime", "24h");
     Workload.Cluster shape =
         Workload.load(
                 "append-only",
@@ -80,15 +84,18 @@ public final class HttpBenchmark {
     try (BenchCluster cluster =
             BenchCluster.startTemporary(shape, parentDirectory, serverCores, options);
         GemlogClient client =
-            GemlogClient.builder(cluster.getBootstrapAddresses())
+            requireNonNull(cluster.getLocalCluster())
+                .createClientBuilder()
                 .timeout(DRAIN_TIMEOUT)
                 .maxResultBytes(Integer.MAX_VALUE)
                 .build()) {
-      List<LocalNode> servers =
-          requireNonNull(cluster.getLocalCluster()).getNodes(NodeId.Role.SERVER);
+      LocalCluster nodes = requireNonNull(cluster.getLocalCluster());
+      List<LocalNode> servers = nodes.getNodes(NodeId.Role.SERVER);
       try {
         createLogs(client);
-        openConnections(servers.stream().map(server -> URI.create(server.getHttpUrl())).toList());
+        openConnections(
+            new Connector(nodes.createOwnerCredentials()),
+            servers.stream().map(server -> URI.create(server.getHttpUrl())).toList());
         return measureLoad(
             client,
             servers.stream().flatMap(server -> server.findProcess().stream()).toList(),
@@ -109,29 +116,30 @@ public final class HttpBenchmark {
     window.waitUntilEmpty();
   }
 
-  private void openConnections(List<URI> servers) throws InterruptedException {
+  private void openConnections(Connector connector, List<URI> servers) throws InterruptedException {
     for (int index = 0; index < workload.threadCount(); index++) {
       runtimes.add(
           new NettyRuntime(
               "bench-http-" + index, failure -> LOGGER.error("an event loop stopped", failure)));
       loads.add(new AppendLoad(runtimes.getLast(), workload, ledger));
     }
+    byte[][] requestHeads = Http1Appender.encodeRequestHeads(connector, workload.logCount());
     for (int index = 0; index < workload.connectionCount(); index++) {
-      loads
-          .get(index % loads.size())
-          .addConnection(servers.get(index / loads.size() % servers.size()));
+      NettyRuntime runtime = runtimes.get(index % runtimes.size());
+      AppendLoad load = loads.get(index % loads.size());
+      connector.connect(
+          runtime,
+          servers.get(index / loads.size() % servers.size()),
+          workload.streamCount() == 0
+              ? new Http1Appender(load, requestHeads)
+              : new Http2Appender(load, runtime, connector, workload.streamCount()));
     }
     TaskWindow window = new TaskWindow("subscribing", CONCURRENT_SETUP_REQUESTS);
-    URI server = servers.getFirst();
     for (int index = 0; index < workload.subscriberCount(); index++) {
-      EventSubscriber subscriber = new EventSubscriber(ledger, index % workload.logCount());
+      EventSubscriber subscriber =
+          new EventSubscriber(ledger, connector, index % workload.logCount());
       subscribers.add(subscriber);
-      runtimes
-          .get(index % runtimes.size())
-          .createBootstrap()
-          .handler(subscriber)
-          .connect(server.getHost(), server.getPort())
-          .syncUninterruptibly();
+      connector.connect(runtimes.get(index % runtimes.size()), servers.getFirst(), subscriber);
       window.startTask(
           1, () -> subscriber.started.orTimeout(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
     }
@@ -147,13 +155,17 @@ public final class HttpBenchmark {
     progress.accept("measuring");
     ledger.appendMicros.reset();
     ledger.deliveryMicros.reset();
+    List<ProcessHandle> generator = List.of(ProcessHandle.current());
     long startCpuNanos = Metrics.sumCpuNanos(servers);
+    long startGeneratorCpuNanos = Metrics.sumCpuNanos(generator);
     long startNanos = System.nanoTime();
     Thread.sleep(Duration.ofSeconds(workload.durationSeconds()));
     Histogram appends = ledger.appendMicros.getIntervalHistogram();
     Histogram deliveries = ledger.deliveryMicros.getIntervalHistogram();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    double coresUsed = (Metrics.sumCpuNanos(servers) - startCpuNanos) / 1e9 / seconds;
+    double serverCores = computeCores(Metrics.sumCpuNanos(servers) - startCpuNanos, seconds);
+    double generatorCores =
+        computeCores(Metrics.sumCpuNanos(generator) - startGeneratorCpuNanos, seconds);
     loads.stream()
         .map(AppendLoad::stop)
         .toList()
@@ -167,9 +179,14 @@ public final class HttpBenchmark {
         Math.round(deliveries.getTotalCount() / seconds),
         getMillis(deliveries, 50),
         getMillis(deliveries, 99),
-        Math.round(coresUsed * 100) / 100.0,
+        serverCores,
+        generatorCores,
         errorCount,
         countWrongSubscribers() + countWrongLogs(client));
+  }
+
+  private static double computeCores(long cpuNanos, double seconds) {
+    return Math.round(cpuNanos / 1e7 / seconds) / 100.0;
   }
 
   private static double getMillis(Histogram micros, double percentile) {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
  * The parameters of the HTTP benchmark.
  *
  * @param rate appends per second, or 0 to keep every connection busy
+ * @param streamCount concurrent HTTP/2 appends per connection, or 0 for HTTP/1.1
  * @param subscriberCount SSE subscribers, all on the first server and spread evenly over the logs
  */
 public record HttpWorkload(
@@ -17,11 +18,15 @@ public record HttpWorkload(
     int warmupSeconds,
     int durationSeconds,
     int connectionCount,
+    int streamCount,
     int logCount,
     int subscriberCount,
     int threadCount,
     int coresPerServer) {
   private static final int MAX_VALUE = 1_000_000;
+
+  /** What a server permits on one connection. */
+  private static final int MAX_STREAM_COUNT = 1000;
 
   /** Returns the defaults with {@code overrides}, or throws {@link IllegalArgumentException}. */
   public static HttpWorkload of(Map<String, String> overrides) {
@@ -32,6 +37,7 @@ public record HttpWorkload(
             takeValue(values, "warmupSeconds", 20, 0),
             takeValue(values, "durationSeconds", 20, 1),
             takeValue(values, "connections", 1500, 1),
+            takeValue(values, "http2Streams", 0, 0),
             takeValue(values, "logs", 10_000, 1),
             takeValue(values, "subscribers", 0, 0),
             takeValue(values, "threads", 2, 1),
@@ -42,6 +48,11 @@ public record HttpWorkload(
         "connections=%d is below threads=%d",
         workload.connectionCount,
         workload.threadCount);
+    checkArgument(
+        workload.streamCount <= MAX_STREAM_COUNT,
+        "http2Streams=%d exceeds the limit of %d",
+        workload.streamCount,
+        MAX_STREAM_COUNT);
     return workload;
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.gemlog.bench.workload.Hashes;
 import io.gemlog.protocol.Entry;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,6 +21,7 @@ final class Ledger {
   static final int ENTRY_BYTES = 256;
   static final int TIME_DIGITS = 16;
   static final byte MARKER = '#';
+  static final AsciiString LAST_ENTRY_HEADER = AsciiString.cached("gemlog-last-entry");
 
   final Recorder appendMicros = new Recorder(3);
   final Recorder deliveryMicros = new Recorder(3);
@@ -31,6 +34,19 @@ final class Ledger {
 
   static String getLogName(int logIndex) {
     return "http/" + logIndex;
+  }
+
+  static String getLogPath(int logIndex) {
+    return "/v1/stream/" + getLogName(logIndex);
+  }
+
+  static byte[] encodeEntry(long dueNanos) {
+    byte[] entry = new byte[ENTRY_BYTES];
+    Arrays.fill(entry, (byte) 'x');
+    entry[0] = MARKER;
+    System.arraycopy(
+        HexFormat.of().toHexDigits(dueNanos).getBytes(US_ASCII), 0, entry, 1, TIME_DIGITS);
+    return entry;
   }
 
   static long hashEntry(long entryNumber, long dueNanos) {
