@@ -1,6 +1,7 @@
 import { runConformanceTests } from "@durable-streams/server-conformance-tests";
-import { afterAll, beforeAll, beforeEach } from "vitest";
+import { afterAll, beforeAll, beforeEach, describe, vi } from "vitest";
 import { Cluster } from "./cluster.js";
+import { Http2Client } from "./http2-fetch.js";
 
 const options = { baseUrl: "" };
 let cluster: Cluster;
@@ -17,10 +18,20 @@ afterAll(() => cluster?.remove());
 // The servers take turns, so most requests reach one that is not the log's primary.
 beforeEach(({ task, skip }) => {
   skip(
-    task.fullTestName.startsWith("Fork - "),
+    task.fullTestName.includes(" > Fork - "),
     "Gemlog does not support forks",
   );
   options.baseUrl = urls[testCount++ % urls.length];
 });
 
-runConformanceTests(options);
+describe("HTTP/1.1", () => runConformanceTests(options));
+
+describe("HTTP/2", () => {
+  const client = new Http2Client();
+  beforeAll(() => void vi.stubGlobal("fetch", client.fetch));
+  afterAll(() => {
+    vi.unstubAllGlobals();
+    client.close();
+  });
+  runConformanceTests(options);
+});

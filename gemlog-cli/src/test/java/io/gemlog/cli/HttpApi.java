@@ -11,7 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Sends requests to one server. {@code headers} alternate between names and values. */
-record HttpApi(HttpClient client, String baseUrl) {
+record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
+  HttpApi(HttpClient client, String baseUrl) {
+    this(client, baseUrl, HttpClient.Version.HTTP_1_1);
+  }
+
   HttpResponse<String> send(String method, String path, String body, String... headers) {
     return sendAsync(method, path, body, headers).join();
   }
@@ -29,7 +33,7 @@ record HttpApi(HttpClient client, String baseUrl) {
   private HttpRequest createRequest(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(baseUrl + path))
-            .version(HttpClient.Version.HTTP_1_1)
+            .version(version)
             .timeout(ClusterExtension.TIMEOUT)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     return (headers.length == 0 ? request : request.headers(headers)).build();

@@ -24,15 +24,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A secure cluster serves HTTPS, and each request gets what its token permits and no more. */
 @Timeout(120)
+@ParameterizedClass
+@EnumSource(HttpClient.Version.class)
 final class HttpSecurityAcceptanceTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
 
+  private final HttpClient.Version version;
   private HttpApi api;
+
+  HttpSecurityAcceptanceTest(HttpClient.Version version) {
+    this.version = version;
+  }
 
   @BeforeEach
   void connectClient() throws IOException, GeneralSecurityException {
@@ -51,12 +60,18 @@ final class HttpSecurityAcceptanceTest {
     api =
         new HttpApi(
             HttpClient.newBuilder().sslContext(context).build(),
-            CLUSTER.getCluster().getServer(1).getHttpUrl());
+            CLUSTER.getCluster().getServer(1).getHttpUrl(),
+            version);
   }
 
   @AfterEach
   void closeClient() {
     api.client().shutdownNow();
+  }
+
+  @Test
+  void handshakeSelectsTheVersionThatTheClientPrefers() {
+    assertThat(api.send("GET", "/v1/streams", "").version()).isEqualTo(version);
   }
 
   @Test

@@ -9,12 +9,12 @@ import io.gemlog.client.admin.ClusterReport;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.Json;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.http.transport.Route;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerStatistics;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -126,10 +126,10 @@ public final class OperationsApi {
   }
 
   private static void respond(Exchange exchange, String contentType, byte[] content) {
-    HttpHeaders headers = exchange.createHeaders();
-    headers.set(HttpHeaderNames.CONTENT_TYPE, contentType);
-    headers.set(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
-    headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    ResponseHeaders headers = exchange.createHeaders();
+    headers.add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    headers.replace(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
+    headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     exchange.respond(HttpResponseStatus.OK, headers, content);
   }
 }

@@ -8,13 +8,13 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +151,7 @@ final class AppendRequest extends WriteRequest {
 
   @Override
   void handleAcknowledgment(Acknowledgment acknowledgment) {
-    HttpHeaders headers = exchange.createHeaders();
+    ResponseHeaders headers = exchange.createHeaders();
     long last = acknowledgment.lastEntryNumber();
     StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
     if (producer != null) {
@@ -165,7 +165,7 @@ final class AppendRequest extends WriteRequest {
    * next append would pass over a rival's entries unseen.
    */
   private void respondToDuplicate(LogState state, Producer accepted) {
-    HttpHeaders headers = exchange.createHeaders();
+    ResponseHeaders headers = exchange.createHeaders();
     accepted.addHeaders(headers);
     long last = state.lastEntryNumber();
     if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
@@ -176,7 +176,7 @@ final class AppendRequest extends WriteRequest {
   }
 
   private void respond(
-      HttpResponseStatus status, HttpHeaders headers, long lastEntryNumber, boolean closed) {
+      HttpResponseStatus status, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
     StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closed);
     exchange.respond(status, headers);
   }

@@ -8,13 +8,13 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -125,15 +125,15 @@ final class CreateRequest extends WriteRequest {
   @Override
   void handleAcknowledgment(Acknowledgment acknowledgment) {
     long last = acknowledgment.lastEntryNumber();
-    HttpHeaders headers = createHeaders(contentType, last);
+    ResponseHeaders headers = createHeaders(contentType, last);
     StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
     exchange.respond(
         CREATED,
         headers.add(HttpHeaderNames.LOCATION, exchange.getBaseUrl() + exchange.getRawPath()));
   }
 
-  private HttpHeaders createHeaders(ContentType storedType, long lastEntryNumber) {
-    HttpHeaders headers =
+  private ResponseHeaders createHeaders(ContentType storedType, long lastEntryNumber) {
+    ResponseHeaders headers =
         exchange.createHeaders().add(HttpHeaderNames.CONTENT_TYPE, storedType.toString());
     StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closing);
     return headers;

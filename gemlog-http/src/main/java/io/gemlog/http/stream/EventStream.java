@@ -1,7 +1,7 @@
 package io.gemlog.http.stream;
 
+import io.gemlog.http.transport.ResponseHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ final class EventStream extends LiveReader {
   }
 
   private void startResponse(boolean base64) {
-    HttpHeaders headers = exchange.createHeaders();
+    ResponseHeaders headers = exchange.createHeaders();
     headers.add(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
     headers.add(HttpHeaderNames.CACHE_CONTROL, "no-cache, no-store");
     if (base64) {

@@ -3,7 +3,7 @@ package io.gemlog.http.stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.codec.http.HttpHeaders;
+import io.gemlog.http.transport.ResponseHeaders;
 import org.jspecify.annotations.Nullable;
 
 /** Responds with the first entries after its offset, or without any after a timeout. */
@@ -38,7 +38,8 @@ final class LongPoll extends LiveReader {
 
   private void respond(Page page) {
     end();
-    HttpHeaders headers = cursor.createHeaders(page).add(StreamHeaders.CURSOR, getStreamCursor());
+    ResponseHeaders headers =
+        cursor.createHeaders(page).add(StreamHeaders.CURSOR, getStreamCursor());
     if (page.entries.isEmpty()) {
       exchange.respond(NO_CONTENT, headers);
     } else {

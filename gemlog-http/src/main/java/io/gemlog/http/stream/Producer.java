@@ -4,9 +4,9 @@ import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -122,7 +122,7 @@ record Producer(String id, long epoch, long sequence) {
             });
   }
 
-  void addHeaders(HttpHeaders headers) {
+  void addHeaders(ResponseHeaders headers) {
     headers.add(StreamHeaders.PRODUCER_EPOCH, epoch).add(StreamHeaders.PRODUCER_SEQUENCE, sequence);
   }
 }

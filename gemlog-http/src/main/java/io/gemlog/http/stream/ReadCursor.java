@@ -8,11 +8,11 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -134,19 +134,19 @@ final class ReadCursor {
   }
 
   /** Returns the headers that describe the position after {@code page}. */
-  HttpHeaders createHeaders(Page page) {
-    HttpHeaders headers = exchange.createHeaders();
+  ResponseHeaders createHeaders(Page page) {
+    ResponseHeaders headers = exchange.createHeaders();
     StreamHeaders.addPosition(exchange, headers, page.endEntryNumber, page.closed);
     StreamHeaders.addEntryRange(headers, page.getFirstEntryNumber(), page.endEntryNumber);
     if (page.upToDate) {
-      headers.add(StreamHeaders.UP_TO_DATE, true);
+      headers.add(StreamHeaders.UP_TO_DATE, StreamHeaders.TRUE);
     }
     // A cache must revalidate, or a read would not see every acknowledged append.
     return headers.add(HttpHeaderNames.CACHE_CONTROL, cacheable ? "private, no-cache" : "no-store");
   }
 
   /** Responds with {@code page}. Entry numbers are never reused, so their range identifies it. */
-  void respondWithPage(Page page, HttpHeaders headers) {
+  void respondWithPage(Page page, ResponseHeaders headers) {
     String contentType = entriesFormat ? "application/json" : page.contentType.toString();
     String ending = page.closed ? "closed" : page.upToDate ? "end" : "partial";
     String tag =

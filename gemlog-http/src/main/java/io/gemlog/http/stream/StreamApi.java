@@ -7,6 +7,7 @@ import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.HttpSettings;
 import io.gemlog.http.transport.Json;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.http.transport.Route;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
@@ -15,7 +16,6 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
 import java.util.Map;
@@ -116,7 +116,7 @@ public final class StreamApi {
 
   private static void describeLog(Exchange exchange, String log, LogState state) {
     StreamErrors.checkExists(log, state);
-    HttpHeaders headers = exchange.createHeaders();
+    ResponseHeaders headers = exchange.createHeaders();
     headers.add(HttpHeaderNames.CONTENT_TYPE, ContentType.of(state).toString());
     headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     headers.add(
@@ -154,7 +154,7 @@ public final class StreamApi {
     exchange.await(
         client.list(prefix),
         names -> {
-          HttpHeaders headers = exchange.createHeaders();
+          ResponseHeaders headers = exchange.createHeaders();
           headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
           headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
           exchange.respond(

@@ -2,9 +2,9 @@ package io.gemlog.http.stream;
 
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.regex.Pattern;
 
@@ -29,6 +29,7 @@ final class StreamHeaders {
   static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
   static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
   static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
+  static final AsciiString TRUE = AsciiString.cached("true");
 
   /** The largest integer that JavaScript represents exactly. */
   private static final long MAX_NUMBER = (1L << 53) - 1;
@@ -70,14 +71,14 @@ final class StreamHeaders {
 
   /** Adds the position after {@code lastEntryNumber}, and whether the log ends there for good. */
   static void addPosition(
-      Exchange exchange, HttpHeaders headers, long lastEntryNumber, boolean closed) {
+      Exchange exchange, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
     headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(lastEntryNumber));
     if (closed) {
-      headers.add(CLOSED, true);
+      headers.add(CLOSED, TRUE);
     }
   }
 
-  static void addEntryRange(HttpHeaders headers, long firstEntryNumber, long lastEntryNumber) {
+  static void addEntryRange(ResponseHeaders headers, long firstEntryNumber, long lastEntryNumber) {
     if (firstEntryNumber <= lastEntryNumber) {
       headers.add(FIRST_ENTRY, firstEntryNumber).add(LAST_ENTRY, lastEntryNumber);
     }

@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -77,7 +77,7 @@ final class YjsDisconnectRequest extends WriteRequest {
   }
 
   private void respond(long lastEntryNumber) {
-    HttpHeaders headers = exchange.createHeaders();
+    ResponseHeaders headers = exchange.createHeaders();
     StreamHeaders.addPosition(exchange, headers, lastEntryNumber, /* closed= */ false);
     exchange.respond(NO_CONTENT, headers);
   }

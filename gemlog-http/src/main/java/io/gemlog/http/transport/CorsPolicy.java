@@ -4,13 +4,11 @@ import static io.gemlog.protocol.Checks.checkArgument;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The allow-list of origins whose pages may use the API. */
 record CorsPolicy(Set<String> origins) {
@@ -48,11 +46,13 @@ record CorsPolicy(Set<String> origins) {
   }
 
   /** The API uses no cookies, so wildcards are valid. They do not cover Authorization. */
-  void addHeaders(@Nullable String origin, HttpHeaders headers) {
-    if (!origins.isEmpty()) {
-      headers.add(HttpHeaderNames.VARY, HttpHeaderNames.ORIGIN);
+  void addHeaders(Exchange exchange, ResponseHeaders headers) {
+    if (origins.isEmpty()) {
+      return;
     }
-    if (origin != null && isListed(origin)) {
+    headers.add(HttpHeaderNames.VARY, HttpHeaderNames.ORIGIN);
+    String origin = exchange.findHeader(HttpHeaderNames.ORIGIN);
+    if (origin != null && isListed(origin) && ResponseHeaders.isValidValue(origin)) {
       headers.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
       headers.add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
     }
@@ -60,7 +60,7 @@ record CorsPolicy(Set<String> origins) {
 
   /** For an origin that is not listed, the missing Access-Control-Allow-Origin is the refusal. */
   void answerPreflight(Exchange exchange) {
-    HttpHeaders headers = exchange.createHeaders();
+    ResponseHeaders headers = exchange.createHeaders();
     headers.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, PUT, POST, DELETE");
     headers.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, *");
     headers.add(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_SECONDS);

@@ -2,39 +2,31 @@ package io.gemlog.http.transport;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
-import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One request and its response. Only the HTTP event loop may call it. */
-public final class Exchange {
-  private static final byte[] NO_BODY = new byte[0];
+/**
+ * One request and its response. A subclass for each protocol version does the framing. Only the
+ * HTTP event loop may call it.
+ */
+public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
+  static final byte[] NO_BODY = new byte[0];
+  static final long UNKNOWN_LENGTH = -1;
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
@@ -43,36 +35,77 @@ public final class Exchange {
       AsciiString.cached("cross-origin-resource-policy");
   private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
 
+  final HttpListener listener;
+  final Channel channel;
   final RequestBody body;
-  private final HttpConnection connection;
-  private final HttpRequest request;
+  private final HttpMethod method;
   private final QueryStringDecoder uri;
+  private @Nullable String path;
   private @Nullable Authorization authorization;
-  private boolean keepAlive;
+
   private boolean responseStarted;
   private Runnable disconnectHandler = () -> {};
 
-  Exchange(HttpConnection connection, HttpRequest request) {
-    this.connection = connection;
-    this.request = request;
-    this.uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
-    this.body = new RequestBody(connection.listener.budget);
-    this.keepAlive =
-        request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
+  Exchange(HttpListener listener, Channel channel, HttpMethod method, String uri) {
+    this.listener = listener;
+    this.channel = channel;
+    this.method = method;
+    this.uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
+    this.body = new RequestBody(listener.budget);
   }
 
-  /** Returns an exchange through which to refuse a request whose headers have not arrived. */
-  static Exchange ofUnreadRequest(HttpConnection connection) {
-    return new Exchange(
-        connection, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+  /** Returns the first value of the header {@code name}, which is in lower case, or null. */
+  public abstract @Nullable String findHeader(AsciiString name);
+
+  public abstract boolean isConnected();
+
+  /**
+   * Sends a chunk. The next call must wait for {@code onSent}, which may run before this returns.
+   */
+  public abstract void sendChunk(byte[] chunk, Runnable onSent);
+
+  public abstract void endStreaming();
+
+  abstract @Nullable String findAuthority();
+
+  /** Sends the interim status 100. */
+  abstract void writeContinue();
+
+  abstract void writeResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content);
+
+  abstract void writeStreamingHeaders(ResponseHeaders headers);
+
+  /** Ends the response in a way that the client recognizes as incomplete. */
+  abstract void abortResponse();
+
+  /**
+   * Prepares for a body of {@code contentLength} bytes or of {@link #UNKNOWN_LENGTH}, or throws
+   * {@link HttpError}.
+   */
+  final void expectBody(long contentLength) {
+    getAuthorization(); // A client without a valid token gets no buffer.
+    if (contentLength != UNKNOWN_LENGTH) {
+      body.expectLength(contentLength);
+    }
+    if (HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(findHeader(HttpHeaderNames.EXPECT))) {
+      writeContinue();
+    }
   }
 
   public HttpMethod getMethod() {
-    return request.method();
+    return method;
   }
 
-  /** Returns the percent-decoded path. Lossy decoding would merge distinct log names. */
+  /** Returns the percent-decoded path, or throws {@link HttpError}. */
   public String getPath() {
+    if (path == null) {
+      path = decodePath(uri);
+    }
+    return path;
+  }
+
+  /** Lossy decoding would merge distinct log names. */
+  private static String decodePath(QueryStringDecoder uri) {
     String rawPath = uri.rawPath();
     String path;
     try {
@@ -89,7 +122,7 @@ public final class Exchange {
   }
 
   public Offsets getOffsets() {
-    return connection.listener.offsets;
+    return listener.offsets;
   }
 
   public String getRawPath() {
@@ -98,12 +131,8 @@ public final class Exchange {
 
   /** Returns the scheme and the authority by which the client addressed this server. */
   public String getBaseUrl() {
-    String scheme = connection.listener.usesTls() ? "https://" : "http://";
-    return scheme + request.headers().get(HttpHeaderNames.HOST, "localhost");
-  }
-
-  public @Nullable String findHeader(CharSequence name) {
-    return request.headers().get(name);
+    String scheme = listener.usesTls() ? "https://" : "http://";
+    return scheme + Objects.toString(findAuthority(), "localhost");
   }
 
   /** Returns the value of a query parameter, which must not be repeated, or null. */
@@ -126,8 +155,7 @@ public final class Exchange {
    */
   public Authorization getAuthorization() {
     if (authorization == null) {
-      authorization =
-          connection.listener.authenticateRequest(findHeader(HttpHeaderNames.AUTHORIZATION));
+      authorization = listener.authenticateRequest(findHeader(HttpHeaderNames.AUTHORIZATION));
     }
     return authorization;
   }
@@ -151,10 +179,10 @@ public final class Exchange {
         (result, failure) -> {
           Runnable task =
               failure == null ? () -> action.accept(result) : () -> failureHandler.accept(failure);
-          if (connection.channel.eventLoop().inEventLoop()) {
+          if (channel.eventLoop().inEventLoop()) {
             runGuarded(task);
           } else {
-            connection.channel.eventLoop().execute(() -> runGuarded(task));
+            channel.eventLoop().execute(() -> runGuarded(task));
           }
           return null;
         });
@@ -162,10 +190,7 @@ public final class Exchange {
 
   /** Runs {@code task} after {@code delayNanos}, unless the returned future is cancelled. */
   public Future<?> schedule(long delayNanos, Runnable task) {
-    return connection
-        .channel
-        .eventLoop()
-        .schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return channel.eventLoop().schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Runs {@code task}, and responds with any exception that it throws. */
@@ -182,36 +207,29 @@ public final class Exchange {
     disconnectHandler = handler;
   }
 
-  public boolean isConnected() {
-    return connection.channel.isActive();
-  }
-
   /**
    * Returns the headers that every response has. They keep a browser from running stored bytes as a
    * page of this origin, so a route that serves a page replaces Content-Security-Policy.
    */
-  public HttpHeaders createHeaders() {
-    HttpHeaders headers = new DefaultHttpHeaders();
+  public ResponseHeaders createHeaders() {
+    ResponseHeaders headers = new ResponseHeaders();
     headers.add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
     headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, SANDBOX);
     headers.add(RESOURCE_POLICY, SAME_ORIGIN);
-    connection.listener.cors.addHeaders(findHeader(HttpHeaderNames.ORIGIN), headers);
-    if (!keepAlive) {
-      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    }
+    listener.cors.addHeaders(this, headers);
     return headers;
   }
 
-  public void respond(HttpResponseStatus status, HttpHeaders headers) {
+  public void respond(HttpResponseStatus status, ResponseHeaders headers) {
     sendResponse(status, headers, NO_BODY);
   }
 
   /**
    * Responds to a request without effect, or throws if {@code content} exceeds the buffer budget.
    */
-  public void respond(HttpResponseStatus status, HttpHeaders headers, byte[] content) {
-    if (!connection.listener.budget.hasCapacity(content.length)) {
-      throw connection.listener.budget.createRefusal(content.length);
+  public void respond(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
+    if (!listener.budget.hasCapacity(content.length)) {
+      throw listener.budget.createRefusal(content.length);
     }
     sendResponse(status, headers, content);
   }
@@ -220,61 +238,33 @@ public final class Exchange {
   public void fail(Throwable failure) {
     HttpError error = HttpError.of(failure);
     if (responseStarted) {
-      connection.channel.close();
+      abortResponse();
     } else {
-      HttpHeaders headers = createHeaders();
+      ResponseHeaders headers = createHeaders();
       sendResponse(error.getStatus(), headers, error.encodeResponse(headers));
     }
   }
 
-  private void sendResponse(HttpResponseStatus status, HttpHeaders headers, byte[] content) {
+  private void sendResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
     markResponseStarted();
-    ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-    if (!getMethod().equals(HttpMethod.HEAD)
-        && !status.equals(NO_CONTENT)
-        && !status.equals(NOT_MODIFIED)) {
-      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-      buffer = Unpooled.wrappedBuffer(content);
+    if (method.equals(HttpMethod.HEAD)
+        || status.equals(NO_CONTENT)
+        || status.equals(NOT_MODIFIED)) {
+      writeResponse(status, headers, NO_BODY);
+    } else {
+      writeResponse(status, headers.add(HttpHeaderNames.CONTENT_LENGTH, content.length), content);
     }
-    connection.sendMessage(
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, buffer, headers, EmptyHttpHeaders.INSTANCE),
-        content.length,
-        this::finish);
   }
 
   /** Starts a response of unknown length. The headers leave with the first chunk. */
-  public void startStreaming(HttpHeaders headers) {
+  public void startStreaming(ResponseHeaders headers) {
     markResponseStarted();
-    if (request.protocolVersion().isKeepAliveDefault()) {
-      headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-    }
-    connection.channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, OK, headers));
-  }
-
-  /**
-   * Sends a chunk. The next call must wait for {@code onSent}, which may run before this returns.
-   */
-  public void sendChunk(byte[] chunk, Runnable onSent) {
-    connection.sendMessage(
-        new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)), chunk.length, onSent);
-  }
-
-  public void endStreaming() {
-    connection.sendMessage(LastHttpContent.EMPTY_LAST_CONTENT, 0, this::finish);
+    writeStreamingHeaders(headers);
   }
 
   private void markResponseStarted() {
     responseStarted = true;
     body.release();
-  }
-
-  private void finish() {
-    connection.finishExchange(keepAlive);
-  }
-
-  void disableKeepAlive() {
-    keepAlive = false;
   }
 
   void notifyDisconnected() {

@@ -10,12 +10,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.RejectedException;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +23,12 @@ import org.slf4j.LoggerFactory;
 public final class HttpError extends RuntimeException {
   private static final long serialVersionUID = 1;
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpError.class);
-  private static final String OUTCOME_HEADER = "gemlog-outcome";
+  private static final AsciiString OUTCOME_HEADER = AsciiString.cached("gemlog-outcome");
 
   private final transient HttpResponseStatus status;
   private final String code;
-  private final transient HttpHeaders headers =
-      new DefaultHttpHeaders().set(OUTCOME_HEADER, "rejected");
+  private final transient ResponseHeaders headers = new ResponseHeaders();
+  private String outcome = "rejected";
 
   /**
    * Creates the error of a request that had no effect. {@code code} names the cause for programs.
@@ -76,8 +75,7 @@ public final class HttpError extends RuntimeException {
       case CompletionException wrapper when wrapper.getCause() != null ->
           of(requireNonNull(wrapper.getCause()));
       case OutcomeUnknownException _ ->
-          new HttpError(GATEWAY_TIMEOUT, "outcome-unknown", message)
-              .withHeader(OUTCOME_HEADER, "unknown");
+          new HttpError(GATEWAY_TIMEOUT, "outcome-unknown", message).withUnknownOutcome();
       case RejectedException rejection ->
           switch (rejection.getReason()) {
             case INVALID -> ofInvalid(message);
@@ -89,13 +87,18 @@ public final class HttpError extends RuntimeException {
         LOGGER.error("An HTTP request failed", failure);
         yield new HttpError(
                 INTERNAL_SERVER_ERROR, "internal", "internal error: see the server's log")
-            .withHeader(OUTCOME_HEADER, "unknown");
+            .withUnknownOutcome();
       }
     };
   }
 
-  public HttpError withHeader(CharSequence name, Object value) {
-    headers.set(name, value);
+  private HttpError withUnknownOutcome() {
+    outcome = "unknown";
+    return this;
+  }
+
+  public HttpError withHeader(AsciiString name, Object value) {
+    headers.add(name, value.toString());
     return this;
   }
 
@@ -104,16 +107,17 @@ public final class HttpError extends RuntimeException {
   }
 
   /** Adds the error's headers to {@code responseHeaders}, and returns its body. */
-  byte[] encodeResponse(HttpHeaders responseHeaders) {
+  byte[] encodeResponse(ResponseHeaders responseHeaders) {
+    responseHeaders.addAll(headers);
     responseHeaders
-        .add(headers)
-        .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-    responseHeaders.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        .add(OUTCOME_HEADER, outcome)
+        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     return Json.encodeValue(
         json -> {
           json.writeStartObject();
           json.writeStringField("code", code);
-          json.writeStringField("outcome", headers.get(OUTCOME_HEADER));
+          json.writeStringField("outcome", outcome);
           json.writeStringField("message", getMessage());
           json.writeEndObject();
         });

@@ -1,10 +1,12 @@
 package io.gemlog.http.transport;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
@@ -13,15 +15,14 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,9 @@ public final class HttpListener {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int BACKLOG = 4096;
 
-  /** Connections beyond the limit that may wait for their refusal. Further ones are closed. */
-  private static final int MAX_EXCESS_CONNECTIONS = 256;
-
   final BufferBudget budget;
+  final AdmissionLimit streamLimit;
+  final Http1Encoder http1Encoder = new Http1Encoder();
   final CorsPolicy cors;
   final Offsets offsets;
   final long transferTimeoutNanos;
@@ -44,8 +44,8 @@ public final class HttpListener {
   private final @Nullable NodeCredentials credentials;
   private final Map<String, Route> routes;
   private final List<String> prefixes;
-  private final int maxConnections;
-  private final Set<HttpConnection> connections = new HashSet<>();
+  private final AdmissionLimit connectionLimit;
+  private final Map<Channel, HttpConnection> connections = new HashMap<>();
 
   /** A key of {@code routes} is a path, or a prefix if it ends in "/" and is not the root. */
   public HttpListener(
@@ -66,14 +66,17 @@ public final class HttpListener {
     this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));
     this.transferTimeoutNanos = settings.get(HttpSettings.TRANSFER_TIMEOUT);
     this.idleTimeoutNanos = settings.get(HttpSettings.IDLE_TIMEOUT);
-    this.maxConnections =
-        Math.clamp(getDescriptorAllowance(), 1, settings.get(HttpSettings.MAX_CONNECTIONS));
+    this.connectionLimit =
+        new AdmissionLimit(
+            "connections",
+            Math.clamp(getDescriptorAllowance(), 1, settings.get(HttpSettings.MAX_CONNECTIONS)));
+    this.streamLimit = new AdmissionLimit("streams", settings.get(HttpSettings.MAX_STREAMS));
   }
 
   /** Leaves an eighth of the file descriptors to the node, which halts if it cannot open a file. */
   private static long getDescriptorAllowance() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? system.getMaxFileDescriptorCount() / 8 * 7 - MAX_EXCESS_CONNECTIONS
+        ? system.getMaxFileDescriptorCount() / 8 * 7 - AdmissionLimit.MAX_EXCESS_COUNT
         : Long.MAX_VALUE;
   }
 
@@ -106,36 +109,55 @@ public final class HttpListener {
   }
 
   private void acceptChannel(Channel channel) {
-    int connectionCount = connections.size() + 1;
-    if (connectionCount > maxConnections + MAX_EXCESS_CONNECTIONS) {
+    if (connectionLimit.isExhausted()) {
       channel.close();
       return;
     }
-    HttpError refusal =
-        connectionCount <= maxConnections
-            ? null
-            : HttpError.ofOverloaded(
-                "connections="
-                    + connectionCount
-                    + " exceeds http-max-connections="
-                    + maxConnections);
+    HttpError refusal = connectionLimit.acquire();
+    ChannelPipeline pipeline = channel.pipeline();
     if (credentials != null) {
-      channel.pipeline().addLast(credentials.getHttpContext().newHandler(channel.alloc()));
+      pipeline.addLast(credentials.getHttpContext().newHandler(channel.alloc()));
     }
-    HttpConnection connection = new HttpConnection(this, channel, refusal);
+    Http1Connection connection = new Http1Connection(this, channel, refusal);
+    pipeline.addLast(
+        new ProtocolDetector(connection::onInput, () -> switchToHttp2(channel, refusal)),
+        new RequestDecoder(connection::onInput),
+        connection);
+    connections.put(channel, connection);
     channel
-        .pipeline()
-        .addLast(new RequestDecoder(connection::onInput), new HttpResponseEncoder(), connection);
-    connections.add(connection);
-    channel.closeFuture().addListener(_ -> connections.remove(connection));
+        .closeFuture()
+        .addListener(
+            _ -> {
+              connections.remove(channel);
+              connectionLimit.release();
+            });
+  }
+
+  private void switchToHttp2(Channel channel, @Nullable HttpError refusal) {
+    channel.pipeline().remove(RequestDecoder.class);
+    channel.pipeline().remove(Http1Connection.class);
+    connections.replace(channel, new Http2Connection(this, channel, refusal));
   }
 
   private void enforceDeadlines() {
     long nowNanos = getNanoTime();
-    connections.stream()
-        .filter(connection -> connection.isOverdue(nowNanos))
-        .toList()
-        .forEach(HttpConnection::handleTimeout);
+    List.copyOf(connections.values()).forEach(connection -> connection.enforceDeadlines(nowNanos));
+  }
+
+  HttpError createSlowSenderRefusal() {
+    return new HttpError(
+        REQUEST_TIMEOUT,
+        "slow-sender",
+        "the request did not arrive within http-transfer-timeout=%dms"
+            .formatted(TimeUnit.NANOSECONDS.toMillis(transferTimeoutNanos)));
+  }
+
+  void execute(Runnable task) {
+    runtime.execute(task);
+  }
+
+  DeferredTask createDeferredTask(Runnable task) {
+    return new DeferredTask(runtime, task);
   }
 
   long getNanoTime() {

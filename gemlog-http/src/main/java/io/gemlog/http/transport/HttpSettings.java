@@ -54,6 +54,8 @@ public final class HttpSettings {
           "http-max-connections",
           "30000",
           "Open HTTP connections. The limit is lowered to fit in 7/8 of the file descriptor limit.");
+  static final Setting<Integer> MAX_STREAMS =
+      Setting.ofCount("http-max-streams", "30000", "Open HTTP/2 requests, over all connections.");
   public static final Setting<Integer> MAX_LIVE_READERS =
       Setting.ofCount("http-max-live-readers", "25000", "Open SSE and long-poll requests.");
   static final Setting<Long> BUFFER_SIZE =
@@ -72,6 +74,7 @@ public final class HttpSettings {
           TRANSFER_TIMEOUT,
           IDLE_TIMEOUT,
           MAX_CONNECTIONS,
+          MAX_STREAMS,
           MAX_LIVE_READERS,
           BUFFER_SIZE);
 

@@ -1,8 +1,5 @@
 package io.gemlog.http.transport;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
-import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_URI_TOO_LONG;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -15,9 +12,6 @@ import java.util.List;
 
 /** Decodes requests within the header limits, and reports input before it forms a request. */
 final class RequestDecoder extends HttpRequestDecoder {
-  private static final int MAX_LINE_BYTES = 4 << 10;
-  private static final int MAX_HEADER_BYTES = 8 << 10;
-  private static final int MAX_HEADER_COUNT = 100;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   private final Runnable inputListener;
@@ -26,8 +20,8 @@ final class RequestDecoder extends HttpRequestDecoder {
   RequestDecoder(Runnable inputListener) {
     super(
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxInitialLineLength(HeaderLimits.MAX_LINE_BYTES)
+            .setMaxHeaderSize(HeaderLimits.MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES));
     this.inputListener = inputListener;
   }
@@ -45,10 +39,9 @@ final class RequestDecoder extends HttpRequestDecoder {
     return super.createMessage(initialLine);
   }
 
-  /** Counts the headers, since a decoded header takes far more memory than its bytes. */
   @Override
   protected AsciiString splitHeaderName(byte[] line, int start, int length) {
-    if (++headerCount > MAX_HEADER_COUNT) {
+    if (++headerCount > HeaderLimits.MAX_HEADER_COUNT) {
       throw new TooLongHttpHeaderException();
     }
     return super.splitHeaderName(line, start, length);
@@ -57,17 +50,8 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** Returns the response to a request that failed to decode. */
   static HttpError translateFailure(Throwable cause) {
     return switch (cause) {
-      case TooLongHttpLineException _ ->
-          new HttpError(
-              REQUEST_URI_TOO_LONG,
-              "too-large",
-              "request line bytes exceed the limit of " + MAX_LINE_BYTES);
-      case TooLongHttpHeaderException _ ->
-          new HttpError(
-              REQUEST_HEADER_FIELDS_TOO_LARGE,
-              "too-large",
-              "the headers exceed the limit of %d bytes or of %d fields"
-                  .formatted(MAX_HEADER_BYTES, MAX_HEADER_COUNT));
+      case TooLongHttpLineException _ -> HeaderLimits.createLineRefusal();
+      case TooLongHttpHeaderException _ -> HeaderLimits.createHeaderRefusal();
       default -> HttpError.ofInvalid("the request is not valid HTTP/1.1: " + cause.getMessage());
     };
   }

@@ -1,5 +1,7 @@
 package io.gemlog.runtime.security;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -30,12 +32,23 @@ final class TlsContexts {
     return startClientBuilder().trustManager(readCertificates(caFile)).protocols(PROTOCOL).build();
   }
 
-  /** Returns a listener's context that asks for no certificate, since a browser would prompt. */
+  /**
+   * Returns a listener's context that offers HTTP/2 and HTTP/1.1. It asks for no certificate, since
+   * a browser would prompt.
+   */
   static SslContext createHttpContext(Path certificateFile, Path keyFile) throws IOException {
     return buildContext(
         certificateFile,
         keyFile,
-        () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()));
+        () ->
+            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                .applicationProtocolConfig(
+                    new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        ApplicationProtocolNames.HTTP_2,
+                        ApplicationProtocolNames.HTTP_1_1)));
   }
 
   /** Returns a listener's context that accepts nodes with a certificate and clients without. */

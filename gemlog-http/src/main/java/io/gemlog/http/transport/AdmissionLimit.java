@@ -1,0 +1,38 @@
+package io.gemlog.http.transport;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the open connections or streams. A few beyond the limit may stay open to receive their
+ * refusal. Owned by the loop.
+ */
+final class AdmissionLimit {
+  static final int MAX_EXCESS_COUNT = 256;
+
+  private final String noun;
+  private final int limit;
+  private int count;
+
+  /** The setting of the limit is {@code http-max-NOUN}. */
+  AdmissionLimit(String noun, int limit) {
+    this.noun = noun;
+    this.limit = limit;
+  }
+
+  /** Returns whether the next one must be closed without a response, instead of being counted. */
+  boolean isExhausted() {
+    return count - limit >= MAX_EXCESS_COUNT;
+  }
+
+  /** Counts one more until {@link #release}, and returns its refusal if it exceeds the limit. */
+  @Nullable HttpError acquire() {
+    return ++count <= limit
+        ? null
+        : HttpError.ofOverloaded(
+            "%s=%d exceeds http-max-%s=%d".formatted(noun, count, noun, limit));
+  }
+
+  void release() {
+    count--;
+  }
+}

@@ -1,0 +1,113 @@
+package io.gemlog.http.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/** A request on an {@link Http1Connection}. Each part of its response is one buffer. */
+final class Http1Exchange extends Exchange {
+  private final Http1Connection connection;
+  private final HttpRequest request;
+
+  /**
+   * HTTP/1.0 has neither chunks nor status 100. It ends a response of unknown length by closing the
+   * connection.
+   */
+  private final boolean isHttp11;
+
+  private boolean keepAlive;
+
+  Http1Exchange(Http1Connection connection, HttpRequest request) {
+    super(connection.listener, connection.channel, request.method(), request.uri());
+    this.connection = connection;
+    this.request = request;
+    this.isHttp11 = request.protocolVersion().isKeepAliveDefault();
+    this.keepAlive = isHttp11 && HttpUtil.isKeepAlive(request);
+  }
+
+  /** Returns an exchange through which to refuse a request whose headers have not arrived. */
+  static Http1Exchange ofUnreadRequest(Http1Connection connection) {
+    return new Http1Exchange(
+        connection, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+  }
+
+  @Override
+  public @Nullable String findHeader(AsciiString name) {
+    return request.headers().get(name);
+  }
+
+  @Override
+  @Nullable String findAuthority() {
+    return findHeader(HttpHeaderNames.HOST);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return channel.isActive();
+  }
+
+  @Override
+  void writeContinue() {
+    if (isHttp11) {
+      channel.writeAndFlush(
+          encodeResponse(HttpResponseStatus.CONTINUE, new ResponseHeaders(), NO_BODY));
+    }
+  }
+
+  @Override
+  void writeResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
+    connection.sendMessage(
+        encodeResponse(status, addConnectionHeader(headers), content), this::finish);
+  }
+
+  @Override
+  void writeStreamingHeaders(ResponseHeaders headers) {
+    if (isHttp11) {
+      headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    }
+    channel.write(encodeResponse(HttpResponseStatus.OK, addConnectionHeader(headers), NO_BODY));
+  }
+
+  @Override
+  public void sendChunk(byte[] chunk, Runnable onSent) {
+    connection.sendMessage(
+        isHttp11 ? listener.http1Encoder.encodeChunk(chunk) : Unpooled.wrappedBuffer(chunk),
+        onSent);
+  }
+
+  @Override
+  public void endStreaming() {
+    sendChunk(NO_BODY, this::finish);
+  }
+
+  @Override
+  void abortResponse() {
+    channel.close();
+  }
+
+  void disableKeepAlive() {
+    keepAlive = false;
+  }
+
+  private ResponseHeaders addConnectionHeader(ResponseHeaders headers) {
+    return keepAlive ? headers : headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+  }
+
+  private ByteBuf encodeResponse(
+      HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
+    return listener.http1Encoder.encodeResponse(status, headers, content);
+  }
+
+  private void finish() {
+    connection.finishExchange(keepAlive);
+  }
+}

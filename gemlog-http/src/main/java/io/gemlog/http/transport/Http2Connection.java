@@ -1,0 +1,140 @@
+package io.gemlog.http.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.runtime.DeferredTask;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/2 connection, with an {@link Http2Exchange} for each stream. The responses to one batch
+ * of input leave in one system call. Owned by the loop.
+ */
+final class Http2Connection extends Http2EventAdapter implements HttpConnection {
+  final HttpListener listener;
+  final Http2Codec codec = Http2Codec.create(this);
+  final ChannelHandlerContext context;
+  private final @Nullable HttpError admissionRefusal;
+  private final PropertyKey exchangeKey = codec.connection().newKey();
+  private final DeferredTask flushTask;
+
+  /** When the connection closes, if no stream is open then or it has an admission refusal. */
+  private long deadlineNanos;
+
+  /**
+   * Installs the codec at the end of the channel's pipeline. With an {@code admissionRefusal}, the
+   * connection answers every request with that, and soon closes.
+   */
+  Http2Connection(HttpListener listener, Channel channel, @Nullable HttpError admissionRefusal) {
+    this.listener = listener;
+    this.admissionRefusal = admissionRefusal;
+    this.context = channel.pipeline().addLast(codec).lastContext();
+    this.flushTask = listener.createDeferredTask(channel::flush);
+    this.deadlineNanos =
+        listener.getNanoTime()
+            + (admissionRefusal == null ? listener.idleTimeoutNanos : LINGER_NANOS);
+    codec.connection().addListener(this);
+  }
+
+  void requestFlush() {
+    flushTask.request();
+  }
+
+  @Override
+  public void onHeadersRead(
+      ChannelHandlerContext unused,
+      int streamId,
+      Http2Headers headers,
+      int streamDependency,
+      short weight,
+      boolean exclusive,
+      int padding,
+      boolean endOfStream)
+      throws Http2Exception {
+    Http2Stream stream = codec.connection().stream(streamId);
+    Http2Exchange exchange = stream.getProperty(exchangeKey);
+    if (exchange == null) { // Otherwise these are trailers.
+      exchange = startExchange(stream, headers, endOfStream);
+    }
+    if (endOfStream) {
+      exchange.completeRequest();
+    }
+  }
+
+  private Http2Exchange startExchange(Http2Stream stream, Http2Headers headers, boolean endOfStream)
+      throws Http2Exception {
+    if (listener.streamLimit.isExhausted()) {
+      throw Http2Exception.streamError(
+          stream.id(), Http2Error.REFUSED_STREAM, "http-max-streams is reached");
+    }
+    Http2Exchange exchange = new Http2Exchange(this, stream, headers);
+    stream.setProperty(exchangeKey, exchange);
+    HttpError streamRefusal = listener.streamLimit.acquire();
+    exchange.startRequest(admissionRefusal == null ? streamRefusal : admissionRefusal, endOfStream);
+    return exchange;
+  }
+
+  @Override
+  public int onDataRead(
+      ChannelHandlerContext unused, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+    int consumedBytes = data.readableBytes() + padding;
+    Http2Exchange exchange =
+        requireNonNull(codec.connection().stream(streamId).getProperty(exchangeKey));
+    exchange.addContent(data);
+    if (endOfStream) {
+      exchange.completeRequest();
+    }
+    return consumedBytes;
+  }
+
+  @Override
+  public void onStreamClosed(Http2Stream stream) {
+    Http2Exchange exchange = stream.removeProperty(exchangeKey);
+    if (exchange != null) {
+      listener.streamLimit.release();
+      exchange.handleClose();
+    }
+    if (admissionRefusal == null && codec.connection().numActiveStreams() == 0) {
+      deadlineNanos = listener.getNanoTime() + listener.idleTimeoutNanos;
+    }
+  }
+
+  @Override
+  public void enforceDeadlines(long nowNanos) {
+    if (nowNanos >= deadlineNanos
+        && (admissionRefusal != null || codec.connection().numActiveStreams() == 0)) {
+      context.channel().close();
+    } else {
+      findOverdueExchanges(nowNanos).forEach(Http2Exchange::handleTimeout);
+    }
+  }
+
+  private List<Http2Exchange> findOverdueExchanges(long nowNanos) {
+    List<Http2Exchange> overdue = new ArrayList<>();
+    try {
+      codec
+          .connection()
+          .forEachActiveStream(
+              stream -> {
+                Http2Exchange exchange = stream.getProperty(exchangeKey);
+                if (exchange != null && exchange.isOverdue(nowNanos)) {
+                  overdue.add(exchange);
+                }
+                return true;
+              });
+    } catch (Http2Exception e) {
+      throw new IllegalStateException("the visitor throws no checked exception", e);
+    }
+    return overdue;
+  }
+}
