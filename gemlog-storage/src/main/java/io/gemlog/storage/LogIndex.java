@@ -33,6 +33,12 @@ final class LogIndex {
   private static final int FLAG_BITS = 2;
   private static final int MIN_CAPACITY = 4;
 
+  /**
+   * A smaller table grows by a random amount. Shards fill at the same rate, and would otherwise all
+   * resize their large tables within the same second.
+   */
+  private static final int MAX_STAGGERED_CAPACITY = 256;
+
   private final Map<NameHasher.Fingerprint, LogProperties> properties = new HashMap<>();
   private long[] words = new long[MIN_CAPACITY * SLOT_WORDS];
   private int capacity = MIN_CAPACITY;
@@ -60,7 +66,10 @@ final class LogIndex {
   /** Returns the slot of the log, like {@link #findSlot}, after making room to insert it. */
   int prepareSlot(NameHasher.Fingerprint fingerprint) {
     if ((logCount + 1) * 5L > capacity * 4L) {
-      resizeTable(capacity + capacity / 4 + 1);
+      int maxGrowth = capacity / 4 + 1;
+      boolean staggered = capacity < MAX_STAGGERED_CAPACITY;
+      resizeTable(
+          capacity + maxGrowth - (staggered ? Math.floorMod(fingerprint.low(), maxGrowth) : 0));
     }
     return findSlot(fingerprint);
   }
