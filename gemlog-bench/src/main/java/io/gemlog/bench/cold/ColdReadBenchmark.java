@@ -32,17 +32,25 @@ public final class ColdReadBenchmark {
 
   private static final int WINDOW_SIZE = 2048;
   private static final int OTHER_BATCH_ENTRIES = 10;
+  private static final int OPENED_OTHER_LOGS = 1000;
   private static final long IDLE_CHECK_MILLIS = 500;
   private static final int MAX_IDLE_CHECKS = 240;
 
   /** The time to open each document, in order, and what the servers read from the disk for it. */
   public record Timings(List<Long> millis, List<Long> diskReadMib) {}
 
-  /** {@code peakResidentMib} is that of the largest server, and {@code dataMib} is per server. */
+  /**
+   * The figures of a run.
+   *
+   * @param dataMib per server
+   * @param peakResidentMib of the largest server
+   * @param firstRead the first reads that the client and the servers run, so their code is cold too
+   */
   public record Result(
       int entryCount,
       long dataMib,
       long peakResidentMib,
+      Timings firstRead,
       Timings read,
       Timings subscribe,
       Timings http,
@@ -86,13 +94,15 @@ public final class ColdReadBenchmark {
     waitUntilDiskIsIdle();
     progressListener.accept("opening " + documents.stream().map(Document::name).toList());
     DocumentReaders readers = new DocumentReaders(client, cluster.getServer(1).getHttpUrl());
-    Timings read = timeReader(readers::readEntries);
-    Timings subscribe = timeReader(readers::subscribeFromStart);
-    Timings http = timeReader(readers::readOverHttp);
+    Timings firstRead = timeReader(readers::readEntries);
+    Timings read = timeAfterOtherLogs(readers::readEntries);
+    Timings subscribe = timeAfterOtherLogs(readers::subscribeFromStart);
+    Timings http = timeAfterOtherLogs(readers::readOverHttp);
     return new Result(
         workload.logs().initialActiveEntries(),
         files.getMibPerServer(),
         readServerCounters("status", "VmHWM").max().orElse(0) >> 10,
+        firstRead,
         read,
         subscribe,
         http,
@@ -104,15 +114,19 @@ public final class ColdReadBenchmark {
         workload.logs().names().getName(id), entryCount, workload.appends().sizes());
   }
 
+  private int getOtherBatchCount() {
+    return Math.ceilDiv(workload.logs().initialEntries(), OTHER_BATCH_ENTRIES);
+  }
+
   /** Spreads each document evenly over the whole stream of appends. */
   private void writeLogs() throws InterruptedException {
     Workload.Logs logs = workload.logs();
     int otherLogCount = logs.count() - documents.size();
-    long batchCount =
-        (long) otherLogCount * Math.ceilDiv(logs.initialEntries(), OTHER_BATCH_ENTRIES);
-    List<Iterator<byte[]>> payloads = documents.stream().map(Document::generatePayloads).toList();
-    Iterator<byte[]> filler =
-        createDocument(documents.size(), Integer.MAX_VALUE).generatePayloads();
+    long batchCount = (long) otherLogCount * getOtherBatchCount();
+    List<Iterator<byte[]>> payloads =
+        IntStream.range(0, logs.count())
+            .mapToObj(id -> createDocument(id, Integer.MAX_VALUE).generatePayloads())
+            .toList();
     TaskWindow window = new TaskWindow("writing the logs", WINDOW_SIZE);
     long batchIndex = 0;
     for (int number = 1; number <= logs.initialActiveEntries(); number++) {
@@ -122,8 +136,10 @@ public final class ColdReadBenchmark {
         window.startTask(1, () -> client.append(name, payload));
       }
       for (; batchIndex < batchCount * number / logs.initialActiveEntries(); batchIndex++) {
-        String name = logs.names().getName(documents.size() + batchIndex % otherLogCount);
-        List<byte[]> batch = Stream.generate(filler::next).limit(OTHER_BATCH_ENTRIES).toList();
+        int id = documents.size() + (int) (batchIndex % otherLogCount);
+        String name = logs.names().getName(id);
+        List<byte[]> batch =
+            Stream.generate(payloads.get(id)::next).limit(OTHER_BATCH_ENTRIES).toList();
         window.startTask(1, () -> client.appendBatch(name, batch));
       }
     }
@@ -137,6 +153,18 @@ public final class ColdReadBenchmark {
       previousBytes = sumDiskReadBytes();
       Thread.sleep(IDLE_CHECK_MILLIS);
     }
+  }
+
+  /** Opens some other logs first, which compiles the code as the traffic of a deployment does. */
+  private Timings timeAfterOtherLogs(Reader reader) throws IOException, InterruptedException {
+    Workload.Logs logs = workload.logs();
+    int entryCount = getOtherBatchCount() * OTHER_BATCH_ENTRIES;
+    int endId = entryCount == 0 ? 0 : Math.min(logs.count(), documents.size() + OPENED_OTHER_LOGS);
+    for (int id = documents.size(); id < endId; id++) {
+      Document other = createDocument(id, entryCount);
+      violationCount += reader.openDocument(other).getAsBoolean() ? 0 : 1;
+    }
+    return timeReader(reader);
   }
 
   private Timings timeReader(Reader reader) throws IOException, InterruptedException {
