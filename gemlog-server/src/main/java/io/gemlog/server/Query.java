@@ -32,6 +32,9 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   abstract ClientMessage createResponse(T result);
 
+  /** Runs for all queries of a confirmation before the first of them reads {@code storage}. */
+  void prefetchStorage(ShardStorage storage) {}
+
   final void submitQuery() {
     if (session.getQueries().admitQuery()) {
       primary.confirmRead(this);
@@ -43,6 +46,7 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   @Override
   public final void onConfirmed() {
+    prefetchStorage(primary.getStorage());
     session.getQueries().addTask(this::executeQuery);
   }
 
@@ -86,6 +90,11 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
     ReadQuery(ClientSession session, Primary primary, Read request) {
       super(session, primary, request.requestId());
       this.request = request;
+    }
+
+    @Override
+    void prefetchStorage(ShardStorage storage) {
+      storage.prefetchLog(request.name());
     }
 
     @Override

@@ -22,6 +22,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private final long requestId;
   private final LogName name;
   private final WriteCondition condition;
+
+  /** The index among the subscriptions of its log, which {@link Subscriptions} maintains. */
+  int listIndex;
+
   private long nextEntryNumber;
   private long creditBytes;
   private boolean reading;
@@ -63,10 +67,14 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     readIfBehind();
   }
 
-  /** Receives the entries of a committed append, which cost {@code costBytes} together. */
+  /** Returns whether this is at the tail, and has the credit for an append of {@code costBytes}. */
+  boolean canReceive(long firstEntryNumber, long costBytes) {
+    return !reading && firstEntryNumber == nextEntryNumber && costBytes <= creditBytes;
+  }
+
+  /** Receives the entries of a committed append, for which {@link #canReceive} is true. */
   void onAppend(List<Entry> entries, long costBytes) {
-    boolean atTail = !reading && entries.getFirst().number() == nextEntryNumber;
-    if (atTail && costBytes <= creditBytes && session.getQueries().isWritable()) {
+    if (session.getQueries().isWritable()) {
       deliverEntries(entries, costBytes);
     } else {
       readIfBehind();
@@ -79,7 +87,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     session.sendDelivery(requestId, entries);
   }
 
-  private void readIfBehind() {
+  void readIfBehind() {
     if (!reading
         && !ended
         && creditBytes > 0

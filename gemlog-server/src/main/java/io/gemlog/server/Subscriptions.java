@@ -6,16 +6,15 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.CommitListener;
 import io.gemlog.replication.ServerMetrics;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** All subscriptions of a server, by shard and log. A log without subscribers has no entry here. */
 final class Subscriptions implements CommitListener {
-  private final Int2ObjectHashMap<Map<LogName, Set<Subscription>>> logsByShard =
+  private final Int2ObjectHashMap<Map<LogName, List<Subscription>>> logsByShard =
       new Int2ObjectHashMap<>();
   private final Quota quota;
   private final ServerMetrics metrics;
@@ -31,10 +30,12 @@ final class Subscriptions implements CommitListener {
       return false;
     }
     metrics.add(Metric.SUBSCRIPTIONS, 1);
-    logsByShard
-        .computeIfAbsent(subscription.getShard(), (int _) -> new HashMap<>())
-        .computeIfAbsent(subscription.getName(), _ -> new LinkedHashSet<>())
-        .add(subscription);
+    List<Subscription> subscriptions =
+        logsByShard
+            .computeIfAbsent(subscription.getShard(), (int _) -> new HashMap<>())
+            .computeIfAbsent(subscription.getName(), _ -> new ArrayList<>(1));
+    subscription.listIndex = subscriptions.size();
+    subscriptions.add(subscription);
     return true;
   }
 
@@ -48,12 +49,16 @@ final class Subscriptions implements CommitListener {
     subscription.markEnded();
     quota.release(1);
     metrics.add(Metric.SUBSCRIPTIONS, -1);
-    Map<LogName, Set<Subscription>> logs = logsByShard.get(subscription.getShard());
+    Map<LogName, List<Subscription>> logs = logsByShard.get(subscription.getShard());
     if (logs != null) {
       logs.computeIfPresent(
           subscription.getName(),
           (_, subscriptions) -> {
-            subscriptions.remove(subscription);
+            Subscription last = subscriptions.removeLast();
+            if (!last.equals(subscription)) {
+              last.listIndex = subscription.listIndex;
+              subscriptions.set(last.listIndex, last);
+            }
             return subscriptions.isEmpty() ? null : subscriptions;
           });
     }
@@ -61,13 +66,13 @@ final class Subscriptions implements CommitListener {
 
   @Override
   public void onCommit(int shard, LogChange change) {
-    Map<LogName, Set<Subscription>> logs = logsByShard.get(shard);
-    Set<Subscription> subscriptions = logs == null ? null : logs.get(change.name());
+    Map<LogName, List<Subscription>> logs = logsByShard.get(shard);
+    List<Subscription> subscriptions = logs == null ? null : logs.get(change.name());
     if (subscriptions == null) {
       return;
     }
     if (!(change instanceof LogChange.Append append && append.propertyUpdates().isEmpty())) {
-      // The list is a copy, because ending a subscription removes it from the set.
+      // The filtered list is a copy, because ending a subscription removes it.
       subscriptions.stream()
           .filter(subscription -> !subscription.isConditionSatisfied())
           .toList()
@@ -76,7 +81,16 @@ final class Subscriptions implements CommitListener {
     if (change instanceof LogChange.Append append && append.entries().count() > 0) {
       List<Entry> entries = append.toEntries();
       long costBytes = Entry.getCostBytes(entries);
+      // In a short loop of their own, the cache misses of the subscriptions overlap.
+      List<Subscription> atTail = new ArrayList<>(subscriptions.size());
       for (Subscription subscription : subscriptions) {
+        if (subscription.canReceive(append.firstEntryNumber(), costBytes)) {
+          atTail.add(subscription);
+        } else {
+          subscription.readIfBehind();
+        }
+      }
+      for (Subscription subscription : atTail) {
         subscription.onAppend(entries, costBytes);
       }
     }
@@ -84,7 +98,7 @@ final class Subscriptions implements CommitListener {
 
   @Override
   public void onPrimaryStopped(int shard) {
-    Map<LogName, Set<Subscription>> logs = logsByShard.remove(shard);
+    Map<LogName, List<Subscription>> logs = logsByShard.remove(shard);
     if (logs != null) {
       logs.values().forEach(subscriptions -> subscriptions.forEach(Subscription::endWithRedirect));
     }

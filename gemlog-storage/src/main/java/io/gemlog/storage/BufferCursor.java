@@ -22,7 +22,7 @@ final class BufferCursor implements ChangeCursor {
   private int position;
   private @Nullable LogName lastName;
 
-  @SuppressWarnings("UnusedVariable") // See ChangeTable.prefetchChange.
+  @SuppressWarnings("UnusedVariable") // See Prefetcher.loadLines.
   private int prefetchedSum;
 
   /** Selects the changes whose name hash passes {@code hashFilter}. */

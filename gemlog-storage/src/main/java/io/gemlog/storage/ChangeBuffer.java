@@ -75,6 +75,10 @@ final class ChangeBuffer {
     return getTable().getPreviousPointer(pointer - firstPointer);
   }
 
+  int prefetchChange(int pointer) {
+    return getTable().prefetchChange(pointer - firstPointer);
+  }
+
   Snapshot takeSnapshot() {
     return new Snapshot(getTable(), count, minSequence, maxSequence);
   }

@@ -17,10 +17,6 @@ record ChangeTable(Slabs slabs, int[] pageAddresses) {
 
   private static final int ADDRESS_OFFSET = 8;
   private static final int PREVIOUS_POINTER_OFFSET = 12;
-  private static final int CACHE_LINE_BYTES = 64;
-
-  /** Covers a typical change. The processor prefetches the rest of a longer one by itself. */
-  private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -49,20 +45,10 @@ record ChangeTable(Slabs slabs, int[] pageAddresses) {
     return slabs.readChange(getChangeAddress(index), likelyName);
   }
 
-  /**
-   * Loads the start of a change into the CPU cache. Consecutive calls overlap their cache misses.
-   *
-   * @return a value that the caller must store, so that the compiler keeps the loads
-   */
+  /** See {@link Prefetcher#loadLines}. */
   int prefetchChange(int index) {
     int address = getChangeAddress(index);
-    byte[] array = slabs.getArray(address);
-    int start = slabs.getOffset(address);
-    int sum = 0;
-    for (int offset = 0; offset < PREFETCH_BYTES; offset += CACHE_LINE_BYTES) {
-      sum += array[Math.min(start + offset, array.length - 1)];
-    }
-    return sum;
+    return Prefetcher.loadLines(slabs.getArray(address), slabs.getOffset(address));
   }
 
   private int getChangeAddress(int index) {

@@ -59,7 +59,7 @@ final class DiskShard implements ShardStorage {
 
   @Override
   public Position getPosition(long sequence) {
-    return state.getPosition(sequence);
+    return getAppliedState().getPosition(sequence);
   }
 
   @Override
@@ -86,18 +86,24 @@ final class DiskShard implements ShardStorage {
   public ShardRecord commitNextRecord() {
     markChanged();
     ShardRecord record = state.commitNextRecord();
-    groupCommit.checkMemtableSize();
+    groupCommit.applyQueue.addRecord(state, record);
     return record;
   }
 
   @Override
   public ClientSessions getSessions() {
-    return state.getSessions();
+    return getAppliedState().getSessions();
+  }
+
+  @Override
+  public void prefetchLog(LogName name) {
+    queries.tailPrefetcher.addLog(state.logs, name);
   }
 
   @Override
   public LogState getLogState(LogName name) {
-    return state.logs.getState(name);
+    queries.tailPrefetcher.prefetchTails();
+    return getAppliedState().logs.getState(name);
   }
 
   @Override
@@ -109,11 +115,11 @@ final class DiskShard implements ShardStorage {
       Callback<List<Entry>> callback) {
     EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
     List<Entry> tail =
-        fromEntryNumber > throughEntryNumber ? List.of() : state.logs.readTail(request);
+        fromEntryNumber > throughEntryNumber ? List.of() : getAppliedState().logs.readTail(request);
     if (tail != null) {
       callback.onResult(tail);
     } else {
-      queries.readEntries(state.logs, this::isDropped, request, callback);
+      queries.readEntries(getAppliedState().logs, this::isDropped, request, callback);
     }
   }
 
@@ -136,13 +142,13 @@ final class DiskShard implements ShardStorage {
 
   @Override
   public ShardSnapshot takeSnapshot() {
-    return state.takeSnapshot();
+    return getAppliedState().takeSnapshot();
   }
 
   @Override
   public void beginTransfer(ShardSnapshot snapshot) {
     logCommit();
-    state.beginTransfer(snapshot);
+    getAppliedState().beginTransfer(snapshot);
     snapshot.writeTo(beginEntry(WalEntryType.BEGIN_TRANSFER));
   }
 
@@ -155,7 +161,7 @@ final class DiskShard implements ShardStorage {
   public void addTransferPage(ChangePage page) {
     // Replayed after the page, a commit would be skipped as a change that its log already has.
     logCommit();
-    lowerDurableSequence(state.addTransferPage(page));
+    lowerDurableSequence(getAppliedState().addTransferPage(page));
     loggedCommitSequence = getCommitSequence();
     page.writeTo(beginEntry(WalEntryType.TRANSFER_PAGE));
     groupCommit.checkMemtableSize();
@@ -171,7 +177,7 @@ final class DiskShard implements ShardStorage {
   public void repairRange(ChangeRange range, List<StoredChange> changes) {
     for (Chunk chunk : damage.getUnrepairedChunks(getReplicaId())) {
       if (chunk.getRange().equals(range)) {
-        changes.forEach(state.logs::restoreChange);
+        changes.forEach(getAppliedState().logs::restoreChange);
         damage.markRepaired(chunk);
         groupCommit.requestCheckpoint();
       }
@@ -210,6 +216,11 @@ final class DiskShard implements ShardStorage {
     return risen;
   }
 
+  private ShardState getAppliedState() {
+    groupCommit.applyQueue.applyRecords();
+    return state;
+  }
+
   private ByteWriter beginEntry(WalEntryType type) {
     markChanged();
     return groupCommit.beginEntry(type).writeVarLong(state.shard);
@@ -238,7 +249,7 @@ final class DiskShard implements ShardStorage {
   }
 
   private <T> void submitQuery(QueryExecutor.Query<T> query, Callback<T> callback) {
-    queries.submitQuery(state.logs, this::isDropped, query, callback);
+    queries.submitQuery(getAppliedState().logs, this::isDropped, query, callback);
   }
 
   /** The runs have the names, and the index knows which of them exist. */

@@ -21,6 +21,7 @@ final class GroupCommit {
   /** A checkpoint is due after this many memtable sizes of log, even if nothing commits. */
   private static final int CHECKPOINT_LOG_FACTOR = 2;
 
+  final ApplyQueue applyQueue;
   private final WriteAheadLog wal;
   private final Flusher flusher;
   private final Memtables memtables;
@@ -48,6 +49,7 @@ final class GroupCommit {
     this.memtables = memtables;
     this.onShardDurable = onShardDurable;
     memtableBytes = context.settings().get(StorageSettings.MEMTABLE_SIZE);
+    applyQueue = new ApplyQueue(context.loop(), this::checkMemtableSize);
     sealTask = new DeferredTask(context.loop(), this::sealBatch);
     checkpointPosition = wal.getDurablePosition();
   }
@@ -120,6 +122,7 @@ final class GroupCommit {
 
     long logBytes = wal.getSealedPosition() - checkpointPosition;
     if (!closed && (checkpointRequested || logBytes >= CHECKPOINT_LOG_FACTOR * memtableBytes)) {
+      applyQueue.applyRecords();
       checkpointRequested = false;
       checkpointPosition = wal.getSealedPosition();
       callbacks.addFirst(flusher.freezeState(checkpointPosition, wal.nonce, sealTask::request));

@@ -63,6 +63,12 @@ final class LogIndex {
     return slot;
   }
 
+  /** Loads the cache lines that a probe is likely to need, for {@link Prefetcher}. */
+  long prefetchSlot(long fingerprintHigh) {
+    int slot = getHomeSlot(fingerprintHigh);
+    return words[slot] + words[getNextSlot(slot) + LAST_ENTRY];
+  }
+
   /** Returns the slot of the log, like {@link #findSlot}, after making room to insert it. */
   int prepareSlot(NameHasher.Fingerprint fingerprint) {
     if ((logCount + 1) * 5L > capacity * 4L) {

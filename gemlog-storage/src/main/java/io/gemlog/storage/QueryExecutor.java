@@ -15,6 +15,7 @@ final class QueryExecutor {
     @Nullable T run(ShardView view) throws DamagedChunkException;
   }
 
+  final Prefetcher tailPrefetcher = new Prefetcher();
   private final Store store;
   private final ReadCache cache;
   private final ReadAhead readAhead;

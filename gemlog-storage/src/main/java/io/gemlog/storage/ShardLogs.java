@@ -121,6 +121,43 @@ final class ShardLogs {
     return snapshots;
   }
 
+  NameHasher.Fingerprint computeFingerprint(LogName name) {
+    return hasher.computeFingerprint(name);
+  }
+
+  int findTailPointer(NameHasher.Fingerprint fingerprint) {
+    return index.getTailPointer(index.findSlot(fingerprint));
+  }
+
+  // The steps of the Prefetcher, each of which returns an arbitrary loaded value.
+
+  long prefetchSlot(long fingerprintHigh) {
+    return index.prefetchSlot(fingerprintHigh);
+  }
+
+  int prefetchNextRow() {
+    return index.getLogCount()
+        + (newestBuffer == null ? 0 : prefetchRow(newestBuffer.getNextPointer() - 1));
+  }
+
+  int prefetchRow(int pointer) {
+    ChangeBuffer buffer = findBuffer(pointer);
+    return buffer == null ? 0 : buffer.getPreviousPointer(pointer);
+  }
+
+  int prefetchChange(int pointer) {
+    ChangeBuffer buffer = findBuffer(pointer);
+    return buffer == null ? 0 : buffer.prefetchChange(pointer);
+  }
+
+  private @Nullable ChangeBuffer findBuffer(int pointer) {
+    ChangeBuffer buffer = newestBuffer;
+    while (buffer != null && !buffer.containsPointer(pointer)) {
+      buffer = buffer.older;
+    }
+    return buffer;
+  }
+
   void removeOldestBuffer() {
     ChangeBuffer newer = null;
     for (ChangeBuffer buffer = requireNonNull(newestBuffer);

@@ -80,18 +80,22 @@ final class ShardState {
     suffix.truncate(sequence - commitSequence);
   }
 
+  /** Advances the commit sequence. The caller must pass the result to {@link #applyRecord}. */
   ShardRecord commitNextRecord() {
-    ShardRecord record = suffix.removeFirst();
-    commitEpoch = record.epoch();
-    commitSequence = record.sequence();
-    sessions.applyRecord(record);
-    if (record.change() instanceof LogChange change) {
-      logs.applyChange(commitSequence, change);
-    }
+    commitSequence++;
     if (transfer != null && commitSequence >= transfer.snapshot().position().sequence()) {
       transfer = null;
     }
-    return record;
+    return suffix.removeFirst();
+  }
+
+  /** Updates the commit position, the sessions and the logs, in commit order. */
+  void applyRecord(ShardRecord record) {
+    commitEpoch = record.epoch();
+    sessions.applyRecord(record);
+    if (record.change() instanceof LogChange change) {
+      logs.applyChange(record.sequence(), change);
+    }
   }
 
   void beginTransfer(ShardSnapshot snapshot) {

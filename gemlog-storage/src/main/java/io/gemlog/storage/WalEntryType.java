@@ -25,7 +25,7 @@ enum WalEntryType {
       case COMMIT -> {
         ShardState shard = readShard(reader, state);
         for (long sequence = reader.readVarLong(); shard.getCommitSequence() < sequence; ) {
-          shard.commitNextRecord();
+          shard.applyRecord(shard.commitNextRecord());
         }
       }
       case TRUNCATE -> readShard(reader, state).truncateAfter(reader.readVarLong());

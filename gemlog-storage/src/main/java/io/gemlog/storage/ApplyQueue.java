@@ -1,0 +1,53 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies the committed records of all shards in batches, so that their cache misses overlap. A
+ * batch ends when it is full, with the loop iteration, or when anything needs the applied state.
+ * Owned by the loop.
+ */
+final class ApplyQueue {
+  private static final int BATCH_SIZE = 64;
+
+  private final Prefetcher prefetcher = new Prefetcher();
+  private final List<ShardState> states = new ArrayList<>();
+  private final List<ShardRecord> records = new ArrayList<>();
+  private final DeferredTask endTask;
+
+  /** {@code onApplied} runs at the end of each loop iteration that has committed a record. */
+  ApplyQueue(EventLoop loop, Runnable onApplied) {
+    endTask =
+        new DeferredTask(
+            loop,
+            () -> {
+              applyRecords();
+              onApplied.run();
+            });
+  }
+
+  void addRecord(ShardState state, ShardRecord record) {
+    states.add(state);
+    records.add(record);
+    endTask.request();
+    if (records.size() == BATCH_SIZE) {
+      applyRecords();
+    }
+  }
+
+  void applyRecords() {
+    if (records.isEmpty()) {
+      return;
+    }
+    prefetcher.prefetchCommits(states, records);
+    for (int index = 0; index < records.size(); index++) {
+      states.get(index).applyRecord(records.get(index));
+    }
+    states.clear();
+    records.clear();
+  }
+}
