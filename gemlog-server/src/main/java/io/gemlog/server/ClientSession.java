@@ -231,7 +231,7 @@ final class ClientSession implements ConnectionHandler {
 
   @Override
   public void onDrained() {
-    queries.runWaitingTasks();
+    queries.onDrained();
   }
 
   @Override

@@ -17,7 +17,6 @@ final class QueryScheduler {
 
   private static final int MAX_ADMITTED_QUERIES = 1 << 16;
   private static final int MAX_RUNNING_TASKS = 8;
-  private static final long MAX_QUEUED_BYTES = 4 << 20;
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop loop;
@@ -26,6 +25,7 @@ final class QueryScheduler {
   private final RunningReads runningReads;
   private final Deque<Runnable> waitingTasks = new ArrayDeque<>();
   private final DeferredTask resumeTask;
+  private final OutputLimit outputLimit;
   private int admittedCount;
   private int runningCount;
   private boolean polling;
@@ -37,6 +37,7 @@ final class QueryScheduler {
     this.connection = connection;
     this.serverQuota = serverQuota;
     this.runningReads = runningReads;
+    this.outputLimit = new OutputLimit(loop);
     this.resumeTask = new DeferredTask(loop, this::runWaitingTasks);
   }
 
@@ -64,7 +65,12 @@ final class QueryScheduler {
   }
 
   boolean isWritable() {
-    return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return outputLimit.admitsOutput(connection.getQueuedBytes());
+  }
+
+  void onDrained() {
+    outputLimit.recordDrain();
+    runWaitingTasks();
   }
 
   /**

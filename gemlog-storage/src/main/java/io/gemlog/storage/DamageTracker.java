@@ -42,6 +42,10 @@ final class DamageTracker {
     return damaged.keySet().stream().anyMatch(id -> id.runName().equals(run.name()));
   }
 
+  boolean isEmpty() {
+    return damaged.isEmpty();
+  }
+
   List<Chunk> getUnrepairedChunks(long replicaId) {
     return damaged.values().stream()
         .filter(chunk -> chunk.section().replicaId() == replicaId)

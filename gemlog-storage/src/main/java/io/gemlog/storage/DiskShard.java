@@ -169,7 +169,10 @@ final class DiskShard implements ShardStorage {
 
   @Override
   public List<ChangeRange> getDamagedRanges() {
-    return damage.getUnrepairedChunks(getReplicaId()).stream().map(Chunk::getRange).toList();
+    // Every replica asks at every heartbeat, and the streams were a tenth of an idle server's CPU.
+    return damage.isEmpty()
+        ? List.of()
+        : damage.getUnrepairedChunks(getReplicaId()).stream().map(Chunk::getRange).toList();
   }
 
   /** Bypasses the write-ahead log: one checkpoint adds the changes and retires the chunk. */

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +29,9 @@ final class Sockets {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int DATAGRAM_SOCKET_BUFFER_BYTES = 2 << 20;
+
+  /** The kernel would otherwise hide megabytes of backlog from a sender that paces itself. */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 256 << 10;
 
   /** Bounds how long one busy connection delays the timers and the other connections. */
   private static final int MAX_STREAM_READS_PER_ITERATION = 1;
@@ -69,6 +73,7 @@ final class Sockets {
     config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES); // Not in NIO.
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
