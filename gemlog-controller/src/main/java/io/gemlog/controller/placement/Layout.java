@@ -59,6 +59,10 @@ final class Layout {
     return available;
   }
 
+  boolean hasZonePerReplica() {
+    return zoneCount == REPLICATION_FACTOR;
+  }
+
   List<Server> getTargets(int shard) {
     return targets.get(shard);
   }

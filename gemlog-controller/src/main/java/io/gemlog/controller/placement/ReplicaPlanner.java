@@ -1,6 +1,10 @@
 package io.gemlog.controller.placement;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +145,18 @@ final class ReplicaPlanner {
 
   /** Moves replicas of {@code shards} from servers with many to the {@code receivers} with few. */
   void balanceReplicas(List<ShardConfiguration> shards, List<Server> receivers) {
+    // If every shard has one replica in each zone, only the servers of a zone can be equal.
+    receivers.stream()
+        .collect(
+            groupingBy(
+                server -> layout.hasZonePerReplica() ? server.zone : "",
+                LinkedHashMap::new,
+                toList()))
+        .values()
+        .forEach(group -> balanceGroup(shards, group));
+  }
+
+  private void balanceGroup(List<ShardConfiguration> shards, List<Server> receivers) {
     double mean = receivers.stream().mapToInt(server -> server.replicaCount).average().orElse(0);
     double tolerance = Math.max(1, mean * BALANCE_TOLERANCE);
     int maxCount = receivers.stream().mapToInt(server -> server.replicaCount).max().orElse(0);

@@ -96,6 +96,17 @@ class PlannerTest {
   }
 
   @Test
+  void newServerInTheLargestZoneGetsItsShare() {
+    placeShards(7, 240, 3);
+    converge();
+    addServers(10, 10);
+    converge();
+
+    assertThat(getShards()).allMatch(shard -> countZones(shard) == 3);
+    assertThat(getReplicaCounts().get(10).intValue()).isBetween(56, 64);
+  }
+
+  @Test
   void keepsTargetsWithoutAnAlternative() {
     placeShards(3, 9, 1);
     availabilities.put(1, Availability.EVICTED);
