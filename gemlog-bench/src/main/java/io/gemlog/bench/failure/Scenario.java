@@ -25,7 +25,7 @@ enum Scenario {
   // Without a limit on outstanding operations, so that the excess reaches the clients.
   OVERLOAD(
       Degradations::overloadCluster,
-      Map.of("durationSeconds", "300", "generator.maxOutstanding", "100000000")),
+      Map.of("durationSeconds", "300", "generator.maxOutstanding", "10000000")),
   HOT_LOG(NoisyNeighbors::floodLog, withDuration(20)),
   STALLED_SUBSCRIBERS(NoisyNeighbors::stallSubscribers, withDuration(20)),
   REJOIN(Repairs::rejoinServer, withServers(3, withDuration(130))),
