@@ -78,9 +78,11 @@ final class ClientEngine implements ServerConnection.Listener {
     tickAlarm.setNoLaterThan(loop.getNanoTime() + ServerConnection.TICK_NANOS);
     pool.handleTick();
     follower.handleTick();
-    if (++tickCount % STALL_TICKS == 0 && inbox.hasTimedRequests()) {
+    if (++tickCount % STALL_TICKS == 0) {
       router.checkOverload();
-      rotateIfStalled();
+      if (inbox.hasTimedRequests()) {
+        rotateIfStalled();
+      }
     }
   }
 

@@ -17,6 +17,9 @@ final class OverloadGuard {
   /** The first such interval may contain the end of an outage, and understate the rate. */
   private static final int MIN_SATURATED_CHECKS = 2;
 
+  /** The limit outlasts the saturation, which it ends itself, by this many checks. */
+  static final int OVERLOADED_CHECKS = 10;
+
   /** A write may expect to wait for this fraction of its timeout. */
   private static final int TIMEOUT_DIVISOR = 4;
 
@@ -25,6 +28,7 @@ final class OverloadGuard {
 
   private int completedCount;
   private int saturatedChecks;
+  private int remainingOverloadedChecks;
   private double completedPerCheck;
 
   void recordCompletion() {
@@ -35,16 +39,19 @@ final class OverloadGuard {
   void endInterval(boolean delayed) {
     if (!delayed) {
       saturatedChecks = 0;
+      remainingOverloadedChecks = Math.max(0, remainingOverloadedChecks - 1);
     } else if (completedCount > 0) {
-      completedPerCheck =
-          isOverloaded() ? (completedPerCheck + completedCount) / 2 : completedCount;
-      saturatedChecks = Math.min(saturatedChecks + 1, MIN_SATURATED_CHECKS);
+      if (isOverloaded() || ++saturatedChecks >= MIN_SATURATED_CHECKS) {
+        completedPerCheck =
+            isOverloaded() ? (completedPerCheck + completedCount) / 2 : completedCount;
+        remainingOverloadedChecks = OVERLOADED_CHECKS;
+      }
     }
     completedCount = 0;
   }
 
   boolean isOverloaded() {
-    return saturatedChecks == MIN_SATURATED_CHECKS;
+    return remainingOverloadedChecks > 0;
   }
 
   /** Returns why to reject the last of {@code queuedCount} writes while overloaded, or null. */

@@ -173,9 +173,7 @@ final class WriteQueue extends RequestQueue {
     }
     writes.remove(write);
     writeCount--;
-    if (writeCount == 0) {
-      guard.endInterval(/* delayed= */ false);
-    }
+
     table.removeRequest(write);
     retainIfFailed(write);
     WriteRequest predecessor = write.predecessor;

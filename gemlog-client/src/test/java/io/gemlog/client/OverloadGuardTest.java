@@ -19,7 +19,9 @@ class OverloadGuardTest {
     assertThat(guard.findRejection(300, TIMEOUT_NANOS))
         .contains("expectedWaitMillis=3000", "timeoutMillis=10000");
 
-    runInterval(100, false);
+    for (int check = 0; check < OverloadGuard.OVERLOADED_CHECKS; check++) {
+      runInterval(100, false);
+    }
     assertThat(guard.isOverloaded()).isFalse();
   }
 

@@ -37,6 +37,8 @@ final class Learner implements ReplicaRole {
   private final Follower follower;
   private boolean started;
   private boolean copying;
+  private boolean firstAttemptEnded;
+  private boolean streamRequestDue;
   private boolean lastAttemptFailed;
   private boolean closed;
   private long nextAttemptNanos;
@@ -50,11 +52,29 @@ final class Learner implements ReplicaRole {
 
   @Override
   public void evaluateMembership() {
+    if (!copying) {
+      requestStreamIfDue();
+    }
     boolean due = context.loop().getNanoTime() >= nextAttemptNanos;
     if (due && !copying && !context.detector().isQuarantined() && tryStart()) {
       copying = true;
       boolean urgent = follower.hasGap() || replica.getConfiguration().members().size() == 1;
       context.transferQueue().addJob(onFinished -> new Attempt(onFinished).startRound(), urgent);
+    }
+  }
+
+  boolean isOnFirstAttempt() {
+    return !firstAttemptEnded;
+  }
+
+  private void requestStreamIfDue() {
+    if (streamRequestDue
+        && (context.joinGate().isOpen() || replica.getConfiguration().members().size() == 1)) {
+      streamRequestDue = false;
+      Peer primary = findPrimary();
+      if (primary != null) {
+        primary.send(new RequestStream(replica.getShard()));
+      }
     }
   }
 
@@ -184,15 +204,14 @@ final class Learner implements ReplicaRole {
         startRound();
         return;
       }
-      Peer primary = findPrimary();
-      if (primary != null && !hadGap) {
-        primary.send(new RequestStream(replica.getShard()));
-      }
+      streamRequestDue = !hadGap;
+      requestStreamIfDue();
       finish(true);
     }
 
     private void finish(boolean succeeded) {
       copying = false;
+      firstAttemptEnded = true;
       lastAttemptFailed = !succeeded;
       nextAttemptNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
       onFinished.run();

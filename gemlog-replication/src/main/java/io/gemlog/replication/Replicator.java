@@ -91,6 +91,7 @@ public final class Replicator {
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
             new WriteAdmission(storage, metrics, settings),
+            new JoinGate(),
             throttle,
             new TransferClient(loop, storage, throttle, settings.transferBytesPerSecond()),
             new TransferQueue(loop),
@@ -216,6 +217,7 @@ public final class Replicator {
       return;
     }
     context.admission().clearStalledBytes();
+    context.joinGate().onTick(replicas);
     context.throttle().onTick(replicas.size());
     replicas.forEach(replica -> replica.onTick(nowNanos));
     context.proposals().onTick(nowNanos);

@@ -5,9 +5,9 @@ import io.gemlog.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds uncommitted writes at two levels. Above the window, busy clients are made to wait, which
- * keeps the queues to the disk and the backups short. Above the memory limits, per server and per
- * shard, writes are refused. See journal/overload.md.
+ * Bounds uncommitted writes at two levels. Above the window, or while flushes are behind, busy
+ * clients are made to wait, which keeps the queues to the disk and the backups short. Above the
+ * memory limits, per server and per shard, writes are refused. See journal/overload.md.
  */
 final class WriteAdmission {
   private static final int SHARD_FRACTION = 4;
@@ -39,15 +39,14 @@ final class WriteAdmission {
     if (pendingBytes > maxBytes) {
       return "pendingBytes=" + pendingBytes + " exceeds max-pending-bytes=" + maxBytes;
     }
-    if (shardBytes > getMaxShardBytes()) {
-      return "pendingBytes=" + shardBytes + " exceeds a shard's limit of " + getMaxShardBytes();
-    }
-    return storage.isOverloaded() ? "the server's flushes have fallen behind" : null;
+    return shardBytes > getMaxShardBytes()
+        ? "pendingBytes=" + shardBytes + " exceeds a shard's limit of " + getMaxShardBytes()
+        : null;
   }
 
   /** Stalled shards do not count, since clients must keep reaching the others. */
   boolean isBacklogged() {
-    return pendingBytes - stalledBytes > windowBytes;
+    return pendingBytes - stalledBytes > windowBytes || storage.isOverloaded();
   }
 
   void clearStalledBytes() {

@@ -17,6 +17,7 @@ final class Degradations {
   private static final Duration SHORT_STALL_PERIOD = Duration.ofSeconds(2);
   private static final Duration SYNC_DELAY = Duration.ofMillis(80);
   private static final Duration PEAK_SEARCH_STEP = Duration.ofSeconds(3);
+  private static final Duration PEAK_DURATION = Duration.ofSeconds(10);
   private static final double SUSTAINED_SHARE = 0.9;
 
   private interface Fault {
@@ -78,21 +79,15 @@ final class Degradations {
   }
 
   /**
-   * Doubles the rate until the cluster falls behind, and then offers twice the highest rate that it
-   * achieved.
+   * Doubles the rate until the cluster falls behind, and then offers twice what it achieves there.
    */
   static void overloadCluster(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
     double offeredRate = run.workload.rate();
-    double peakRate = 0;
-    double achievedRate;
     do {
       offeredRate *= 2;
-      run.generator.stopLoad();
-      run.generator.startLoad(offeredRate, Duration.ZERO);
-      achievedRate = run.generator.measure(PEAK_SEARCH_STEP).sumSeries().getRate(Latency.APPEND);
-      peakRate = Math.max(peakRate, achievedRate);
-    } while (achievedRate >= SUSTAINED_SHARE * offeredRate);
+    } while (measureRate(run, offeredRate, PEAK_SEARCH_STEP) >= SUSTAINED_SHARE * offeredRate);
+    double peakRate = measureRate(run, offeredRate, PEAK_DURATION);
     offeredRate = 2 * peakRate;
     run.putFigure(Figure.PEAK_RATE, peakRate);
     run.putFigure(Figure.OFFERED_RATE, offeredRate);
@@ -104,6 +99,13 @@ final class Degradations {
       peakMib = Math.max(peakMib, readPeakResidentMib(server.findProcess().orElseThrow()));
     }
     run.putFigure(Figure.PEAK_MEMORY, peakMib);
+  }
+
+  private static double measureRate(FailureRun run, double offeredRate, Duration duration)
+      throws InterruptedException {
+    run.generator.stopLoad();
+    run.generator.startLoad(offeredRate, Duration.ZERO);
+    return run.generator.measure(duration).sumSeries().getRate(Latency.APPEND);
   }
 
   private static double readPeakResidentMib(ProcessHandle process) throws IOException {

@@ -1,5 +1,6 @@
 package io.gemlog.bench.failure;
 
+import io.gemlog.bench.host.DataFiles;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
@@ -11,18 +12,32 @@ final class ProcessFaults {
   private ProcessFaults() {}
 
   static void crashServer(FailureRun run) throws IOException, InterruptedException {
+    killServer(run);
+    restartNodes(run);
+  }
+
+  /** The server restarts without its files in the page cache. */
+  static void crashMachine(FailureRun run) throws IOException, InterruptedException {
+    killServer(run);
+    new DataFiles(run.cluster).evictPageCache();
+    restartNodes(run);
+  }
+
+  private static void killServer(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
     run.expectRemoval(run.faultyServer);
     run.faultyServer.kill();
     Thread.sleep(run.workload.duration());
-    restartNodes(run);
   }
 
-  /** Kills every server and controller at once. The page cache survives. */
+  /**
+   * Kills every server and controller at once, and evicts the servers' files from the page cache.
+   */
   static void crashCluster(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
     run.getServers().forEach(run::expectRemoval);
     run.cluster.kill();
+    new DataFiles(run.cluster).evictPageCache();
     restartNodes(run);
   }
 

@@ -33,7 +33,7 @@ enum Scenario {
   DRAIN(Repairs::drainServer, Map.of()),
   ROLLING_RESTART(ProcessFaults::restartEachServer, Map.of()),
   ADD_SERVERS(Repairs::addServers, Map.of()),
-  LARGE_RESTART(ProcessFaults::crashServer, withServers(3, Map.of("logs.count", "2000000"))),
+  LARGE_RESTART(ProcessFaults::crashMachine, withServers(3, Map.of("logs.count", "2000000"))),
   CLUSTER_CRASH(ProcessFaults::crashCluster, withServers(3, Map.of("logs.count", "2000000")));
 
   /** Injects the faults of one run. It must call {@link FailureRun#beginFault}. */

@@ -29,12 +29,12 @@ public final class Throttle {
   static final int IDLE_INTERVALS = 10;
 
   /** The full rate of steps per interval is the higher of these two. */
-  private static final int MIN_FULL_STEPS = 16;
+  private static final int MIN_FULL_STEPS = 32;
 
-  private static final double FULL_STEPS_PER_REPLICA = 1.0 / 8;
+  private static final double FULL_STEPS_PER_REPLICA = 1.0 / 4;
 
   /** A step that restores no lost copy counts this many times. */
-  static final int PLANNED_STEP_COST = 4;
+  static final int PLANNED_STEP_COST = 8;
 
   private double share = 1;
   private double stepCredit = MIN_FULL_STEPS;
