@@ -22,7 +22,7 @@ final class JoinGate {
         open = true;
         return;
       }
-      copying |= role instanceof Learner learner && learner.isOnFirstAttempt();
+      copying |= role instanceof Learner learner && learner.isCopyingBulk();
     }
     open = !copying;
   }

@@ -30,6 +30,7 @@ final class Learner implements ReplicaRole {
   private static final int SHORT_ROUND_PAGES = 8;
 
   private static final int MAX_ROUNDS = 8;
+  private static final int MAX_BULK_FAILURES = 3;
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -37,9 +38,9 @@ final class Learner implements ReplicaRole {
   private final Follower follower;
   private boolean started;
   private boolean copying;
-  private boolean firstAttemptEnded;
+  private boolean copiedOnce;
   private boolean streamRequestDue;
-  private boolean lastAttemptFailed;
+  private int consecutiveFailures;
   private boolean closed;
   private long nextAttemptNanos;
 
@@ -56,15 +57,20 @@ final class Learner implements ReplicaRole {
       requestStreamIfDue();
     }
     boolean due = context.loop().getNanoTime() >= nextAttemptNanos;
-    if (due && !copying && !context.detector().isQuarantined() && tryStart()) {
+    if (due
+        && !copying
+        && !context.detector().isQuarantined()
+        && !context.departure().hasStarted()
+        && tryStart()) {
       copying = true;
       boolean urgent = follower.hasGap() || replica.getConfiguration().members().size() == 1;
       context.transferQueue().addJob(onFinished -> new Attempt(onFinished).startRound(), urgent);
     }
   }
 
-  boolean isOnFirstAttempt() {
-    return !firstAttemptEnded;
+  /** Returns whether the first copy is unfinished, and not stuck without a source. */
+  boolean isCopyingBulk() {
+    return !copiedOnce && consecutiveFailures < MAX_BULK_FAILURES;
   }
 
   private void requestStreamIfDue() {
@@ -145,7 +151,7 @@ final class Learner implements ReplicaRole {
 
     void startRound() {
       // Only the primary's commit point is certain to have reached the start of its stream.
-      Peer source = follower.hasGap() ? findPrimary() : selectSource(lastAttemptFailed);
+      Peer source = follower.hasGap() ? findPrimary() : selectSource(consecutiveFailures > 0);
       roundCount++;
       pageCount = 0;
       if (closed || source == null) {
@@ -176,10 +182,15 @@ final class Learner implements ReplicaRole {
       if (transfer == null) {
         endRound();
       } else {
+        // Later rounds copy only live writes, and must outrun them.
         context
             .transfers()
             .fetchChanges(
-                source, replica.getShard(), transfer.remaining(), page -> onPage(source, page));
+                source,
+                replica.getShard(),
+                transfer.remaining(),
+                /* paced= */ roundCount == 1,
+                page -> onPage(source, page));
       }
     }
 
@@ -211,8 +222,8 @@ final class Learner implements ReplicaRole {
 
     private void finish(boolean succeeded) {
       copying = false;
-      firstAttemptEnded = true;
-      lastAttemptFailed = !succeeded;
+      copiedOnce |= succeeded;
+      consecutiveFailures = succeeded ? 0 : consecutiveFailures + 1;
       nextAttemptNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
       onFinished.run();
     }

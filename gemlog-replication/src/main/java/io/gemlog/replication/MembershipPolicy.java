@@ -150,12 +150,26 @@ final class MembershipPolicy {
         && stableNanos >= context.settings().handoffDelayNanos()
         && context.throttle().tryPlannedStep()) {
 
-      List<Member> members =
-          Stream.concat(
-                  Stream.of(successor), selectMembers(member -> !member.equals(successor)).stream())
-              .toList();
-      replica.proposeMembers(members, "handoff to the preferred primary");
+      proposePrimary(successor, "handoff to the preferred primary");
     }
+  }
+
+  void handOffToBackup() {
+    List<Member> backups = replica.getConfiguration().getBackups();
+    if (!backups.isEmpty()
+        && areBackupsHealthy()
+        && !replicaSet.hasLearners()
+        && replica.getStorage().getCommitSequence() >= epochStartSequence) {
+      proposePrimary(backups.get(replica.getShard() % backups.size()), "handoff before a shutdown");
+    }
+  }
+
+  private void proposePrimary(Member successor, String reason) {
+    List<Member> members =
+        Stream.concat(
+                Stream.of(successor), selectMembers(member -> !member.equals(successor)).stream())
+            .toList();
+    replica.proposeMembers(members, reason);
   }
 
   private boolean areBackupsHealthy() {

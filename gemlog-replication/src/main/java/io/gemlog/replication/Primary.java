@@ -177,6 +177,11 @@ public final class Primary implements ReplicaRole {
         && requireNonNull(writes).expireIfDue(name, resetTtl);
   }
 
+  /** Proposes a backup as the primary, unless the shard is in the middle of another change. */
+  void handOff() {
+    policy.handOffToBackup();
+  }
+
   /** Returns the number of records committed since the last call. */
   long takeRecordCount() {
     long count = Math.max(0, storage.getCommitSequence() - reportedSequence);

@@ -25,6 +25,7 @@ record ReplicationContext(
     FloorRecorder floors,
     ReadConfirmer reads,
     WriteAdmission admission,
+    Departure departure,
     JoinGate joinGate,
     Throttle throttle,
     TransferClient transfers,

@@ -91,6 +91,7 @@ public final class Replicator {
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
             new WriteAdmission(storage, metrics, settings),
+            new Departure(),
             new JoinGate(),
             throttle,
             new TransferClient(loop, storage, throttle, settings.transferBytesPerSecond()),
@@ -150,6 +151,11 @@ public final class Replicator {
 
   public void onHeartbeat(Heartbeat heartbeat) {
     context.detector().onHeartbeat(heartbeat);
+  }
+
+  /** Leaves the shards without delaying their writes, for under 2 s, and runs {@code onLeft}. */
+  public void leaveShards(Runnable onLeft) {
+    context.departure().start(context, replicas, onLeft);
   }
 
   /** Ends all roles. The storage is not changed afterwards. */
@@ -229,6 +235,7 @@ public final class Replicator {
         dropIfUnusable(replica);
       }
     }
+    context.departure().onTick(context, replicas);
   }
 
   private void dropIfUnusable(Replica replica) {

@@ -93,6 +93,14 @@ public final class DataServer implements Node {
 
   @Override
   public void stop(Runnable onStopped) {
+    if (replicator == null) {
+      close(onStopped);
+    } else {
+      replicator.leaveShards(() -> close(onStopped));
+    }
+  }
+
+  private void close(Runnable onStopped) {
     registration.cancel();
     if (replicator != null) {
       replicator.close();

@@ -60,6 +60,7 @@ public final class MessageCodec {
     registerType(59, PeerMessage.SnapshotResult.class, PeerMessage.SnapshotResult::readFrom);
     registerType(60, PeerMessage.FetchChanges.class, PeerMessage.FetchChanges::readFrom);
     registerType(61, PeerMessage.ChangesResult.class, PeerMessage.ChangesResult::readFrom);
+    registerType(70, PeerMessage.Leaving.class, PeerMessage.Leaving::readFrom);
     registerType(80, ControlMessage.Leadership.class, ControlMessage.Leadership::readFrom);
     registerType(81, ControlMessage.Register.class, ControlMessage.Register::readFrom);
     registerType(82, ControlMessage.Report.class, ControlMessage.Report::readFrom);

@@ -101,6 +101,17 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /** The sender is about to stop, and serves until the receiver has removed it from its shards. */
+  record Leaving() implements PeerMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {}
+
+    static Leaving readFrom(ByteReader reader) {
+      return new Leaving();
+    }
+  }
+
   /** A learner that has nearly caught up asks the primary for a stream. */
   record RequestStream(int shard) implements ShardMessage {
 

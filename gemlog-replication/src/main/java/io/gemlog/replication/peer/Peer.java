@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Confirmation;
 import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
+import io.gemlog.protocol.message.PeerMessage.Leaving;
 import io.gemlog.replication.ReplicationSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -262,6 +263,7 @@ public final class Peer {
         }
         peers.getListener().onConfirmation();
       }
+      case Leaving _ -> health.markLeaving();
       default -> peers.getListener().onMessage(this, message);
     }
   }

@@ -20,6 +20,7 @@ final class PeerHealth {
   private long stallNanos;
   private long syncNanos;
   private boolean quarantined;
+  private boolean leaving;
   private boolean stopped;
 
   PeerHealth(ReplicationSettings settings) {
@@ -63,6 +64,10 @@ final class PeerHealth {
     this.stopped = stopped;
   }
 
+  void markLeaving() {
+    leaving = true;
+  }
+
   long getReceivedCounter() {
     return receivedCounter;
   }
@@ -96,7 +101,7 @@ final class PeerHealth {
         || (quarantined && stallNanos >= settings.soleStallTimeoutNanos())) {
       return PeerStatus.FAILED;
     }
-    if (quarantined || silenceNanos >= getTimeoutNanos()) {
+    if (leaving || quarantined || silenceNanos >= getTimeoutNanos()) {
       return PeerStatus.SUSPECTED;
     }
     return silenceNanos >= settings.failureTimeoutNanos() / 2
@@ -108,6 +113,9 @@ final class PeerHealth {
   String describeFailure(long nowNanos) {
     if (stopped) {
       return "has stopped";
+    }
+    if (leaving) {
+      return "is stopping";
     }
     return quarantined
         ? "has a slow disk"

@@ -7,7 +7,10 @@ public enum PeerStatus {
    * A heartbeat is overdue. Too early to remove the peer, or to rely on it as the other survivor.
    */
   LATE,
-  /** Silent for the failure timeout, or quarantined. It is removed if a healthy member remains. */
+  /**
+   * Silent for the failure timeout, quarantined or leaving. It is removed if a healthy member
+   * remains.
+   */
   SUSPECTED,
   /** Certainly stopped, or silent or stalled for long. It is removed even if one member remains. */
   FAILED;

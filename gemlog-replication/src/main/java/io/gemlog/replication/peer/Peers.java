@@ -3,6 +3,7 @@ package io.gemlog.replication.peer;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.Leaving;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.ReplicationSettings;
@@ -183,6 +184,11 @@ public final class Peers {
     PeerLink link = new PeerLink(this, views, null, _ -> connection);
     link.onMessage(hello);
     return link;
+  }
+
+  /** Asks the watched peers to remove this server from their shards. */
+  public void announceLeaving() {
+    watchedPeers.forEach(peer -> peer.send(new Leaving()));
   }
 
   /** Tells every peer of the shutdown, so that it reconfigures without waiting for a timeout. */

@@ -72,6 +72,10 @@ public final class Throttle {
     return (long) (fullRateNanos / share);
   }
 
+  public boolean hasRecentWrites() {
+    return intervalsSinceSample < IDLE_INTERVALS;
+  }
+
   /** Ends an interval. */
   public void onTick(int replicaCount) {
     intervalsSinceWork = Math.min(intervalsSinceWork + 1, IDLE_INTERVALS);
@@ -81,7 +85,7 @@ public final class Throttle {
       sampleSumNanos = 0;
       sampleCount = 0;
     }
-    if (intervalsSinceSample == IDLE_INTERVALS) {
+    if (!hasRecentWrites()) {
       share = 1;
     } else if (intervalsSinceWork == IDLE_INTERVALS) {
       share = MIN_SHARE;

@@ -69,9 +69,20 @@ public final class TransferClient {
   /** Passes the first page of {@code range}, or null after any failure, to {@code callback}. */
   public void fetchChanges(
       Peer source, int shard, ChangeRange range, Consumer<@Nullable ChangePage> callback) {
-    long delayNanos = storage.isOverloaded() ? OVERLOAD_DELAY_NANOS : budget.getDelayNanos();
+    fetchChanges(source, shard, range, /* paced= */ true, callback);
+  }
+
+  /** A fetch that is not {@code paced} waits only while the storage is overloaded. */
+  public void fetchChanges(
+      Peer source,
+      int shard,
+      ChangeRange range,
+      boolean paced,
+      Consumer<@Nullable ChangePage> callback) {
+    long pacingNanos = paced ? budget.getDelayNanos() : 0;
+    long delayNanos = storage.isOverloaded() ? OVERLOAD_DELAY_NANOS : pacingNanos;
     if (delayNanos > 0) {
-      loop.schedule(delayNanos, () -> fetchChanges(source, shard, range, callback));
+      loop.schedule(delayNanos, () -> fetchChanges(source, shard, range, paced, callback));
       return;
     }
     long requestId =
@@ -80,7 +91,8 @@ public final class TransferClient {
             reply -> {
               ChangePage page = reply instanceof ChangesResult result ? result.page() : null;
               if (page != null) {
-                chargeBytes(page.estimateBytes());
+                receivedBytes += page.estimateBytes();
+                chargeBytes(paced ? page.estimateBytes() : 0);
               }
               callback.accept(page);
             });
@@ -96,7 +108,7 @@ public final class TransferClient {
   private void chargeBytes(long bytes) {
     long syncNanos = Math.min(storage.getSyncLatencyNanos(), MAX_SLOWDOWN * TARGET_SYNC_NANOS);
     double slowdown = Math.max(1, (double) syncNanos / TARGET_SYNC_NANOS);
-    receivedBytes += bytes;
+
     budget.chargeBytes((long) (slowdown * bytes));
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.replication.transfer;
 
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
@@ -11,17 +12,31 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers other replicas' requests for committed state, at a bounded rate that yields to live
- * traffic. It keeps nothing between requests. Owned by the loop.
+ * traffic. Owned by the loop.
+ *
+ * <p>A page grows by twice what its shard has committed since the previous page, free of charge. A
+ * copy therefore outruns the writes at any rate and round trip, and each round halves the gap. That
+ * is all that a source remembers, so any other can continue a transfer.
  */
 public final class TransferSource {
   /** Further requests are refused, and their senders repeat them. */
   private static final int MAX_WAITING_FETCHES = 1024;
 
+  private static final int MAX_PAGE_GROWTH = 16;
+
+  private record Copy(int serverId, int shard) {}
+
+  /** The commit point when a page was started, and the mean size of its changes. */
+  private record PreviousPage(long commitSequence, long changeBytes) {}
+
+  private final Map<Copy, PreviousPage> previousPages = new HashMap<>();
   private final EventLoop loop;
   private final IntFunction<@Nullable ShardStorage> sources;
   private final ByteBudget budget;
@@ -79,13 +94,28 @@ public final class TransferSource {
       refuseFetch(sender, request);
       return;
     }
+    Copy copy = new Copy(sender.getMember().serverId(), request.shard());
+    long commitSequence = storage.getCommitSequence();
+    PreviousPage previous = previousPages.remove(copy);
+    long extraBytes =
+        previous == null || request.range().afterKey() == null
+            ? 0
+            : Math.clamp(
+                2 * (commitSequence - previous.commitSequence()) * previous.changeBytes(),
+                0,
+                Math.min(MAX_PAGE_GROWTH * pageBytes, Limits.MAX_FRAME_BYTES / 8));
     storage.readChanges(
         request.range(),
-        pageBytes,
+        pageBytes + (int) extraBytes,
         new ShardStorage.Callback<>() {
           @Override
           public void onResult(ChangePage page) {
-            budget.chargeBytes(page.estimateBytes());
+            long sizeBytes = page.estimateBytes();
+            budget.chargeBytes(Math.max(0, sizeBytes - extraBytes));
+            if (!page.last()) {
+              previousPages.put(
+                  copy, new PreviousPage(commitSequence, sizeBytes / page.changes().size()));
+            }
             sender.send(new ChangesResult(request.shard(), request.requestId(), page));
           }
 
