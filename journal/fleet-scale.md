@@ -4,7 +4,7 @@
 
 Nothing had run on more than six servers. The design claims that failure work grows with shards, and that a server's idle cost is independent of the fleet. We ran 48, 400 and 1,000 server processes on separate virtual machines to find what the claims had missed. `docs/performance.md` has the machines and the final figures. Every comparison below is one run against one run, on noisy machines.
 
-We skipped the planned rehearsal with 1,000 simulated servers. The simulator charges no time for computation, and most faults found below were CPU time on an event loop or a worker.
+The simulator came last (`simulate fleet 1000`, 4.5 minutes on one core). It charges no time for computation, and most faults below were CPU time, so it found none of them. It confirmed that heartbeats, the bytes of a failover and its duration do not grow, and that formation takes exactly the controller's pace: shards x servers x 250 ns.
 
 ## What we expected, and what happened
 
@@ -52,6 +52,46 @@ With ten servers on each four cores, the shards were placed within 20 s. Then la
 | The same, with one fetch of the view in flight per server | 31,352 at the peak, and none after 58 s |
 
 We first blamed the controllers, and then the evaluation of every replica at each change. Thread dumps showed four of six event loops encoding, decoding or applying deltas instead. A server with held messages asked another peer for the view on every tick, without waiting for the previous answer, so the later it was, the more copies of a larger delta it received. It now waits for the answer or for 300 ms. The price is up to 300 ms when the asked peer is dead and the controller's push does not arrive either.
+
+## What grew with the fleet
+
+| Fault | Change | Result |
+|---|---|---|
+| The leader planned over all shards four times a second | A round is skipped in proportion to the shard count, and 20 times as often while the view and the servers' availability are unchanged. Loads are still smoothed in every round. | See the table in `docs/performance.md` |
+| With unequal zones, every round scanned all shards for moves that the zones forbid, up to its work limit | Replicas are balanced within each zone | The leader of 48 servers fell from 12% of a core to 4% or 5% (equal zones in the second run). The old rule also gave a new server in the largest zone nothing. |
+| A configuration was about 330 bytes of objects (by count), in every server and client | The view keeps the wire encoding, about 50 bytes, and forwards it without encoding again | Not measured by itself |
+| G1 never returned the heap that it had reached | A periodic collection of an idle heap, `MaxHeapFreeRatio=80`, and a trim of the native heap | 197 to 131 MiB resident, with 24 servers after 3 minutes |
+| Servers that had the first view removed peers that were still waiting for it | No proposal for a shard's first configuration during twice the time that the view needs to spread. A server also tells the leader when a peer has supplied a large delta. | See formation in `docs/performance.md` |
+
+We rejected planning only on change. A plan ends at a work limit and starts at a random shard, so an empty plan does not prove that none exists.
+
+## Idle CPU is wake-ups
+
+An idle event loop woke 200 times a second, mostly for one heartbeat, and a wake-up costs about 100 microseconds on these machines.
+
+| Attempt | Share of a core |
+|---|---|
+| Before, with 19 peers | 3.3% |
+| 10 or 11 peers ([placement](ring-placement.md)) | 2.3% |
+| Also no stream per replica and heartbeat in the check for damage, and a periodic collection every 45 s instead of 20 s | 1.7% |
+| Also ticks aligned to the clock, so that all heartbeats arrive together | 1.8%, side by side with the row above on the same 16 machines. Removed. |
+
+We did not try two ideas that would delay failover: reading the UDP socket only at ticks (up to 25 ms), and slower heartbeats between idle servers.
+
+## Saves timed out behind reads
+
+The first run at full rate had 38,381 saves time out, mostly 25 to 65 s after the loss of a machine. We suspected the start of repair. That was wrong: 48 servers at the same density, with a log of 3,600 appends/s, lost the machine of that log's primary and repaired it without an error, and the longest save during the repair was 634 ms.
+
+The series of the failed run pointed elsewhere. Errors came at a steady 3,100 a second, about the rate of the busiest log, no server was removed, and deliveries lagged by up to 88 s. That log needs about 18 MB/s over the two or three connections of one generator, whose tunnel was saturated. We capped a generator's link below its demand, and got the same signature: "did not answer" about a healthy server, and lagging subscribers.
+
+A server queued up to 4 MiB of reads and deliveries per connection, and the kernel as much again. The acknowledgment of a save waited behind them. `OutputLimit` now lowers that limit to 128 KiB while a backlog lasts, and `TCP_NOTSENT_LOWAT` bounds the kernel's part. A fixed low limit would send the subscribers of a large fan-out to the storage at every burst, and a second connection for bulk output would double the sockets of a server. We built neither.
+
+| One log of 3,600 appends/s, over 60 Mbit/s, for 40 s | Save p50 | p99 | Read p99 | Reads timed out |
+|---|---|---|---|---|
+| Before | 803 ms | 1,245 ms | 9.0 s | 24,902 |
+| After | 257 ms | 541 ms | 2.8 s | 0 |
+
+Subscribers fell 40 s behind in both runs, as they must. No save timed out in either, so the link of the failed run must have been slower still, and the diagnosis rests on the signature.
 
 ## What remains
 
