@@ -58,7 +58,8 @@ public final class DataServer implements Node {
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
     this.subscriptions =
-        new Subscriptions(new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS), metrics);
+        new Subscriptions(
+            node.loop(), new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS), metrics);
     this.runningReads =
         new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS));
     this.inputs = new InputScheduler(node.loop(), views.getView(), this::isBacklogged);

@@ -28,6 +28,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   private long nextEntryNumber;
   private long creditBytes;
+  private boolean waitingForCredit = true;
   private boolean reading;
   private boolean ended;
 
@@ -43,6 +44,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   int getShard() {
     return shard;
+  }
+
+  ClientSession getSession() {
+    return session;
   }
 
   LogName getName() {
@@ -64,7 +69,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   void addCredit(int bytes) {
     creditBytes += bytes;
-    readIfBehind();
+    // Otherwise only a pending FanOut can be ahead of this cursor, and that is cheaper than a read.
+    if (waitingForCredit) {
+      readIfBehind();
+    }
   }
 
   /** Returns whether this is at the tail, and has the credit for an append of {@code costBytes}. */
@@ -81,6 +89,22 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     }
   }
 
+  /** Receives what it lacks of consecutive {@code entries}, which committed some time ago. */
+  void offerEntries(List<Entry> entries, long costBytes) {
+    long knownCount = nextEntryNumber - entries.getFirst().number();
+    if (ended || knownCount >= entries.size()) {
+      return;
+    }
+    if (knownCount > 0) {
+      List<Entry> rest = entries.subList((int) knownCount, entries.size());
+      offerEntries(rest, Entry.getCostBytes(rest));
+    } else if (canReceive(entries.getFirst().number(), costBytes)) {
+      onAppend(entries, costBytes);
+    } else {
+      readIfBehind();
+    }
+  }
+
   private void deliverEntries(List<Entry> entries, long costBytes) {
     creditBytes -= costBytes;
     nextEntryNumber += entries.size();
@@ -88,9 +112,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   void readIfBehind() {
+    waitingForCredit = creditBytes <= 0;
     if (!reading
         && !ended
-        && creditBytes > 0
+        && !waitingForCredit
         && nextEntryNumber <= storage.getLogState(name).lastEntryNumber()) {
       reading = true;
       session.getQueries().addTask(this::readStorage);

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.CommitListener;
 import io.gemlog.replication.ServerMetrics;
+import io.gemlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +17,13 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class Subscriptions implements CommitListener {
   private final Int2ObjectHashMap<Map<LogName, List<Subscription>>> logsByShard =
       new Int2ObjectHashMap<>();
+  private final Map<LogName, FanOut> fanOuts = new HashMap<>();
+  private final EventLoop loop;
   private final Quota quota;
   private final ServerMetrics metrics;
 
-  Subscriptions(Quota quota, ServerMetrics metrics) {
+  Subscriptions(EventLoop loop, Quota quota, ServerMetrics metrics) {
+    this.loop = loop;
     this.quota = quota;
     this.metrics = metrics;
   }
@@ -81,6 +85,13 @@ final class Subscriptions implements CommitListener {
     if (change instanceof LogChange.Append append && append.entries().count() > 0) {
       List<Entry> entries = append.toEntries();
       long costBytes = Entry.getCostBytes(entries);
+      if (FanOut.exceedsSlice(subscriptions.size(), costBytes)
+          || fanOuts.containsKey(change.name())) {
+        fanOuts
+            .computeIfAbsent(change.name(), name -> new FanOut(loop, () -> fanOuts.remove(name)))
+            .addEntries(subscriptions, entries, costBytes);
+        return;
+      }
       // In a short loop of their own, the cache misses of the subscriptions overlap.
       List<Subscription> atTail = new ArrayList<>(subscriptions.size());
       for (Subscription subscription : subscriptions) {

@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Flow;
@@ -103,6 +104,26 @@ final class ReadAndRetryScenarioTest extends ShardScenario {
 
     assertEntryNumber(append.future(), 2);
     assertEveryReplicaHolds("a", "n");
+  }
+
+  /** The deliveries of one append take several iterations, during which others commit. */
+  @Test
+  void largeFanOutDeliversEveryEntryToEarlyAndLateSubscribersAcrossAFailover() {
+    List<Caller> readers = List.of(connectToPrimary(), connectToPrimary(), connectToPrimary());
+    List<List<Entry>> deliveries = new ArrayList<>();
+    List<String> expected = new ArrayList<>(List.of("a"));
+    for (int index = 0; index < 120; index++) {
+      deliveries.add(subscribe(readers.get(index % readers.size())));
+      expected.add(index + "x".repeat(index % 10 == 0 ? 40_000 : 3000));
+      var _ = client.append(LOG, encode(expected.getLast()));
+      runFor(Duration.ofNanos(200_000));
+      if (index == 90) {
+        failOver(backup1);
+      }
+    }
+
+    waitUntil(() -> deliveries.stream().allMatch(entries -> entries.size() >= expected.size()));
+    assertThat(deliveries).allSatisfy(entries -> assertThat(decode(entries)).isEqualTo(expected));
   }
 
   /** Returns the list that receives the entries of a new subscription. */
