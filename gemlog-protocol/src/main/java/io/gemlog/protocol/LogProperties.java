@@ -33,9 +33,14 @@ public record LogProperties(SortedMap<String, String> values) {
 
   /** Returns whether every key of {@code expected} has the same value here. */
   public boolean matches(LogProperties expected) {
-    return expected.isEmpty()
-        || expected.values.entrySet().stream()
-            .allMatch(property -> getValue(property.getKey()).equals(property.getValue()));
+    if (!expected.isEmpty()) {
+      for (Map.Entry<String, String> property : expected.values.entrySet()) {
+        if (!getValue(property.getKey()).equals(property.getValue())) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Returns these properties with {@code updates} applied. */
@@ -66,10 +71,10 @@ public record LogProperties(SortedMap<String, String> values) {
     if (count == 0) {
       return EMPTY;
     }
-    Map<String, String> values = new TreeMap<>();
+    SortedMap<String, String> values = new TreeMap<>();
     for (int index = 0; index < count; index++) {
       values.put(reader.readString(), reader.readString());
     }
-    return of(values);
+    return new LogProperties(Collections.unmodifiableSortedMap(values));
   }
 }

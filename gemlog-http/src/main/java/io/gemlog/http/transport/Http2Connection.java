@@ -38,7 +38,7 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
   Http2Connection(HttpListener listener, Channel channel, @Nullable HttpError admissionRefusal) {
     this.listener = listener;
     this.admissionRefusal = admissionRefusal;
-    this.context = channel.pipeline().addLast(codec).lastContext();
+    this.context = channel.pipeline().addLast(new FrameCoalescer(), codec).lastContext();
     this.flushTask = listener.createDeferredTask(channel::flush);
     this.deadlineNanos =
         listener.getNanoTime()
