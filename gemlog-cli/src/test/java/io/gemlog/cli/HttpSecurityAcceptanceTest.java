@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http2.Http2Exception;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -72,6 +73,22 @@ final class HttpSecurityAcceptanceTest {
   @Test
   void handshakeSelectsTheVersionThatTheClientPrefers() {
     assertThat(api.send("GET", "/v1/streams", "").version()).isEqualTo(version);
+  }
+
+  @Test
+  void plaintextIsRefusedEvenWithValidToken() throws IOException, Http2Exception {
+    String url = api.baseUrl().replace("https:", "http:");
+    String path = "/v1/streams?prefix=doc/";
+    String token = issueToken(Duration.ofHours(1), Operation.READ);
+    if (version == HttpClient.Version.HTTP_1_1) {
+      assertError(
+          new HttpApi(api.client(), url).send("GET", path, "", "Authorization", token), 400, "TLS");
+    } else {
+      try (RawHttp2Connection connection = new RawHttp2Connection(url)) {
+        int streamId = connection.sendHeaders("GET", path, true, "authorization", token);
+        assertThat(connection.readResponse(streamId).body).contains("TLS");
+      }
+    }
   }
 
   @Test

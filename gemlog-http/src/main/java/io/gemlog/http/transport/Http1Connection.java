@@ -38,26 +38,32 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
 
   final HttpListener listener;
   final Channel channel;
-  private final @Nullable HttpError admissionRefusal;
   private final Queue<Object> pipelinedInput = new ArrayDeque<>(0);
   private State state = State.IDLE;
   private long deadlineNanos;
   private @Nullable Http1Exchange exchange;
+  private @Nullable HttpError admissionRefusal;
   private boolean draining;
 
   /** Whether pipelined requests were dropped, which makes the current response the last. */
   private boolean inputDiscarded;
 
-  /** With an {@code admissionRefusal}, the connection only answers its first request with that. */
-  Http1Connection(HttpListener listener, Channel channel, @Nullable HttpError admissionRefusal) {
+  Http1Connection(HttpListener listener, Channel channel) {
     this.listener = listener;
     this.channel = channel;
-    this.admissionRefusal = admissionRefusal;
-    if (admissionRefusal == null) {
-      transitionTo(State.IDLE, listener.idleTimeoutNanos);
-    } else {
-      transitionTo(State.RECEIVING, LINGER_NANOS);
-    }
+    transitionTo(State.IDLE, listener.idleTimeoutNanos);
+  }
+
+  /**
+   * Makes the connection answer only its first request, which has not begun, with {@code refusal}.
+   */
+  void refuseAdmission(HttpError refusal) {
+    admissionRefusal = refusal;
+    transitionTo(State.RECEIVING, LINGER_NANOS);
+  }
+
+  @Nullable HttpError findAdmissionRefusal() {
+    return admissionRefusal;
   }
 
   private void transitionTo(State next, long timeoutNanos) {

@@ -13,10 +13,13 @@ import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.ssl.OptionalSslHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
@@ -113,14 +116,17 @@ public final class HttpListener {
       channel.close();
       return;
     }
+    Http1Connection connection = new Http1Connection(this, channel);
     HttpError refusal = connectionLimit.acquire();
+    if (refusal != null) {
+      connection.refuseAdmission(refusal);
+    }
     ChannelPipeline pipeline = channel.pipeline();
     if (credentials != null) {
-      pipeline.addLast(credentials.getHttpContext().newHandler(channel.alloc()));
+      pipeline.addLast(createTlsHandler(credentials, connection));
     }
-    Http1Connection connection = new Http1Connection(this, channel, refusal);
     pipeline.addLast(
-        new ProtocolDetector(connection::onInput, () -> switchToHttp2(channel, refusal)),
+        new ProtocolDetector(connection::onInput, () -> switchToHttp2(connection)),
         new RequestDecoder(connection::onInput),
         connection);
     connections.put(channel, connection);
@@ -133,10 +139,24 @@ public final class HttpListener {
             });
   }
 
-  private void switchToHttp2(Channel channel, @Nullable HttpError refusal) {
+  /** Plaintext gets as far as its request, so that the refusal is one that the sender can read. */
+  private static ChannelHandler createTlsHandler(
+      NodeCredentials credentials, Http1Connection connection) {
+    return new OptionalSslHandler(credentials.getHttpContext()) {
+      @Override
+      protected @Nullable ChannelHandler newNonSslHandler(ChannelHandlerContext context) {
+        connection.refuseAdmission(HttpError.ofInvalid("this server needs TLS: use https://"));
+        return null;
+      }
+    };
+  }
+
+  private void switchToHttp2(Http1Connection replaced) {
+    Channel channel = replaced.channel;
     channel.pipeline().remove(RequestDecoder.class);
-    channel.pipeline().remove(Http1Connection.class);
-    connections.replace(channel, new Http2Connection(this, channel, refusal));
+    channel.pipeline().remove(replaced);
+    connections.replace(
+        channel, new Http2Connection(this, channel, replaced.findAdmissionRefusal()));
   }
 
   private void enforceDeadlines() {
