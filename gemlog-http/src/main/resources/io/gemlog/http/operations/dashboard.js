@@ -5,6 +5,7 @@
 
 const POLL_INTERVAL_MILLIS = 2000;
 const MAX_EVENT_ROWS = 12;
+const MAX_LISTED_SHARDS = 5;
 
 const summary = getElement("summary");
 const tables = getElement("tables");
@@ -71,12 +72,40 @@ function createSection(title, rows, columns, getSeverity = () => "") {
   return section;
 }
 
+/**
+ * Returns the first row of each group, with all shards of the group.
+ * @param {Row[]} rows
+ * @param {(row: Row) => string} getKey
+ */
+function groupByKey(rows, getKey) {
+  /** @type {Map<string, Row>} */
+  const groups = new Map();
+  for (const row of rows) {
+    const group = groups.get(getKey(row)) ?? { ...row, shards: [] };
+    group.shards.push(row.shard);
+    groups.set(getKey(row), group);
+  }
+  return [...groups.values()].slice(0, MAX_EVENT_ROWS);
+}
+
+/** @param {Row} group */
+function formatShards({ shards }) {
+  const more = shards.length - MAX_LISTED_SHARDS;
+  return `${shards.slice(0, MAX_LISTED_SHARDS).join(", ")}${more > 0 ? ` and ${more} more` : ""}`;
+}
+
+/** @param {Row} row */
+function formatCopies(row) {
+  return `${row.runningMemberCount} of ${row.targetCount}`;
+}
+
 /** @param {Row} report @returns {[string, string]} the severity and the text */
 function summarizeReport({
   shardCount,
   expectedServerCount,
   blockedShards,
   degradedShards,
+  controllers,
 }) {
   if (shardCount === 0)
     return ["warning", `Waiting for ${expectedServerCount} servers`];
@@ -90,6 +119,8 @@ function summarizeReport({
       "warning",
       `${degradedShards.length} of ${shardCount} shards are below full strength`,
     ];
+  if (controllers.some((/** @type {Row} */ row) => row.role === "unreachable"))
+    return ["warning", "A controller is unreachable"];
   return ["good", `All ${shardCount} shards are at full strength`];
 }
 
@@ -143,20 +174,20 @@ function renderReport(report) {
       "Writes/s": (row) => row.writesPerSecond,
     }),
     createSection(
-      "Shards with the fewest copies",
-      report.degradedShards.slice(0, MAX_EVENT_ROWS),
-      {
-        Shard: (row) => row.shard,
-        Copies: (row) => `${row.runningMemberCount} of ${row.targetCount}`,
-      },
+      "Shards below full strength",
+      groupByKey(report.degradedShards, formatCopies),
+      { Copies: formatCopies, Shards: formatShards },
       (row) => (row.runningMemberCount < 2 ? "error" : ""),
     ),
     createSection(
       "Recent reconfigurations",
-      report.reconfigurations.slice(-MAX_EVENT_ROWS).reverse(),
+      groupByKey(
+        report.reconfigurations.reverse(),
+        (row) => `${row.members} ${row.reason}`,
+      ),
       {
         Time: (row) => new Date(row.timestampMillis).toLocaleString(),
-        Shard: (row) => row.shard,
+        Shards: formatShards,
         Members: (row) => row.members.join(", "),
         Reason: (row) => row.reason,
       },
