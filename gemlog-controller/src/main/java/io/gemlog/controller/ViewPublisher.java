@@ -1,7 +1,6 @@
 package io.gemlog.controller;
 
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -58,11 +57,7 @@ final class ViewPublisher {
       return;
     }
     connection.send(
-        new ViewUpdate(
-            view.getIndex() > 0
-                ? view.getDeltaAfter(request.afterIndex())
-                : new ClusterDelta(
-                    request.afterIndex(), 0, 0, configuredControllers, List.of(), List.of())));
+        new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
     if (request.follow()) {
       followers.put(connection, request.afterIndex());
     } else {

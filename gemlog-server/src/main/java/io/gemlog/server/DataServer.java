@@ -39,7 +39,7 @@ public final class DataServer implements Node {
 
   private final NodeContext node;
   private final Storage storage;
-  private final ViewTracker views = new ViewTracker();
+  private final ViewTracker views;
   private final Subscriptions subscriptions;
   private final Quota readQuota;
   private final ServerMetrics metrics;
@@ -55,6 +55,7 @@ public final class DataServer implements Node {
   private DataServer(NodeContext node, Storage storage) {
     this.node = node;
     this.storage = storage;
+    this.views = new ViewTracker(node.settings().get(NodeSettings.CONTROLLERS));
     this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
     this.subscriptions =

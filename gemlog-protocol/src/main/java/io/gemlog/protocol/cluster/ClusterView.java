@@ -118,6 +118,16 @@ public final class ClusterView {
         getShardsAfter(afterIndex));
   }
 
+  /**
+   * Returns the same, but names {@code configuredControllers} while this view is empty, so that an
+   * operator can reach them through any node.
+   */
+  public ClusterDelta getDeltaAfter(long afterIndex, List<Address> configuredControllers) {
+    return index > 0
+        ? getDeltaAfter(afterIndex)
+        : new ClusterDelta(afterIndex, 0, 0, configuredControllers, List.of(), List.of());
+  }
+
   private List<ServerInfo> getServersAfter(long afterIndex) {
     if (lastServerChangeIndex <= afterIndex) {
       return List.of();

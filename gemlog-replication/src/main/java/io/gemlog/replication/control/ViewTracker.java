@@ -1,5 +1,6 @@
 package io.gemlog.replication.control;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -21,6 +22,11 @@ public final class ViewTracker {
   private final ClusterView view = new ClusterView();
   private final List<Consumer<ClusterDelta>> listeners = new ArrayList<>();
   private final Map<Connection, Long> followerIndexes = new LinkedHashMap<>();
+  private final List<Address> configuredControllers;
+
+  public ViewTracker(List<Address> configuredControllers) {
+    this.configuredControllers = configuredControllers;
+  }
 
   public ClusterView getView() {
     return view;
@@ -58,7 +64,8 @@ public final class ViewTracker {
   }
 
   public void answerFetch(Connection connection, FetchView request) {
-    connection.send(new ViewUpdate(view.getDeltaAfter(request.afterIndex())));
+    connection.send(
+        new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
     if (request.follow()) {
       followerIndexes.put(connection, Math.max(request.afterIndex(), view.getIndex()));
     } else {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
@@ -16,6 +17,7 @@ import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
@@ -217,6 +219,20 @@ final class RecoveryScenarioTest extends ShardScenario {
     assertThat(recovery).isCompleted();
     append("n");
     assertEveryReplicaHolds("a", "n");
+  }
+
+  @Test
+  void restartedServerWithoutAViewLeadsTheOperatorToTheControllers() {
+    ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+    powerOff(controllers);
+    powerOff(backup2);
+    restart(backup2, controllers[0]);
+    SimulatedProcess operator = simulation.addMachine("second-operator").startProcess();
+    var admin =
+        new AdminClient(
+            operator, operator.getNetwork(), List.of(backup2.getAddress()), ofSeconds(10));
+
+    assertThatThrownBy(() -> awaitResult(admin.getStatus())).hasMessageContaining("force-recovery");
   }
 
   private BlockedShard waitForBlockedShard() {
