@@ -17,12 +17,15 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a node's flags, environment and configuration file, and validates the result. */
 final class SettingsLoader {
   private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private static final Pattern QUOTED_OR_COMMENTED = Pattern.compile("^[\"'#]|\\s[#;]");
 
   private final List<Setting<?>> settings;
 
@@ -62,12 +65,21 @@ final class SettingsLoader {
       throw new IllegalArgumentException("configuration file " + file + " is not UTF-8", e);
     }
     Properties properties = new Properties();
-    properties.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+    // Text that is pasted from a web page often has no-break spaces.
+    properties.load(new StringReader(text.replace(BYTE_ORDER_MARK, "").replace('\u00A0', ' ')));
     Map<String, String> values = new TreeMap<>();
     for (String key : properties.stringPropertyNames()) {
       String name = key.toLowerCase(Locale.ROOT).replace('_', '-');
+      String value = properties.getProperty(key);
+      // Taken literally, such a data-directory would be formatted as a new disk.
       checkArgument(
-          values.put(name, properties.getProperty(key)) == null,
+          !QUOTED_OR_COMMENTED.matcher(value).find(),
+          "configuration file %s has %s=%s: a value takes no quotes, and a comment needs its own line",
+          file,
+          name,
+          value);
+      checkArgument(
+          values.put(name, value) == null,
           "configuration file %s has two spellings of key %s",
           file,
           name);

@@ -33,7 +33,7 @@ final class SettingsLoaderTest {
 
   @Test
   void fileMayHaveByteOrderMarkCrlfBlankLinesAndAnyCase() throws IOException {
-    Path file = writeFile("\uFEFFQueue_Size = 5 \r\n\r\n# comment\r\n  ZONE: Zürich\r\n");
+    Path file = writeFile("\uFEFFQueue_Size = 5 \r\n\r\n# comment\r\n  ZONE:\u00A0Zürich\r\n");
     Map<String, String> environment = Map.of("GEMLOG_CONFIG", file.toString(), "GEMLOG_ZONE", "");
 
     Settings settings = LOADER.loadSettings(Map.of(), environment, null);
@@ -47,6 +47,8 @@ final class SettingsLoaderTest {
     assertThatThrownBy(() -> loadFile("queue-size=1\nzoen=a\nport=1"))
         .hasMessageContaining("unknown keys [port, zoen]");
     assertThatThrownBy(() -> loadFile("zone=a\nZone=b")).hasMessageContaining("key zone");
+    assertThatThrownBy(() -> loadFile("zone = a # east")).hasMessageContaining("its own line");
+    assertThatThrownBy(() -> loadFile("zone = \"a\"")).hasMessageContaining("no quotes");
     assertThatThrownBy(() -> loadFile("zone=a")).hasMessageContaining("queue-size is required");
     assertThatThrownBy(() -> loadFile("queue-size=-1")).hasMessageContaining("queue-size=\"-1\"");
   }
