@@ -96,7 +96,7 @@ public final class BenchCluster implements AutoCloseable {
       options.pinServers(serverCores, shape.coresPerServer());
     }
     if (shape.heapMib() > 0) {
-      options.addJvmOptions(Role.SERVER, List.of("-Xmx" + shape.heapMib() + "m"));
+      options.setServerMemory(shape.heapMib());
     }
     if (shape.syncDelayMillis() > 0) {
       options.setServerCommand(FaultInjector.SERVER_COMMAND);

@@ -66,6 +66,17 @@ public final class LaunchOptions {
     return this;
   }
 
+  /** Sizes data servers for a high load, as docs/deployment.md recommends. */
+  public LaunchOptions setServerMemory(int heapMib) {
+    String heap = heapMib + "m";
+    return addJvmOptions(
+            Role.SERVER,
+            List.of(
+                "-Xms" + heap, "-Xmx" + heap, "-Xmn" + heapMib / 4 + "m", "-XX:+AlwaysPreTouch"))
+        .putSetting(Role.SERVER, "memtable-size", heapMib / 16 + "MiB")
+        .putSetting(Role.SERVER, "tail-cache-size", heapMib / 8 + "MiB");
+  }
+
   public synchronized LaunchOptions putEnvironmentVariable(NodeId id, String name, String value) {
     environments.computeIfAbsent(id, _ -> new TreeMap<>()).put(name, value);
     return this;

@@ -30,4 +30,7 @@ public interface Disk {
 
   /** Returns an executor whose tasks may block. With one thread, they run in submission order. */
   Executor createWorker(String name, int threadCount);
+
+  /** Blocks the calling worker for about {@code nanos}, which leaves the disk to others. */
+  void pauseWorker(long nanos);
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -187,6 +188,11 @@ public final class LocalDisk implements Disk, Closeable {
             new ThreadPoolExecutor.DiscardPolicy());
     workers.add(worker);
     return task -> worker.execute(() -> runGuarded(task));
+  }
+
+  @Override
+  public void pauseWorker(long nanos) {
+    LockSupport.parkNanos(nanos);
   }
 
   private void runGuarded(Runnable task) {

@@ -58,6 +58,10 @@ final class ProcessDisk implements Disk {
     return disk.getFreeBytes();
   }
 
+  /** A simulated task takes no time of its own. */
+  @Override
+  public void pauseWorker(long nanos) {}
+
   @Override
   public Executor createWorker(String name, int threadCount) {
     return new Worker(threadCount);

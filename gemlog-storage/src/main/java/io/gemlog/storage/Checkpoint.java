@@ -66,14 +66,14 @@ record Checkpoint(ServerImage image, List<Run> runs, List<IndexFile> indexFiles)
    * @param nextImage the image taken when {@code memtable} was frozen
    */
   Checkpoint flushMemtable(
-      DataDirectory directory, Memtable memtable, ServerImage nextImage, long blockBytes)
+      DataDirectory directory, Memtable memtable, ServerImage nextImage, RunWriter.Options options)
       throws IOException {
     SortedMap<Long, ChangeBuffer> buffers = new TreeMap<>(memtable.getBuffers());
     buffers.keySet().retainAll(nextImage.getReplicaIds());
     if (buffers.isEmpty()) {
       return new Checkpoint(nextImage, runs, indexFiles);
     }
-    RunWriter runWriter = new RunWriter(directory, blockBytes);
+    RunWriter runWriter = new RunWriter(directory, options);
     IndexFile.Builder indexBuilder = new IndexFile.Builder(directory);
     for (Map.Entry<Long, ChangeBuffer> buffer : buffers.entrySet()) {
       BufferCursor cursor = BufferCursor.openSorted(buffer.getValue().takeSnapshot(), _ -> true);

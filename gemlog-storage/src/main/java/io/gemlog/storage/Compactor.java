@@ -17,6 +17,9 @@ final class Compactor {
   private static final int MIN_INDEX_MERGE_FILES = 8;
   private static final int MAX_INDEX_FILES = 64;
 
+  /** Merges are overdue once this many times the fan-in of flushed runs are waiting. */
+  private static final int OVERDUE_FACTOR = 4;
+
   private final Store store;
   private final Workers workers;
   private final int fanIn;
@@ -46,6 +49,8 @@ final class Compactor {
       return;
     }
     Checkpoint checkpoint = store.getCheckpoint();
+    long flushedCount = checkpoint.runs().stream().filter(run -> run.level() == 0).count();
+    workers.pacer.setMergeOverdue(flushedCount >= (long) OVERDUE_FACTOR * fanIn);
     if (!mergingIndex && isIndexMergeDue(checkpoint.indexFiles())) {
       mergeIndexFiles(checkpoint);
     }

@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import static io.gemlog.protocol.Checks.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -26,6 +27,8 @@ final class DataDirectory {
   static final String INDEX_PREFIX = "index-";
 
   private static final Pattern NUMBERED_NAME = Pattern.compile("(?:wal|run|index)-([0-9]{1,18})");
+
+  private static final int SHRINK_STEP_BYTES = 4 << 20;
 
   private final Disk disk;
   private final long reserveBytes;
@@ -64,6 +67,22 @@ final class DataDirectory {
     }
     checkState(previous == null, "file=%s is already open", name);
     return file;
+  }
+
+  /**
+   * Frees most of an open, obsolete file in steps. A file system that discards freed blocks would
+   * stall every write for 100 ms if a large file were deleted at once.
+   */
+  void shrinkFile(String name, Runnable afterStep) throws IOException {
+    DiskFile file;
+    synchronized (this) {
+      file = requireNonNull(openFiles.get(name));
+    }
+    for (long size = file.getSize() - SHRINK_STEP_BYTES; size > 0; size -= SHRINK_STEP_BYTES) {
+      file.truncate(size);
+      file.sync();
+      afterStep.run();
+    }
   }
 
   void deleteFile(String name) throws IOException {

@@ -4,13 +4,13 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 
 /** Writes a new file as consecutive extents. Owned by one worker. */
 final class ExtentWriter {
-  private static final int WRITE_BYTES = 256 << 10;
 
   /** Bounds the dirty pages that a sync of the write-ahead log may have to queue behind. */
-  private static final int SYNC_BYTES = 4 << 20;
+  private static final int SYNC_BYTES = 16 << 20;
 
   final String name;
   final DiskFile file;
@@ -18,11 +18,14 @@ final class ExtentWriter {
   /** Receives the contents of the current extent. */
   final ByteWriter buffer = new ByteWriter(1024);
 
+  private final LongConsumer onWrite;
   private long writtenBytes;
   private long syncedBytes;
   private int extentStart;
 
-  ExtentWriter(DataDirectory directory, String namePrefix) throws IOException {
+  ExtentWriter(DataDirectory directory, String namePrefix, LongConsumer onWrite)
+      throws IOException {
+    this.onWrite = onWrite;
     name = directory.allocateName(namePrefix);
     file = directory.openFile(name);
   }
@@ -34,12 +37,13 @@ final class ExtentWriter {
   Extent finishExtent() throws IOException {
     int checksum = Extent.computeChecksum(buffer.getArray(), extentStart, getExtentSize());
     Extent extent = new Extent(writtenBytes + extentStart, getExtentSize(), checksum);
-    if (buffer.getSize() >= WRITE_BYTES) {
+    if (buffer.getSize() >= BackgroundPacer.STEP_BYTES) {
       writeBuffer(buffer.getSize() & -DiskFile.PAGE_BYTES);
       if (writtenBytes - syncedBytes >= SYNC_BYTES) {
         file.sync();
         syncedBytes = writtenBytes;
       }
+      onWrite.accept(writtenBytes);
     }
     extentStart = buffer.getSize();
     return extent;

@@ -26,8 +26,12 @@ record Flusher(
               if (memtable.getSizeBytes() > 0) {
                 store.directory.checkSpace(memtable.getSizeBytes());
               }
-              return store.workers.runFlush(
-                  () -> checkpoint.flushMemtable(store.directory, memtable, image, blockBytes));
+              BackgroundPacer pacer = store.workers.pacer;
+              RunWriter.Options options =
+                  new RunWriter.Options(
+                      blockBytes, writtenBytes -> pacer.paceFlush(logPosition, writtenBytes));
+              return pacer.runFlush(
+                  () -> checkpoint.flushMemtable(store.directory, memtable, image, options));
             },
             () -> {
               memtables.markOldestFlushed(store.reads::runAfterReads);

@@ -26,7 +26,7 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     private final SortedMap<Long, Section> sections = new TreeMap<>();
 
     Builder(DataDirectory directory) throws IOException {
-      output = new ExtentWriter(directory, DataDirectory.INDEX_PREFIX);
+      output = new ExtentWriter(directory, DataDirectory.INDEX_PREFIX, _ -> {});
     }
 
     /** Returns the writer that receives the updates of the next section. */

@@ -80,7 +80,8 @@ record Recovery(
     ServerImage image = state.takeImage(position, nonce, previous.image().repairedChunks());
     long blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
     Checkpoint checkpoint =
-        previous.flushMemtable(directory, memtables.freezeActive(), image, blockBytes);
+        previous.flushMemtable(
+            directory, memtables.freezeActive(), image, new RunWriter.Options(blockBytes));
     checkpoint.save(directory);
     memtables.markOldestFlushed(Runnable::run);
     if (segments.isEmpty()) {

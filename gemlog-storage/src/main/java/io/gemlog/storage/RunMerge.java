@@ -18,11 +18,8 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, Workers workers) {
     record Abandoned() implements Outcome {}
   }
 
-  /** After copying this much, a merge yields to a flush and checks the free space again. */
-  private static final long SLICE_BYTES = 1 << 20;
-
   Outcome writeOutput(DataDirectory directory, long blockBytes) throws IOException {
-    RunWriter writer = new RunWriter(directory, blockBytes);
+    RunWriter writer = new RunWriter(directory, new RunWriter.Options(blockBytes));
     Outcome outcome;
     try {
       outcome = copySections(directory, writer);
@@ -49,12 +46,12 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, Workers workers) {
       for (EncodedChange change = cursor.seekFirst(); change != null; change = cursor.next()) {
         if (!resets.isObsolete(change.key(), change.entryCount() > 0)) {
           writer.addChange(change);
-          uncheckedBytes += change.length();
         }
-        if (uncheckedBytes >= SLICE_BYTES) {
+        uncheckedBytes += change.length();
+        if (uncheckedBytes >= BackgroundPacer.STEP_BYTES) {
           uncheckedBytes = 0;
-          workers.waitForFlush();
-          if (workers.isStopping() || !directory.hasSpace(SLICE_BYTES)) {
+          workers.pacer.paceMerge();
+          if (workers.isStopping() || !directory.hasSpace(BackgroundPacer.STEP_BYTES)) {
             return new Outcome.Abandoned();
           }
         }

@@ -5,12 +5,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run, one section at a time. Owned by one worker. */
 final class RunWriter {
   /** A chunk ends once it holds this many times the block size. */
   private static final int CHUNK_BLOCKS = 64;
+
+  /** {@code onWrite} receives the size of the file after each write, and may block. */
+  record Options(long blockBytes, LongConsumer onWrite) {
+    Options(long blockBytes) {
+      this(blockBytes, _ -> {});
+    }
+  }
 
   private final ExtentWriter output;
   private final long blockBytes;
@@ -23,9 +31,9 @@ final class RunWriter {
   private long minSequence = Long.MAX_VALUE;
   private long maxSequence;
 
-  RunWriter(DataDirectory directory, long blockBytes) throws IOException {
-    this.output = new ExtentWriter(directory, DataDirectory.RUN_PREFIX);
-    this.blockBytes = blockBytes;
+  RunWriter(DataDirectory directory, Options options) throws IOException {
+    output = new ExtentWriter(directory, DataDirectory.RUN_PREFIX, options.onWrite());
+    blockBytes = options.blockBytes();
   }
 
   String getName() {

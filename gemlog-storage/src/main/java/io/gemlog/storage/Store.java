@@ -56,6 +56,7 @@ final class Store {
         "deleting obsolete files",
         () -> {
           for (String name : names) {
+            directory.shrinkFile(name, workers.pacer::paceDeletion);
             directory.deleteFile(name);
           }
         },

@@ -15,7 +15,9 @@ import java.util.List;
 final class WalSegments {
   private static final int FIRST_SEGMENT_BYTES = 128 << 10;
   private static final int FILL_BYTES = 1 << 20;
-  private static final int MAX_FREE_SEGMENTS = 8;
+
+  /** The log between two checkpoints has up to twice a memtable's size. */
+  private static final int MAX_FREE_MEMTABLE_SIZES = 4;
 
   /** A segment file, whose directory entry is durable. */
   record Segment(String name, DiskFile file, long sizeBytes) {}
@@ -28,6 +30,7 @@ final class WalSegments {
   private final DataDirectory directory;
   private final Workers workers;
   private final long maxSegmentBytes;
+  private final long maxFreeCount;
   private final Deque<Segment> free;
   private final Deque<FullSegment> full = new ArrayDeque<>();
   private Segment current;
@@ -39,6 +42,9 @@ final class WalSegments {
     this.directory = directory;
     this.workers = workers;
     maxSegmentBytes = settings.get(StorageSettings.WAL_SEGMENT_SIZE);
+    maxFreeCount =
+        Math.ceilDiv(
+            MAX_FREE_MEMTABLE_SIZES * settings.get(StorageSettings.MEMTABLE_SIZE), maxSegmentBytes);
     free = new ArrayDeque<>(segments);
     current = free.removeFirst();
   }
@@ -67,7 +73,7 @@ final class WalSegments {
   void releaseThrough(long position) {
     while (!full.isEmpty() && full.getFirst().endPosition <= position) {
       Segment segment = full.removeFirst().segment;
-      if (segment.sizeBytes >= maxSegmentBytes && free.size() < MAX_FREE_SEGMENTS) {
+      if (segment.sizeBytes >= maxSegmentBytes && free.size() < maxFreeCount) {
         free.addLast(segment);
       } else {
         workers.submitAction(

@@ -6,8 +6,6 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import java.io.IOException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +28,9 @@ final class Workers {
   final Executor flush;
   final Executor background;
   final Executor read;
+  final BackgroundPacer pacer;
 
   private final EventLoop loop;
-
-  /** Held during a flush. It is fair, so a merge advances even if flushes never pause. */
-  private final Lock flushLock = new ReentrantLock(/* fair= */ true);
 
   private int pendingCount;
   private volatile boolean stopping;
@@ -43,6 +39,7 @@ final class Workers {
   Workers(NodeContext context) {
     Disk disk = context.disk();
     loop = context.loop();
+    pacer = new BackgroundPacer(disk, this::isStopping);
     wal = disk.createWorker("wal", 1);
     flush = disk.createWorker("flush", 1);
     background = disk.createWorker("background", BACKGROUND_THREADS);
@@ -75,23 +72,6 @@ final class Workers {
           return true;
         },
         _ -> onDone.run());
-  }
-
-  /** Runs {@code task} on the calling worker, and holds back {@link #waitForFlush} meanwhile. */
-  <T> T runFlush(IoTask<T> task) throws IOException {
-    flushLock.lock();
-    try {
-      return task.run();
-    } finally {
-      flushLock.unlock();
-    }
-  }
-
-  /** Blocks a worker until the current flush ends, since writes stop if flushes fall behind. */
-  @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
-  void waitForFlush() {
-    flushLock.lock();
-    flushLock.unlock();
   }
 
   /** Returns whether optional work should end. Any thread may call this. */

@@ -83,6 +83,7 @@ final class WriteAheadLog {
 
     long position = sealedPosition;
     sealedPosition += batch.getSize();
+    workers.pacer.setLogPosition(sealedPosition);
     writeStartNanos = loop.getNanoTime();
     WalSegments.Location location = segments.allocateBatch(position, batch.getSize());
     workers.submitTask(

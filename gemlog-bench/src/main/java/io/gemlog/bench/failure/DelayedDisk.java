@@ -47,6 +47,11 @@ record DelayedDisk(Disk disk, FaultFile faults) implements Disk {
     return disk.createWorker(name, threadCount);
   }
 
+  @Override
+  public void pauseWorker(long nanos) {
+    disk.pauseWorker(nanos);
+  }
+
   private void waitForStallEnd() throws IOException {
     sleepMillis(faults.getValue(Field.STALL_END_MILLIS) - System.currentTimeMillis());
   }

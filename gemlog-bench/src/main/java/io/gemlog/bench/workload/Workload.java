@@ -165,7 +165,7 @@ public record Workload(
           file.getInt("cluster.coresPerServer", 0, 1024),
           controllers,
           file.getInt("cluster.shards", 0, Limits.MAX_SHARD_COUNT),
-          file.getInt("cluster.heapMib", 0, 1 << 20),
+          file.getInt("cluster.heapMib", 0, 8192),
           file.getInt("cluster.syncDelayMillis", 0, 10_000));
     }
   }
