@@ -18,7 +18,7 @@ public final class Throttle {
   /** A mean latency above this multiple of the usual one, plus the margin, is congestion. */
   private static final double CONGESTION_FACTOR = 1.5;
 
-  private static final long CONGESTION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long CONGESTION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** The usual latency follows a fall within about 2 s, and a lasting rise within a minute. */
   private static final double FALL_WEIGHT = 1.0 / 16;
