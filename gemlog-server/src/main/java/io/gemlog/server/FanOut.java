@@ -14,8 +14,8 @@ import java.util.Map;
  * measurements.
  */
 final class FanOut {
-  /** About 0.2 ms of work. */
-  private static final long SLICE_BYTES = 128 << 10;
+  /** About 0.6 ms of work. With a quarter of it, other traffic left too little for deliveries. */
+  private static final long SLICE_BYTES = 512 << 10;
 
   // The work of a message, and of a write to a socket, in bytes that take as long to send.
   private static final int MESSAGE_COST_BYTES = 64;

@@ -114,7 +114,7 @@ final class ReadAndRetryScenarioTest extends ShardScenario {
     List<String> expected = new ArrayList<>(List.of("a"));
     for (int index = 0; index < 120; index++) {
       deliveries.add(subscribe(readers.get(index % readers.size())));
-      expected.add(index + "x".repeat(index % 10 == 0 ? 40_000 : 3000));
+      expected.add(index + "x".repeat(index % 10 == 0 ? 40_000 : 10_000));
       var _ = client.append(LOG, encode(expected.getLast()));
       runFor(Duration.ofNanos(200_000));
       if (index == 90) {
