@@ -23,11 +23,19 @@ record Extent(long offset, int length, int checksum) {
 
   /** Reads and verifies the range. */
   ByteReader read(String fileName, DiskFile file) throws IOException {
+    return read(fileName, file, /* cached= */ true);
+  }
+
+  ByteReader read(String fileName, DiskFile file, boolean cached) throws IOException {
     if (length < 0 || offset > file.getSize() - length) {
       throw new CorruptFileException("file=" + fileName + " ends before offset=" + getEndOffset());
     }
     byte[] bytes = new byte[length];
-    file.read(offset, ByteBuffer.wrap(bytes));
+    if (cached) {
+      file.read(offset, ByteBuffer.wrap(bytes));
+    } else {
+      file.readUncached(offset, ByteBuffer.wrap(bytes));
+    }
     return verify(fileName, bytes, 0);
   }
 

@@ -51,23 +51,32 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
 
   static LogIndex loadIndex(List<IndexFile> files, long replicaId) throws IOException {
     LogIndex index = new LogIndex();
+    applyUpdates(files, replicaId, index, /* cached= */ true);
+    return index;
+  }
+
+  private static void applyUpdates(
+      List<IndexFile> files, long replicaId, LogIndex index, boolean cached) throws IOException {
     List<IndexFile> sources =
         files.stream().filter(source -> source.sections.containsKey(replicaId)).toList();
     if (!sources.isEmpty()) {
       index.reserveCapacity(sources.getLast().getSection(replicaId).logCount);
     }
     for (IndexFile source : sources) {
-      index.applyUpdates(source.getSection(replicaId).updates.read(source.name, source.file));
+      index.applyUpdates(
+          source.getSection(replicaId).updates.read(source.name, source.file, cached));
     }
-    return index;
   }
 
   /** Writes one file that has the effect of all {@code files} on the given replicas. */
   static IndexFile mergeFiles(DataDirectory directory, List<IndexFile> files, Set<Long> replicaIds)
       throws IOException {
     Builder builder = new Builder(directory);
+    // A table for each replica, or the page cache, would touch new pages for the whole index.
+    LogIndex index = new LogIndex();
     for (long replicaId : replicaIds) {
-      LogIndex index = loadIndex(files, replicaId);
+      index.clear();
+      applyUpdates(files, replicaId, index, /* cached= */ false);
       index.writeAllUpdates(builder.getSectionWriter());
       builder.finishSection(replicaId, index.getLogCount());
     }

@@ -4,6 +4,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,13 @@ final class LogIndex {
 
   int getLogCount() {
     return logCount;
+  }
+
+  /** Removes all logs, and keeps the capacity. */
+  void clear() {
+    Arrays.fill(words, 0);
+    properties.clear();
+    logCount = 0;
   }
 
   long getTableBytes() {
