@@ -55,3 +55,16 @@ Five runs each of `gemlog append` with one entry, on a machine with a load avera
 | `-XX:SharedArchiveFile` | 0.77-0.93 s, and errors on standard error about `--add-opens` |
 
 Neither is used. Training needs a running cluster, which the launcher does not have when it builds.
+
+## A second pass as a new user
+
+| Tried | Found | Change |
+|---|---|---|
+| `admin decommission` | Silent, and exited with 4 after the request timeout of 10 s | It polls the status like `admin wait`, for an hour unless `--timeout` is given |
+| `append` and `read` of 3 million lines | Silent | Progress if standard error is a terminal and the data is not. `Console` cannot tell that, so it calls `isatty` |
+| `admin bootstrap` with servers in `GEMLOG_BOOTSTRAP` | Timed out: a server without a view named no controller. `force-recovery` after a full restart would have failed alike | Such a server names its configured controllers |
+| Variants of the sample configuration | A no-break space became part of `cluster-id`. Reading the loader showed that quotes and trailing comments did too, so `data-directory = /a # b` would format a new disk | The space counts as one; the other two are refused |
+| Variants of the token, token key and CA files | Each was read correctly, or refused with its cause | None |
+| The dashboard with one server down | Two tables of 12 identical rows | Rows are grouped by cause |
+
+One temporary cluster in 108 had failed with "Address already in use". It was not reproduced, but the code had two races: a probed range looked free to other processes until its nodes had started and while one was down, and added servers used ports beyond the probed range. A retry would have covered only the first start. Each range is now locked as a range of bytes in a shared file, with room for three more servers. A program other than Gemlog can still take such a port.

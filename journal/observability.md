@@ -13,3 +13,16 @@ An operator needs latency, the hottest logs and the time that a catch-up still t
 - **Status asks every server directly.** Carrying these values in the reports to the controllers would make every fleet pay for them every second, whether or not anyone looks.
 
 None of these costs was measured by itself.
+
+## Checks with Prometheus
+
+The rules and the metrics had never met Prometheus. Its `promtool` 2.42, and writing a test for each rule, showed:
+
+| Finding | Change |
+|---|---|
+| `gemlog_sync_latency_microseconds` failed the lint for base units | Exported in seconds |
+| With every server down, the critical rules have no series, so only warnings fired | `GemlogClusterDown` |
+| `rate(...[1m])` has one sample at the default scrape interval, so `GemlogSingleCopyWrites` could never fire | A window of 3 minutes, and tests at that interval |
+| Controllers export nothing, so the loss of one was silent until a second restarted and could not vote | Servers count the controllers that they cannot reach. A paused controller keeps its connection and is not counted; `admin status` shows it |
+
+A real Prometheus then scraped four servers through TLS and a token, started with the unit's command line from the sample files. After SIGKILL of one server and one controller, `GemlogServerDown` and `GemlogControllerDown` fired, `GemlogShardsDegraded` was pending until the repair, and all cleared after the restarts. `systemd-analyze verify` accepts the unit, which has not run under systemd itself.

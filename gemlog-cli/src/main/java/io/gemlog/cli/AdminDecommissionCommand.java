@@ -51,6 +51,6 @@ final class AdminDecommissionCommand extends AdminCommand.ServerCommand {
             countReplicas(status),
             status.movingShardCount() > 0
                 ? ""
-                : ", and none is moving: each needs another running server to move to");
+                : ", and none is moving yet (each needs another running server)");
   }
 }

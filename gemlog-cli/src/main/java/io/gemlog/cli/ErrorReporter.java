@@ -5,7 +5,9 @@ import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.admin.AdminException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -76,7 +78,13 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
   private static String describeFailure(Throwable failure) {
     // Without a reason, the message of a FileSystemException is only the path.
     if (failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null) {
-      return failure.getClass().getSimpleName() + ": " + failure.getMessage();
+      return failure.getMessage()
+          + ": "
+          + switch (failure) {
+            case NoSuchFileException _ -> "no such file or directory";
+            case AccessDeniedException _ -> "permission denied";
+            default -> failure.getClass().getSimpleName();
+          };
     }
     return failure.getMessage() == null ? failure.toString() : failure.getMessage();
   }
