@@ -13,7 +13,7 @@ final class Memtables {
   private static final int MIN_SLAB_BYTES = 16 << 10;
 
   /** With its header, a slab fills one G1 region, which no collection copies. */
-  private static final int MAX_SLAB_BYTES = (1 << 20) - 64;
+  static final int MAX_SLAB_BYTES = (1 << 20) - 64;
 
   private final long memtableBytes;
   private final long cacheLimitBytes;

@@ -1,41 +1,90 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The results of recent small reads that needed a worker, such as those of the last entry of a
  * document that is open but not being edited. Committed entries never change, so nothing is ever
- * invalidated. Direct-mapped, and owned by the loop.
+ * invalidated. Results are encoded in a ring of pages, since objects would survive young
+ * collections and lengthen their pauses. Owned by the loop.
  */
 final class ReadCache {
   private static final int MAX_RESULT_BYTES = 1 << 10;
+  private static final int MAX_ENCODED_BYTES = 2 * MAX_RESULT_BYTES + Limits.MAX_NAME_BYTES;
+  private static final int BYTES_PER_SLOT = 256;
+  private static final long NO_POSITION = 0;
 
-  private record Result(long replicaId, EntryRequest request, List<Entry> entries) {}
+  private final int pageBytes;
+  private final int maxPageCount;
+  private final int slotCount;
+  private final List<ByteWriter> pages = new ArrayList<>();
 
-  private final @Nullable Result[] results;
+  /** By slot: the number of a page, which counts from 1, above an offset. */
+  private long[] positions = new long[0];
 
-  /** The entries that it holds cost at most {@code capacityBytes}, or one result. */
+  private long pageNumber;
+
   ReadCache(long capacityBytes) {
-    results = new Result[Math.clamp(capacityBytes / MAX_RESULT_BYTES, 1, 1 << 24)];
+    pageBytes = Math.clamp(capacityBytes / 8, MAX_ENCODED_BYTES, Memtables.MAX_SLAB_BYTES);
+    maxPageCount = Math.clamp(capacityBytes / pageBytes, 1, Integer.MAX_VALUE);
+    slotCount = Math.clamp(capacityBytes / BYTES_PER_SLOT, 1, 1 << 24);
   }
 
   @Nullable List<Entry> findEntries(long replicaId, EntryRequest request) {
-    Result result = results[getSlot(request)];
-    return result != null && result.replicaId() == replicaId && result.request().equals(request)
-        ? result.entries()
-        : null;
+    long position = pages.isEmpty() ? NO_POSITION : positions[getSlot(request)];
+    long number = position >>> Integer.SIZE;
+    if (position == NO_POSITION || number <= pageNumber - maxPageCount) {
+      return null;
+    }
+    ByteWriter page = getPage(number);
+    ByteReader reader =
+        new ByteReader(page.getArray(), (int) position, page.getSize() - (int) position);
+    boolean matches =
+        reader.readVarLong() == replicaId
+            && reader.skipIfEqual(request.name().getBytes())
+            && reader.readVarLong() == request.fromEntryNumber()
+            && reader.readVarLong() == request.throughEntryNumber()
+            && reader.readInt() == request.maxBytes();
+    return matches ? reader.readList(Entry::readFrom) : null;
   }
 
   void addEntries(long replicaId, EntryRequest request, List<Entry> entries) {
-    if (Entry.getCostBytes(entries) <= MAX_RESULT_BYTES) {
-      results[getSlot(request)] = new Result(replicaId, request, entries);
+    if (Entry.getCostBytes(entries) > MAX_RESULT_BYTES) {
+      return;
     }
+    if (pages.isEmpty() || getPage(pageNumber).getSize() + MAX_ENCODED_BYTES > pageBytes) {
+      startPage();
+    }
+    ByteWriter page = getPage(pageNumber);
+    positions[getSlot(request)] = pageNumber << Integer.SIZE | page.getSize();
+    request.name().writeTo(page.writeVarLong(replicaId));
+    page.writeVarLong(request.fromEntryNumber()).writeVarLong(request.throughEntryNumber());
+    EncodedEntries.writeList(entries, page.writeInt(request.maxBytes()));
+  }
+
+  private void startPage() {
+    if (pages.isEmpty()) {
+      positions = new long[slotCount];
+    }
+    if (pages.size() < maxPageCount) {
+      pages.add(new ByteWriter(pageBytes));
+    }
+    getPage(++pageNumber).truncate(0);
+  }
+
+  private ByteWriter getPage(long number) {
+    return pages.get((int) ((number - 1) % maxPageCount));
   }
 
   /** A log has one slot, so its older tails do not displace other logs. */
   private int getSlot(EntryRequest request) {
-    return Math.floorMod(request.name().hashCode(), results.length);
+    return Math.floorMod(request.name().hashCode(), slotCount);
   }
 }

@@ -85,7 +85,7 @@ final class ShardLogs {
           selectedBytes += change.length();
         }
         if (!change.key().name().equals(request.name())
-            || ++stepCount > MAX_TAIL_CHANGES
+            || ++stepCount + estimateStepCount(change, request) > MAX_TAIL_CHANGES
             || selectedBytes > MAX_TAIL_BYTES) {
           return null;
         }
@@ -95,6 +95,12 @@ final class ShardLogs {
       }
     }
     return null;
+  }
+
+  /** Assumes that the changes before {@code change} have as many entries as it has. */
+  private static long estimateStepCount(EncodedChange change, EntryRequest request) {
+    long entryCount = change.key().lastEntryNumber() - request.fromEntryNumber();
+    return entryCount / Math.max(1, change.entryCount());
   }
 
   /** Leaves a malformed change to the worker's read, which reports it. */
