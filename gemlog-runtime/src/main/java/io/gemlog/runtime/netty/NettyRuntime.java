@@ -198,20 +198,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** Returns a bootstrap for a listener of another protocol, whose channels share this loop. */
   public ServerBootstrap createServerBootstrap() {
     ChannelFactory<ServerChannel> factory = transport::createListenerChannel;
-    ServerBootstrap bootstrap =
-        new ServerBootstrap().group(loop.getNettyLoop()).channelFactory(factory);
-    transport.configureAcceptedStreams(bootstrap);
-    return bootstrap;
+    return new ServerBootstrap().group(loop.getNettyLoop()).channelFactory(factory);
   }
 
   /** Returns a bootstrap for connections of another protocol, which share this loop. */
   public Bootstrap createBootstrap() {
-    ChannelFactory<Channel> factory =
-        () -> {
-          Channel channel = transport.createStreamChannel();
-          transport.configureStream(channel);
-          return channel;
-        };
+    ChannelFactory<Channel> factory = transport::createStreamChannel;
     return new Bootstrap()
         .group(loop.getNettyLoop())
         .channelFactory(factory)

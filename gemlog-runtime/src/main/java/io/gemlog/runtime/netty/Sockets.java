@@ -66,10 +66,7 @@ final class Sockets {
       Channel channel, @Nullable ChannelHandler tls, ChannelHandler handler) {
     ChannelConfig config = channel.config();
     config.setAllocator(PooledByteBufAllocator.DEFAULT);
-    // With io_uring, the kernel fills the buffers of many connections at once.
-    boolean sharesBuffer = tls == null && transport != Transport.IO_URING;
-    config.setRecvByteBufAllocator(sharesBuffer ? streamAllocator : tlsAllocator);
-    transport.configureStream(channel);
+    config.setRecvByteBufAllocator(tls == null ? streamAllocator : tlsAllocator);
     config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
