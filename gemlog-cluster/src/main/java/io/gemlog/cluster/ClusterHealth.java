@@ -25,7 +25,7 @@ final class ClusterHealth {
 
   private final LocalCluster cluster;
   private final List<LocalNode> runningNodes;
-  private String lastObstacle = "";
+  private String lastWaitReason = "";
   private long lastUnblockedNanos = System.nanoTime();
 
   private ClusterHealth(LocalCluster cluster) {
@@ -77,7 +77,7 @@ final class ClusterHealth {
     if (!Polling.waitUntil(timeout, () -> runAttempt(attempt))) {
       throw new IOException(
           "the cluster in %s is not healthy after %d s: %s"
-              .formatted(cluster.getDirectory(), timeout.toSeconds(), lastObstacle));
+              .formatted(cluster.getDirectory(), timeout.toSeconds(), lastWaitReason));
     }
   }
 
@@ -90,7 +90,7 @@ final class ClusterHealth {
     try {
       return attempt.isSatisfied();
     } catch (CompletionException e) {
-      lastObstacle = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
+      lastWaitReason = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
       return false;
     }
   }
@@ -106,7 +106,7 @@ final class ClusterHealth {
           "%d shards need an operator (see: gemlog admin status); shard=%d: %s"
               .formatted(status.blockedShards().size(), first.shard(), first.reason()));
     }
-    lastObstacle =
+    lastWaitReason =
         "%d of %d shards serve, %d lack a replica and %d are moving"
             .formatted(
                 status.servingShardCount(),

@@ -61,7 +61,7 @@ final class GroupFormation {
           "shardCount=%d is outside the range 1 to %d"
               .formatted(request.shardCount(), Limits.MAX_SHARD_COUNT));
     }
-    List<ProbeResult> controllers = group.getAnsweringControllers();
+    List<ProbeResult> controllers = group.getRespondingControllers();
     if (controllers.stream().anyMatch(ProbeResult::hasLog)) {
       return AdminResult.ofRetry(group.describeRole());
     }
@@ -93,7 +93,7 @@ final class GroupFormation {
     boolean responsible =
         rolledBack
             || (group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS
-                && isCoordinator(group.getAnsweringControllers()));
+                && isCoordinator(group.getRespondingControllers()));
     if (responsible && collectedView == null) {
       collectedView = new ClusterView();
       requestViews();
@@ -128,7 +128,7 @@ final class GroupFormation {
     if (!stillNeeded || Math.max(adopted.getShardCount(), log.getState().getShardCount()) == 0) {
       return;
     }
-    List<ProbeResult> controllers = group.getAnsweringControllers();
+    List<ProbeResult> controllers = group.getRespondingControllers();
     long generation =
         (adopted.getIndex() / GENERATION_STEP + 1) * GENERATION_STEP
             + controllers.getFirst().sender().id()

@@ -118,7 +118,7 @@ final class Leader {
   void handleAdminRequest(AdminMessage request, Connection connection) {
     switch (request) {
       case Bootstrap bootstrap ->
-          answerAfterBarrier(
+          respondAfterBarrier(
               connection,
               () ->
                   bootstrap.shardCount() == state.getShardCount()
@@ -128,7 +128,7 @@ final class Leader {
                           "shardCount=%d does not match shardCount=%d of the existing cluster"
                               .formatted(bootstrap.shardCount(), state.getShardCount())));
       case ForceRecovery _ ->
-          answerAfterBarrier(
+          respondAfterBarrier(
               connection,
               () ->
                   AdminResult.ofDone(
@@ -137,7 +137,7 @@ final class Leader {
           connection.send(
               AdminResult.ofRetry("the new leader is waiting for the servers' reports"));
       case GetStatus _ ->
-          answerAfterBarrier(
+          respondAfterBarrier(
               connection,
               () ->
                   new StatusResult(
@@ -155,7 +155,7 @@ final class Leader {
     commands.submitCommand(new Request(request), reply -> reply.ifPresent(connection::send));
   }
 
-  private void answerAfterBarrier(Connection connection, Supplier<Message> answer) {
+  private void respondAfterBarrier(Connection connection, Supplier<Message> answer) {
     commands.submitCommand(new Barrier(), _ -> connection.send(answer.get()));
   }
 

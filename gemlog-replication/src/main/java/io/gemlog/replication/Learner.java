@@ -68,7 +68,7 @@ final class Learner implements ReplicaRole {
     }
   }
 
-  /** Returns whether the first copy is unfinished, and not stuck without a source. */
+  /** Returns whether the first copy is unfinished, and not stalled without a source. */
   boolean isCopyingBulk() {
     return !copiedOnce && consecutiveFailures < MAX_BULK_FAILURES;
   }

@@ -56,8 +56,8 @@ class DiskStorageTest {
 
   @Test
   void uncommittedSuffixPinsNoSegment() {
-    ShardStorage stuck = fixture.storage.openShard(1);
-    stuck.appendRecord(StorageFixture.createAppend(stuck, NAME, new byte[1]));
+    ShardStorage stalled = fixture.storage.openShard(1);
+    stalled.appendRecord(StorageFixture.createAppend(stalled, NAME, new byte[1]));
     fixture.appendEntries(0, NAME, 5000);
     assertThat(fixture.listFiles(DataDirectory.WAL_PREFIX)).hasSizeLessThan(12);
     assertThat(fixture.listFiles(DataDirectory.RUN_PREFIX)).hasSizeLessThan(12);

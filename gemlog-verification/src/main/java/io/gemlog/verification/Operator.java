@@ -47,7 +47,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   private void waitForStatus(Predicate<ClusterStatus> condition) {
     long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     long repairDeadlineNanos = simulation.getNowNanos() + REPAIR_TIMEOUT.toNanos();
-    String obstacle = "";
+    String waitReason = "";
     while (simulation.getNowNanos() < deadlineNanos) {
       simulation.runFor(POLL_INTERVAL);
       try {
@@ -55,24 +55,24 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
         if (condition.test(status)) {
           return;
         }
-        obstacle =
+        waitReason =
             "controllers=%s blockedShards=%s"
                 .formatted(status.controllers(), status.blockedShards());
         runCommands(status, simulation.getNowNanos() >= repairDeadlineNanos);
       } catch (CompletionException e) {
-        obstacle = String.valueOf(e.getMessage()).replace('\n', ' ');
-        recoverControllers(obstacle);
+        waitReason = String.valueOf(e.getMessage()).replace('\n', ' ');
+        recoverControllers(waitReason);
       }
     }
-    throw CONVERGENCE.createViolation("shards=%s %s", cluster.getUnconvergedShards(), obstacle);
+    throw CONVERGENCE.createViolation("shards=%s %s", cluster.getUnconvergedShards(), waitReason);
   }
 
   /** Runs the command that the status must name after most controllers have lost their disks. */
   void forceRecovery() {
-    String obstacle =
+    String waitReason =
         awaitResult(cluster.getAdmin().getStatus().handle((_, failure) -> String.valueOf(failure)));
     CONVERGENCE.check(
-        obstacle.contains("force-recovery"), "the status names no command: %s", obstacle);
+        waitReason.contains("force-recovery"), "the status names no command: %s", waitReason);
     LOGGER.debug(
         "Recovered from the loss of most controllers: {}",
         awaitResult(cluster.getAdmin().forceRecovery()));
@@ -141,11 +141,11 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     server.setDowntime(Duration.ZERO);
   }
 
-  private void recoverControllers(String obstacle) {
-    LOGGER.debug("A command failed: {}", obstacle);
-    if (obstacle.contains("force-recovery")) {
+  private void recoverControllers(String waitReason) {
+    LOGGER.debug("A command failed: {}", waitReason);
+    if (waitReason.contains("force-recovery")) {
       CONVERGENCE.check(
-          budget.hasControllerLostData(), "intact controllers need an operator: %s", obstacle);
+          budget.hasControllerLostData(), "intact controllers need an operator: %s", waitReason);
       LOGGER.debug(
           "Forced the controllers' recovery: {}",
           awaitResult(cluster.getAdmin().forceRecovery().exceptionally(Throwable::toString)));

@@ -56,7 +56,7 @@ final class AdminOperation<T> {
 
   private final Context context;
   private final EventLoop loop;
-  private final Map<Address, String> obstacles = new LinkedHashMap<>();
+  private final Map<Address, String> waitReasons = new LinkedHashMap<>();
 
   AdminOperation(Context context) {
     this.context = context;
@@ -148,7 +148,7 @@ final class AdminOperation<T> {
             loop,
             isFinal,
             result -> {
-              recordObstacles(result);
+              recordWaitReasons(result);
               if (!future.isDone()) {
                 next.accept(result);
               }
@@ -156,16 +156,16 @@ final class AdminOperation<T> {
         .sendRequest(context.network(), context.tls(), nodes, hello, request);
   }
 
-  private void recordObstacles(Exchange.Result result) {
-    obstacles.putAll(result.failures());
+  private void recordWaitReasons(Exchange.Result result) {
+    waitReasons.putAll(result.failures());
     result
         .replies()
         .forEach(
             (address, reply) -> {
               if (reply instanceof AdminResult answer) {
-                obstacles.put(address, answer.text());
+                waitReasons.put(address, answer.text());
               } else if (reply instanceof ViewUpdate update && update.delta().index() == 0) {
-                obstacles.putIfAbsent(address, "has no view of the cluster yet");
+                waitReasons.putIfAbsent(address, "has no view of the cluster yet");
               }
             });
   }
@@ -177,7 +177,7 @@ final class AdminOperation<T> {
   void expire() {
     StringBuilder text =
         new StringBuilder("no result within timeout=" + context.timeout().toMillis() + "ms");
-    obstacles.forEach(
+    waitReasons.forEach(
         (address, reason) -> text.append("\n  ").append(address).append(": ").append(reason));
     fail(text.toString(), true);
   }

@@ -16,11 +16,11 @@ final class MembershipRule {
 
   private MembershipRule() {}
 
-  /** Returns the next change, or null. {@code results} are those of all answering controllers. */
+  /** Returns the next change, or null. {@code results} are those of all responding controllers. */
   static @Nullable Change findChange(ProbeResult leader, List<ProbeResult> results) {
-    List<ControllerId> answering = results.stream().map(ProbeResult::sender).toList();
+    List<ControllerId> responding = results.stream().map(ProbeResult::sender).toList();
     for (ControllerId learner : leader.learners()) {
-      if (!answering.contains(learner)) {
+      if (!responding.contains(learner)) {
         return new Change(learner, MembershipChangeMode.REMOVE_MEMBER);
       }
     }
@@ -31,7 +31,7 @@ final class MembershipRule {
               .filter(voter -> voter.id() == candidate.id())
               .findFirst()
               .orElse(null);
-      if (predecessor != null && answering.contains(predecessor)) {
+      if (predecessor != null && responding.contains(predecessor)) {
         continue;
       }
       if (leader.learners().contains(candidate) && leader.sender().equals(result.leader())) {

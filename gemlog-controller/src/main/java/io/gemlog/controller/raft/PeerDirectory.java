@@ -74,7 +74,7 @@ final class PeerDirectory {
     }
   }
 
-  /** Returns the latest result of each controller that is answering. */
+  /** Returns the latest result of each controller that is responding. */
   List<ProbeResult> getResults() {
     Map<ControllerId, ProbeResult> results = new LinkedHashMap<>();
     for (Peer peer : peers.values()) {
@@ -86,7 +86,7 @@ final class PeerDirectory {
     return List.copyOf(results.values());
   }
 
-  /** Returns the latest result of {@code controller}, or null if it is not answering. */
+  /** Returns the latest result of {@code controller}, or null if it is not responding. */
   @Nullable ProbeResult findResult(ControllerId controller) {
     Peer peer = findPeer(controller);
     return peer == null ? null : peer.findRecentResult();
@@ -98,7 +98,7 @@ final class PeerDirectory {
     return peer == null ? null : requireNonNull(peer.result).address();
   }
 
-  /** Returns the configured addresses that are not answering. */
+  /** Returns the configured addresses that are not responding. */
   List<Address> getSilentAddresses() {
     return configured.stream()
         .filter(

@@ -115,15 +115,15 @@ public final class RaftGroup<R> {
     }
   }
 
-  /** Returns the state of every controller that is answering, this one first. */
-  public List<ProbeResult> getAnsweringControllers() {
+  /** Returns the state of every controller that is responding, this one first. */
+  public List<ProbeResult> getRespondingControllers() {
     return Stream.concat(
             Stream.of(describeSelf(false)),
             peers.getResults().stream().filter(result -> !result.sender().equals(store.getSelf())))
         .toList();
   }
 
-  /** Returns the configured addresses at which no controller is answering. */
+  /** Returns the configured addresses at which no controller is responding. */
   public List<Address> getSilentAddresses() {
     return peers.getSilentAddresses();
   }
@@ -168,10 +168,10 @@ public final class RaftGroup<R> {
     }
   }
 
-  /** Forms a group of the answering controllers, which copy its first snapshot from this one. */
+  /** Forms a group of the responding controllers, which copy its first snapshot from this one. */
   public void formGroup(long generation, byte[] snapshot) {
     List<ControllerId> voters =
-        getAnsweringControllers().stream().map(ProbeResult::sender).toList();
+        getRespondingControllers().stream().map(ProbeResult::sender).toList();
     LOG.info("Forming generation={} with voters={}", generation, voters);
     stopReplica();
     store.installLog(1, LogImage.createInitial(generation, voters, snapshot));
@@ -195,7 +195,7 @@ public final class RaftGroup<R> {
       return;
     }
     peers.probePeers();
-    List<ProbeResult> results = getAnsweringControllers();
+    List<ProbeResult> results = getRespondingControllers();
     if (results.stream().anyMatch(result -> result.leader() != null)) {
       lastProgressNanos = loop.getNanoTime();
     }
@@ -244,7 +244,7 @@ public final class RaftGroup<R> {
       return;
     }
     pendingAdoption = null;
-    switch (RecoveryRule.decideRecovery(getAnsweringControllers())) {
+    switch (RecoveryRule.decideRecovery(getRespondingControllers())) {
       case RecoveryRule.Wait wait -> {
         if (!wait.reason().equals(waitReason)) {
           waitReason = wait.reason();

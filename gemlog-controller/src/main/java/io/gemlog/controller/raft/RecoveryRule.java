@@ -28,7 +28,7 @@ final class RecoveryRule {
 
   private RecoveryRule() {}
 
-  /** Decides from {@code results}, which are those of the answering controllers, its own first. */
+  /** Decides from {@code results}, which are those of the responding controllers, its own first. */
   static Decision decideRecovery(List<ProbeResult> results) {
     ProbeResult self = results.getFirst();
     ProbeResult best = Collections.max(results, Comparator.comparing(ProbeResult::logEnd));
@@ -48,16 +48,16 @@ final class RecoveryRule {
                               && result.logEnd().compareTo(self.logEnd()) >= 0);
       return removed ? new Reformat() : new Wait("waiting for a leader to add " + self.sender());
     }
-    List<ControllerId> answering = results.stream().map(ProbeResult::sender).toList();
+    List<ControllerId> responding = results.stream().map(ProbeResult::sender).toList();
     List<ControllerId> missing =
-        best.voters().stream().filter(voter -> !answering.contains(voter)).toList();
+        best.voters().stream().filter(voter -> !responding.contains(voter)).toList();
     boolean hasReplacement =
         missing.stream()
-            .anyMatch(voter -> answering.stream().anyMatch(other -> other.id() == voter.id()));
+            .anyMatch(voter -> responding.stream().anyMatch(other -> other.id() == voter.id()));
     int voterCount = best.voters().size();
-    int answerCount = voterCount - missing.size() + (hasReplacement ? 1 : 0);
+    int responseCount = voterCount - missing.size() + (hasReplacement ? 1 : 0);
     int requiredCount = Math.min(voterCount, voterCount / 2 + 2);
-    if (answerCount < requiredCount) {
+    if (responseCount < requiredCount) {
       return new Wait(
           ("recovery needs %d of %d controllers, and is missing %s: start them, or run"
                   + " `gemlog admin force-recovery`")
@@ -65,7 +65,7 @@ final class RecoveryRule {
     }
     for (ProbeResult result : results) {
       // A leader may still count on entries that this controller acknowledged before it restarted.
-      if (result.leader() != null && !answering.contains(result.leader())) {
+      if (result.leader() != null && !responding.contains(result.leader())) {
         return new Wait("waiting for an answer from leader=" + result.leader());
       }
     }

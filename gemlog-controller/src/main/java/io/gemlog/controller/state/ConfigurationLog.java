@@ -81,13 +81,13 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
               .proposals()
               .forEach(proposal -> ShardRules.applyProposal(state, propose.proposer(), proposal));
       default -> {
-        return applyAnsweredRequest(message);
+        return applyRequestWithReply(message);
       }
     }
     return null;
   }
 
-  private Message applyAnsweredRequest(Message message) {
+  private Message applyRequestWithReply(Message message) {
     return switch (message) {
       case RaiseFloors request -> ShardRules.raiseFloors(state, request);
       case SetDrainState request -> OperatorRules.setDrainState(state, request);

@@ -76,7 +76,7 @@ public final class OperatorRules {
       return null;
     }
     if (current.members().size() > 1) {
-      return ShardRules.findSoleRecoveryObstacle(state, current, survivor);
+      return ShardRules.findSoleRecoveryRefusal(state, current, survivor);
     }
     String refusal = state.getShardDetails(current.shard()).refusal;
     return refusal.isEmpty() ? null : refusal;
@@ -85,7 +85,7 @@ public final class OperatorRules {
   /** Returns whether a restarted {@code member} can recover the shard without another member. */
   public static boolean canRecoverAlone(
       ClusterState state, ShardConfiguration current, Member member) {
-    return ShardRules.findSoleRecoveryObstacle(state, current, member) == null;
+    return ShardRules.findSoleRecoveryRefusal(state, current, member) == null;
   }
 
   /** A tail at or above that of a member with a trusted disk holds every committed record. */

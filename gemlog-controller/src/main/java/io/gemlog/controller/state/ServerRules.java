@@ -54,7 +54,7 @@ public final class ServerRules {
     if (trustedSince == incarnation) {
       details.clearDiskHistory();
     } else if (disk.cleanShutdown()) {
-      // The shutdown vouches for the disk only as long as it is not rolled back behind it.
+      // The shutdown proves the disk complete only as long as it is not rolled back behind it.
       details.reportedIncarnation = disk.incarnation();
       details.reportedPosition = disk.logPosition();
       details.cleanIncarnation = disk.incarnation();

@@ -121,12 +121,12 @@ final class ShardRules {
       LOG.debug("Recovering shard={} from the higher of two tails", current.shard());
       return null;
     }
-    return findSoleRecoveryObstacle(
+    return findSoleRecoveryRefusal(
         state, current, requireNonNull(current.findMember(proposer.serverId())));
   }
 
   /** Returns why the disk of one of several members does not suffice for a recovery, or null. */
-  static @Nullable String findSoleRecoveryObstacle(
+  static @Nullable String findSoleRecoveryRefusal(
       ClusterState state, ShardConfiguration current, Member member) {
     if (state.getServerDetails(member.serverId()).cleanIncarnation == member.incarnation()) {
       return null;

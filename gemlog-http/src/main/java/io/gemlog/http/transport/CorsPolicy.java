@@ -59,7 +59,7 @@ record CorsPolicy(Set<String> origins) {
   }
 
   /** For an origin that is not listed, the missing Access-Control-Allow-Origin is the refusal. */
-  void answerPreflight(Exchange exchange) {
+  void respondToPreflight(Exchange exchange) {
     ResponseHeaders headers = exchange.createHeaders();
     headers.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, PUT, POST, DELETE");
     headers.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, *");

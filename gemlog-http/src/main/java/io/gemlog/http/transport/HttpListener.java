@@ -194,7 +194,7 @@ public final class HttpListener {
 
   void routeRequest(Exchange exchange) {
     if (exchange.getMethod().equals(HttpMethod.OPTIONS)) {
-      cors.answerPreflight(exchange);
+      cors.respondToPreflight(exchange);
     } else {
       cors.checkOrigin(exchange);
       getRoute(exchange.getPath()).handleRequest(exchange);

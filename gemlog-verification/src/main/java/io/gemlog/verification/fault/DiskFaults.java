@@ -27,7 +27,7 @@ final class DiskFaults {
     this.processes = new ProcessFaults(context);
   }
 
-  void stall(ClusterNode faultyNode) {
+  void stallDisk(ClusterNode faultyNode) {
     faultyNode.getDisk().stall(context.drawDuration());
   }
 
@@ -46,7 +46,7 @@ final class DiskFaults {
     context.scheduleRepair(() -> faultyNode.setDiskCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
   }
 
-  void wipe(ClusterNode faultyNode) {
+  void wipeDisk(ClusterNode faultyNode) {
     if (budget.tryAcquire(faultyNode, Loss.EMPTY_DISK)) {
       LOGGER.debug("Wiping the disk of {}", faultyNode);
       processes.losePower(faultyNode);
@@ -59,7 +59,7 @@ final class DiskFaults {
     for (ClusterNode node : context.drawGroup(faultyNode)) {
       processes.losePower(node);
       if (context.choices.drawBoolean(0.6)) {
-        wipe(node);
+        wipeDisk(node);
       }
     }
   }

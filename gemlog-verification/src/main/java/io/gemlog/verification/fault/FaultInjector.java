@@ -69,16 +69,16 @@ public final class FaultInjector {
     ShardFaults shards = new ShardFaults(context, disks, network, workload);
     OperatorFaults commands = new OperatorFaults(context, budget, disks, network);
     while (faults.isEmpty()) {
-      addFault("crash", 4, processes::crash);
+      addFault("crash", 4, processes::crashProcess);
       addFault("power loss", 4, processes::losePower);
       addFault("power loss in a group", 2, processes::losePowerInGroup);
       addFault("crash during a disk task", 4, processes::crashDuringDiskTask);
       addFault("clean restart", 2, processes::restartCleanly);
       addFault("clean restart of a group", 1, processes::restartGroupCleanly);
-      addFault("pause", 4, processes::pause);
+      addFault("pause", 4, processes::pauseProcess);
       addFault("wall clock jump", 2, processes::jumpWallClock);
       addFault("monotonic clock drift", 1, processes::driftMonotonicClock);
-      addFault("partition", 4, network::partition);
+      addFault("partition", 4, network::partitionNetwork);
       addFault(
           "isolation from nodes",
           3,
@@ -89,21 +89,21 @@ public final class FaultInjector {
       addFault("link delays", 2, network::delayLinks);
       addFault("connection resets", 4, network::resetConnections);
       addFault("datagram loss", 1, _ -> network.disturbDatagrams());
-      addFault("disk stall", 2, disks::stall);
+      addFault("disk stall", 2, disks::stallDisk);
       addFault("slow disk", 2, disks::slowDown);
       addFault("failed sync", 2, disks::failSync);
       addFault("full disk", 1, disks::fillDisk);
-      addFault("empty disk", 3, disks::wipe);
+      addFault("empty disk", 3, disks::wipeDisk);
       addFault("empty disks in a group", 1, disks::wipeDuringOutage);
       addFault("old disk", 3, disks::rollBack);
       addFault("bit flip", 2, disks::flipBit);
       addFault("a primary's isolation with a reader", 2, _ -> shards.isolatePrimaryWithReader());
       addFault("a late return of the last intact disk", 1, _ -> shards.delayLastIntactDisk());
       addFault("empty disks on all members", 1, _ -> shards.strandShard());
-      addFault("drain", 2, commands::drain);
-      addFault("decommission", 1, commands::decommission);
+      addFault("drain", 2, commands::drainServer);
+      addFault("decommission", 1, commands::decommissionServer);
       addFault("declare-lost", 1, commands::declareLost);
-      addFault("salvage", 3, _ -> commands.salvage());
+      addFault("salvage", 3, _ -> commands.salvageShard());
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 /** Partitions, cuts, delays, resets and unreliable datagrams. Clients' links are affected too. */
 record NetworkFaults(FaultContext context, SimulatedNetwork network) {
   /** Separates the faulty node, and perhaps some other machines, from all the rest. */
-  void partition(ClusterNode faultyNode) {
+  void partitionNetwork(ClusterNode faultyNode) {
     double probability = context.choices.drawBoolean(0.5) ? 0 : 0.4;
     List<SimulatedMachine> side = new ArrayList<>(drawOtherMachines(faultyNode, probability));
     side.add(faultyNode.getMachine());

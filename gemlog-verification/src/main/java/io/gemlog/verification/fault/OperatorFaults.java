@@ -18,7 +18,7 @@ record OperatorFaults(
   /** Exceeds the time after which the controllers no longer count a silent server as running. */
   private static final Duration SILENCE = Duration.ofSeconds(4);
 
-  void drain(ClusterNode faultyNode) {
+  void drainServer(ClusterNode faultyNode) {
     if (faultyNode.isServer()) {
       logOutcome("drain", getAdmin().drain(faultyNode.getId()));
       context.scheduleRepair(() -> getAdmin().undrain(faultyNode.getId()));
@@ -26,7 +26,7 @@ record OperatorFaults(
   }
 
   /** Decommissions a server, and returns it to service with an empty disk. */
-  void decommission(ClusterNode faultyNode) {
+  void decommissionServer(ClusterNode faultyNode) {
     if (faultyNode.isServer()) {
       logOutcome("decommission", getAdmin().decommission(faultyNode.getId()))
           .thenAccept(
@@ -35,7 +35,7 @@ record OperatorFaults(
                       Duration.ZERO,
                       () -> {
                         if (succeeded) {
-                          disks.wipe(faultyNode);
+                          disks.wipeDisk(faultyNode);
                         }
                         getAdmin().undrain(faultyNode.getId());
                       }));
@@ -65,11 +65,11 @@ record OperatorFaults(
   }
 
   /** The controllers must refuse this for a shard that does not need it. */
-  void salvage() {
+  void salvageShard() {
     List<ShardConfiguration> shards = context.cluster.getMonitor().getShards();
-    List<ShardConfiguration> needy =
+    List<ShardConfiguration> salvageable =
         shards.stream().filter(shard -> budget.permitsSalvage(shard.shard())).toList();
-    int shard = context.choices.drawElement(needy.isEmpty() ? shards : needy).shard();
+    int shard = context.choices.drawElement(salvageable.isEmpty() ? shards : salvageable).shard();
     logOutcome("salvage", getAdmin().salvage(shard));
   }
 

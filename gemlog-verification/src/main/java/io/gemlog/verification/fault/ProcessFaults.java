@@ -8,7 +8,7 @@ import java.time.Duration;
 
 /** Crashes, power loss, clean restarts, pauses and wrong clocks. */
 record ProcessFaults(FaultContext context) {
-  void crash(ClusterNode faultyNode) {
+  void crashProcess(ClusterNode faultyNode) {
     faultyNode.setDowntime(context.drawDuration());
     faultyNode.getMachine().crash();
   }
@@ -24,9 +24,9 @@ record ProcessFaults(FaultContext context) {
 
   /** Strikes between two file operations, of the next recovery if the node restarts first. */
   void crashDuringDiskTask(ClusterNode faultyNode) {
-    Fault fault = context.choices.drawBoolean(0.7) ? this::losePower : this::crash;
+    Fault fault = context.choices.drawBoolean(0.7) ? this::losePower : this::crashProcess;
     if (context.choices.drawBoolean(0.3)) {
-      crash(faultyNode);
+      crashProcess(faultyNode);
     }
     faultyNode
         .getDisk()
@@ -45,7 +45,7 @@ record ProcessFaults(FaultContext context) {
     context.drawGroup(faultyNode).forEach(this::restartCleanly);
   }
 
-  void pause(ClusterNode faultyNode) {
+  void pauseProcess(ClusterNode faultyNode) {
     SimulatedProcess process = faultyNode.getMachine().getProcess();
     process.pause();
     context.scheduleRepair(process::resume);

@@ -33,7 +33,7 @@ record ShardFaults(
       if (member.equals(intact)) {
         member.setDowntime(context.choices.drawMillis(2_000, 8_000));
       } else {
-        disks.wipe(member);
+        disks.wipeDisk(member);
         member.setDowntime(context.choices.drawMillis(5, 500));
       }
     }
@@ -46,7 +46,7 @@ record ShardFaults(
     removed.setDowntime(context.choices.drawMillis(1_000, 4_000));
     removed.getMachine().crash();
     context.scheduleFault(
-        context.choices.drawMillis(500, 5_000), () -> getMembers(log).forEach(disks::wipe));
+        context.choices.drawMillis(500, 5_000), () -> getMembers(log).forEach(disks::wipeDisk));
   }
 
   private LogHistory drawLog() {
