@@ -3,6 +3,7 @@ package io.gemlog.client;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,16 @@ final class Router {
       if (route != null) {
         route.updatePrimary(getPrimary(configuration), configuration.epoch());
         route.getQueues().forEach(RequestQueue::retryNow);
+        connectToNewestMember(configuration);
       }
+    }
+  }
+
+  /** A server that has joined gets primaries next, and its clients would all connect at once. */
+  private void connectToNewestMember(ShardConfiguration configuration) {
+    List<Member> members = configuration.members();
+    if (!configuration.lacksCopies()) {
+      pool.getConnection(view, members.get(members.size() - 1)).requestOpen();
     }
   }
 

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.transfer.Throttle;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -49,7 +50,11 @@ final class MembershipPolicy {
   /** Saves wait for a learner from here on, so a server that cannot keep up gets no more shards. */
   private void startWaitingStream() {
     Peer learner = waitingLearner;
-    if (learner != null && context.throttle().tryRepairStep()) {
+    Throttle throttle = context.throttle();
+    if (learner != null
+        && (replica.getConfiguration().lacksCopies()
+            ? throttle.tryRepairStep()
+            : throttle.tryPlannedStep())) {
       waitingLearner = null;
       if (learner.isAdmitted(context.loop().getNanoTime())) {
         replicaSet.addLearner(learner);

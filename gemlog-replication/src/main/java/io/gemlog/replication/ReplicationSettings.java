@@ -99,7 +99,7 @@ public record ReplicationSettings(
   public static final Setting<Long> TRANSFER_PAGE_SIZE =
       Setting.ofBytes(
           "transfer-page-size",
-          "128KiB",
+          "256KiB",
           "Size of one catch-up message, which live traffic may have to wait behind.");
 
   public static final List<Setting<?>> ALL =

@@ -76,7 +76,8 @@ public final class Replicator {
     ReadConfirmer reads = new ReadConfirmer(loop);
     Throttle throttle = new Throttle();
     this.storage = storage;
-    this.transferSource = new TransferSource(loop, this::findSource, throttle, settings);
+    this.transferSource =
+        new TransferSource(loop, views.getView(), this::findSource, throttle, settings);
     this.recoveredShards = new HashSet<>(storage.getShards());
     this.context =
         new ReplicationContext(
@@ -94,7 +95,7 @@ public final class Replicator {
             new Departure(),
             new JoinGate(),
             throttle,
-            new TransferClient(loop, storage, throttle, settings.transferBytesPerSecond()),
+            new TransferClient(loop, storage, settings.transferBytesPerSecond()),
             new TransferQueue(loop),
             metrics,
             listener);

@@ -3,19 +3,19 @@ package io.gemlog.replication.transfer;
 import io.gemlog.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
-/** Spaces pages so that they keep to the throttled share of a rate. Owned by the loop. */
+/** Spaces pages so that they keep to a rate. Owned by the loop. */
 final class ByteBudget {
   /** Time spent waiting for a page counts towards its cost, up to this much. */
   private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop loop;
-  private final Throttle throttle;
+
   private final long bytesPerSecond;
   private long nextPageNanos;
 
-  ByteBudget(EventLoop loop, Throttle throttle, long bytesPerSecond) {
+  ByteBudget(EventLoop loop, long bytesPerSecond) {
     this.loop = loop;
-    this.throttle = throttle;
+
     this.bytesPerSecond = bytesPerSecond;
   }
 
@@ -24,9 +24,10 @@ final class ByteBudget {
     return nextPageNanos - loop.getNanoTime();
   }
 
-  void chargeBytes(long bytes) {
+  /** Counts a page at {@code share} of the full rate. */
+  void chargeBytes(long bytes, double share) {
     nextPageNanos =
         Math.max(nextPageNanos, loop.getNanoTime() - MAX_CREDIT_NANOS)
-            + throttle.stretchNanos(TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond);
+            + (long) (TimeUnit.SECONDS.toNanos(bytes) / (share * bytesPerSecond));
   }
 }

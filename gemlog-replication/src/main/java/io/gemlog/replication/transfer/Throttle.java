@@ -13,6 +13,10 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Throttle {
   static final double MIN_SHARE = 1.0 / 8;
+
+  /** Redundancy comes before latency: two sources still supply most of what a learner accepts. */
+  static final double MIN_REPAIR_COPY_SHARE = 0.4;
+
   private static final double GROWTH_FACTOR = 1.25;
 
   /** A mean latency above this multiple of the usual one, plus the margin, is congestion. */
@@ -34,7 +38,7 @@ public final class Throttle {
   private static final double FULL_STEPS_PER_REPLICA = 1.0 / 4;
 
   /** A step that restores no lost copy counts this many times. */
-  static final int PLANNED_STEP_COST = 8;
+  static final int PLANNED_STEP_COST = 16;
 
   private double share = 1;
   private double stepCredit = MIN_FULL_STEPS;
@@ -66,10 +70,10 @@ public final class Throttle {
     return permitted;
   }
 
-  /** Returns how long work should last now that takes {@code fullRateNanos} at its full rate. */
-  long stretchNanos(long fullRateNanos) {
+  /** Notes that a page was copied, and returns the share of the full rate at which it counts. */
+  double takeCopyShare(boolean repair) {
     intervalsSinceWork = 0;
-    return (long) (fullRateNanos / share);
+    return repair ? Math.max(share, MIN_REPAIR_COPY_SHARE) : share;
   }
 
   public boolean hasRecentWrites() {

@@ -45,10 +45,10 @@ public final class TransferClient {
   /** Short, since a closing link can lose a reply unnoticed, unless replies have been slow. */
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
-  public TransferClient(EventLoop loop, Storage storage, Throttle throttle, long bytesPerSecond) {
+  public TransferClient(EventLoop loop, Storage storage, long bytesPerSecond) {
     this.loop = loop;
     this.storage = storage;
-    this.budget = new ByteBudget(loop, throttle, bytesPerSecond);
+    this.budget = new ByteBudget(loop, bytesPerSecond);
   }
 
   /** Returns the size of all changes fetched so far. */
@@ -109,7 +109,7 @@ public final class TransferClient {
     long syncNanos = Math.min(storage.getSyncLatencyNanos(), MAX_SLOWDOWN * TARGET_SYNC_NANOS);
     double slowdown = Math.max(1, (double) syncNanos / TARGET_SYNC_NANOS);
 
-    budget.chargeBytes((long) (slowdown * bytes));
+    budget.chargeBytes(bytes, 1 / slowdown);
   }
 
   public void onReply(long requestId, Message reply) {

@@ -1,6 +1,7 @@
 package io.gemlog.replication.transfer;
 
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
@@ -39,6 +40,8 @@ public final class TransferSource {
   private final Map<Copy, PreviousPage> previousPages = new HashMap<>();
   private final EventLoop loop;
   private final IntFunction<@Nullable ShardStorage> sources;
+  private final ClusterView view;
+  private final Throttle throttle;
   private final ByteBudget budget;
   private final int pageBytes;
   private final Deque<Runnable> waitingFetches = new ArrayDeque<>();
@@ -48,12 +51,15 @@ public final class TransferSource {
    */
   public TransferSource(
       EventLoop loop,
+      ClusterView view,
       IntFunction<@Nullable ShardStorage> sources,
       Throttle throttle,
       ReplicationSettings settings) {
     this.loop = loop;
+    this.view = view;
     this.sources = sources;
-    this.budget = new ByteBudget(loop, throttle, settings.transferBytesPerSecond());
+    this.throttle = throttle;
+    this.budget = new ByteBudget(loop, settings.transferBytesPerSecond());
     this.pageBytes = settings.transferPageBytes();
   }
 
@@ -111,7 +117,8 @@ public final class TransferSource {
           @Override
           public void onResult(ChangePage page) {
             long sizeBytes = page.estimateBytes();
-            budget.chargeBytes(Math.max(0, sizeBytes - extraBytes));
+            boolean repair = view.getShard(request.shard()).lacksCopies();
+            budget.chargeBytes(Math.max(0, sizeBytes - extraBytes), throttle.takeCopyShare(repair));
             if (!page.last()) {
               previousPages.put(
                   copy, new PreviousPage(commitSequence, sizeBytes / page.changes().size()));

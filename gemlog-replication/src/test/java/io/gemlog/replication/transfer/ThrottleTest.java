@@ -7,14 +7,13 @@ import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
   private static final int USUAL_MILLIS = 2;
-  private static final long WORK_NANOS = 1000;
 
   private final Throttle throttle = new Throttle();
 
   @Test
   void serverWithoutWritesWorksAtTheFullRate() {
     throttle.onTick(120);
-    assertThat(throttle.stretchNanos(WORK_NANOS)).isEqualTo(WORK_NANOS);
+    assertThat(throttle.takeCopyShare(/* repair= */ false)).isEqualTo(1);
   }
 
   @Test
@@ -23,6 +22,8 @@ class ThrottleTest {
     assertThat(runIntervals(12, USUAL_MILLIS)).isEqualTo(1);
     assertThat(runIntervals(1, 10 * USUAL_MILLIS)).isEqualTo(0.5);
     assertThat(runIntervals(20, 10 * USUAL_MILLIS)).isEqualTo(Throttle.MIN_SHARE);
+    assertThat(throttle.takeCopyShare(/* repair= */ true))
+        .isEqualTo(Throttle.MIN_REPAIR_COPY_SHARE);
   }
 
   @Test
@@ -41,17 +42,17 @@ class ThrottleTest {
         stepCount++;
       }
     }
-    assertThat(stepCount).isEqualTo(10);
+    assertThat(stepCount).isEqualTo(5);
   }
 
   /** Returns the share of the last interval. */
   private double runIntervals(int count, int latencyMillis) {
-    long stretchedNanos = 0;
+    double share = 0;
     for (int interval = 0; interval < count; interval++) {
       throttle.recordCommitLatency(TimeUnit.MILLISECONDS.toNanos(latencyMillis));
       throttle.onTick(120);
-      stretchedNanos = throttle.stretchNanos(WORK_NANOS);
+      share = throttle.takeCopyShare(/* repair= */ false);
     }
-    return (double) WORK_NANOS / stretchedNanos;
+    return share;
   }
 }
