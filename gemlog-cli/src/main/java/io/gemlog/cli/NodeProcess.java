@@ -86,9 +86,7 @@ final class NodeProcess {
       if (!settings.get(PID_FILE).isEmpty()) {
         Files.writeString(Path.of(settings.get(PID_FILE)), ProcessHandle.current().pid() + "\n");
       }
-      if (node instanceof DataServer) {
-        CompilerPriority.lowerPriority();
-      }
+
       Thread.currentThread().join();
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);

@@ -24,8 +24,7 @@ final class ClientEngine implements ServerConnection.Listener {
   private static final String CLOSE_MESSAGE = "the client is closed";
 
   /** A request that survives this many ticks suggests that the followed servers are stale. */
-  private static final long STALL_TICKS =
-      OverloadGuard.CHECK_INTERVAL_NANOS / ServerConnection.TICK_NANOS;
+  private static final int STALL_TICKS = 5;
 
   final EventLoop loop;
   final ClientOptions options;
@@ -78,11 +77,8 @@ final class ClientEngine implements ServerConnection.Listener {
     tickAlarm.setNoLaterThan(loop.getNanoTime() + ServerConnection.TICK_NANOS);
     pool.handleTick();
     follower.handleTick();
-    if (++tickCount % STALL_TICKS == 0) {
-      router.checkOverload();
-      if (inbox.hasTimedRequests()) {
-        rotateIfStalled();
-      }
+    if (++tickCount % STALL_TICKS == 0 && inbox.hasTimedRequests()) {
+      rotateIfStalled();
     }
   }
 

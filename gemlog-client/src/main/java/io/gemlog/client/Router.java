@@ -114,10 +114,6 @@ final class Router {
     routes.forEach(route -> route.forEachTimedRequest(action));
   }
 
-  void checkOverload() {
-    routes.forEach(ShardRoute::checkOverload);
-  }
-
   void abortRequests(Reason reason, String message) {
     Consumer<Request> abort = request -> request.abort(reason, message);
     unrouted.forEach(abort);

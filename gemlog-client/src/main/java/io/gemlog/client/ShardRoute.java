@@ -45,10 +45,6 @@ final class ShardRoute {
     }
   }
 
-  void checkOverload() {
-    writes.checkOverload();
-  }
-
   void forEachTimedRequest(Consumer<Request> action) {
     writes.forEachRequest(action);
     reads.forEachRequest(action);

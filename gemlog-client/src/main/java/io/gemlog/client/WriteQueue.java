@@ -68,20 +68,14 @@ final class WriteQueue extends RequestQueue {
       nextToSend = write;
     }
     String rejection =
-        guard.isOverloaded()
-            ? guard.findRejection(writeCount, write.deadlineNanos - loop.getNanoTime())
+        writeCount > OverloadGuard.MIN_QUEUED_COUNT
+            ? guard.checkWrite(write.id, writeCount, loop.getNanoTime(), write.deadlineNanos)
             : null;
     if (rejection == null) {
       sendWaitingRequests();
     } else {
       write.abort(Reason.BUFFER_FULL, rejection);
     }
-  }
-
-  /** Call it once per {@link OverloadGuard#CHECK_INTERVAL_NANOS}, before marking the requests. */
-  void checkOverload() {
-    WriteRequest oldest = writes.getFirst();
-    guard.endInterval(oldest != null && oldest.seenByStallCheck);
   }
 
   private void retainIfFailed(WriteRequest completed) {
@@ -115,7 +109,9 @@ final class WriteQueue extends RequestQueue {
   void handleResult(Request request, ClientMessage result) {
     if (result instanceof WriteResult writeResult) {
       recordSuccess();
-      guard.recordCompletion();
+      if (writeCount >= OverloadGuard.MIN_QUEUED_COUNT) {
+        guard.recordCompletion(request.id, loop.getNanoTime());
+      }
       window = Math.min(window + 1, MAX_WINDOW);
       ((WriteRequest) request).complete(writeResult);
     }

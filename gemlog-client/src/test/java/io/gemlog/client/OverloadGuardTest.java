@@ -2,6 +2,10 @@ package io.gemlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -9,35 +13,50 @@ class OverloadGuardTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final OverloadGuard guard = new OverloadGuard();
+  private final Deque<Long> queuedIds = new ArrayDeque<>();
+  private final List<String> rejections = new ArrayList<>();
+  private long nowNanos;
+  private long lastId;
+  private int longestQueue;
 
   @Test
-  void lastingSaturationLimitsTheWaitToAQuarterOfTheTimeout() {
-    runInterval(100, true);
-    runInterval(100, true);
-    assertThat(guard.isOverloaded()).isTrue();
-    assertThat(guard.findRejection(250, TIMEOUT_NANOS)).isNull();
-    assertThat(guard.findRejection(300, TIMEOUT_NANOS))
-        .contains("expectedWaitMillis=3000", "timeoutMillis=10000");
+  void twofoldOverloadWaitsForAQuarterOfTheTimeout() {
+    runQueue(20_000, /* arrivalsPerMilli= */ 2, /* completionsPerMilli= */ 1);
+    assertThat(longestQueue).isEqualTo(2500);
+    assertThat(rejections.getFirst()).contains("expectedWaitMillis=2501", "timeoutMillis=10000");
+  }
 
-    for (int check = 0; check < OverloadGuard.OVERLOADED_CHECKS; check++) {
-      runInterval(100, false);
-    }
-    assertThat(guard.isOverloaded()).isFalse();
+  @Test
+  void burstIsNotRejected() {
+    runQueue(500, 10, 1);
+    runQueue(5000, 0, 1);
+    assertThat(rejections).isEmpty();
   }
 
   @Test
   void outageIsNotOverload() {
-    runInterval(100, false);
-    runInterval(0, true);
-    runInterval(0, true);
-    runInterval(3, true);
-    assertThat(guard.isOverloaded()).isFalse();
+    runQueue(1000, 1, 2);
+    runQueue(5000, 1, 0);
+    runQueue(6000, 1, 2);
+    assertThat(rejections).isEmpty();
   }
 
-  private void runInterval(int completedCount, boolean delayed) {
-    for (int index = 0; index < completedCount; index++) {
-      guard.recordCompletion();
+  private void runQueue(int millis, int arrivalsPerMilli, int completionsPerMilli) {
+    for (int step = 0; step < millis; step++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
+      for (int index = 0; index < arrivalsPerMilli; index++) {
+        String rejection =
+            guard.checkWrite(++lastId, queuedIds.size() + 1, nowNanos, nowNanos + TIMEOUT_NANOS);
+        if (rejection == null) {
+          queuedIds.add(lastId);
+        } else {
+          rejections.add(rejection);
+        }
+      }
+      longestQueue = Math.max(longestQueue, queuedIds.size());
+      for (int index = 0; index < completionsPerMilli && !queuedIds.isEmpty(); index++) {
+        guard.recordCompletion(queuedIds.remove(), nowNanos);
+      }
     }
-    guard.endInterval(delayed);
   }
 }
