@@ -61,6 +61,21 @@ record ReplicaHistory(Member self, ShardConfiguration configuration, ShardStorag
         : RecoveryPoint.getRecordSequence(commit) == commit.sequence();
   }
 
+  /**
+   * Returns whether this replica has every change up to {@code sequence} that {@code requester} may
+   * have stored. The sealed position is above every sequence, but only a member is known to hold
+   * nothing beyond the sealed tail that this replica lacks.
+   */
+  boolean coversSequence(Member requester, long sequence) {
+    RecoveryPoint recovery = configuration.recovery();
+    if (recovery.sealed()
+        && getCommitPosition().equals(recovery.getSealedPosition())
+        && sequence < storage.getCommitSequence()) {
+      return sequence <= recovery.tail().sequence() || configuration.members().contains(requester);
+    }
+    return sequence <= storage.getCommitSequence();
+  }
+
   /** Returns whether a salvage could extend the sealed shard from this replica. */
   boolean extendsSealedShard() {
     return configuration.isSealed()

@@ -266,9 +266,13 @@ public final class Replicator {
     storage.dropShard(replica.getShard());
   }
 
-  private @Nullable ShardStorage findSource(int shard) {
+  private @Nullable ShardStorage findSource(int shard, Member requester, long throughSequence) {
     Replica replica = replicasByShard.get(shard);
-    return replica != null && replica.isValidSource() ? replica.getStorage() : null;
+    return replica != null
+            && replica.isValidSource()
+            && replica.getHistory().coversSequence(requester, throughSequence)
+        ? replica.getStorage()
+        : null;
   }
 
   private void onShardMessage(Peer sender, ShardMessage message) {

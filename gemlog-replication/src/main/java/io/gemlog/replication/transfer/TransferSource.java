@@ -2,6 +2,7 @@ package io.gemlog.replication.transfer;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
@@ -15,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +32,15 @@ public final class TransferSource {
 
   private static final int MAX_PAGE_GROWTH = 16;
 
+  /** Finds the replica that may answer a request. */
+  public interface Sources {
+    /**
+     * Returns the storage of {@code shard}, or null if {@code requester} may not copy the changes
+     * up to {@code throughSequence} from here.
+     */
+    @Nullable ShardStorage findSource(int shard, Member requester, long throughSequence);
+  }
+
   private record Copy(int serverId, int shard) {}
 
   /** The commit point when a page was started, and the mean size of its changes. */
@@ -39,20 +48,17 @@ public final class TransferSource {
 
   private final Map<Copy, PreviousPage> previousPages = new HashMap<>();
   private final EventLoop loop;
-  private final IntFunction<@Nullable ShardStorage> sources;
+  private final Sources sources;
   private final ClusterView view;
   private final Throttle throttle;
   private final ByteBudget budget;
   private final int pageBytes;
   private final Deque<Runnable> waitingFetches = new ArrayDeque<>();
 
-  /**
-   * {@code sources} returns the storage of a shard, or null if others may not copy it from here.
-   */
   public TransferSource(
       EventLoop loop,
       ClusterView view,
-      IntFunction<@Nullable ShardStorage> sources,
+      Sources sources,
       Throttle throttle,
       ReplicationSettings settings) {
     this.loop = loop;
@@ -64,7 +70,7 @@ public final class TransferSource {
   }
 
   public void answerFetch(Peer sender, FetchSnapshot request) {
-    ShardStorage storage = sources.apply(request.shard());
+    ShardStorage storage = sources.findSource(request.shard(), sender.getMember(), 0);
     sender.send(
         new SnapshotResult(
             request.shard(), request.requestId(), storage == null ? null : storage.takeSnapshot()));
@@ -95,8 +101,9 @@ public final class TransferSource {
   }
 
   private void readPage(Peer sender, FetchChanges request) {
-    ShardStorage storage = sources.apply(request.shard());
-    if (storage == null || storage.getCommitSequence() < request.range().throughSequence()) {
+    ShardStorage storage =
+        sources.findSource(request.shard(), sender.getMember(), request.range().throughSequence());
+    if (storage == null) {
       refuseFetch(sender, request);
       return;
     }

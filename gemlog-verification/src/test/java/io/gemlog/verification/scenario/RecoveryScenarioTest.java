@@ -135,6 +135,31 @@ final class RecoveryScenarioTest extends ShardScenario {
   }
 
   @Test
+  void sealedShardDoesNotRepairChangesBeyondItsTail() {
+    removeBackup2();
+    appendLargeEntries(80);
+    runFor(ofSeconds(1));
+    powerOff(backup1);
+    waitForMembers(primary);
+    append("lost");
+    wipe(primary);
+    restart(primary, backup2);
+    salvageAsAdvised();
+    damageFirstRun(backup1);
+
+    restart(backup1);
+
+    waitUntil(() -> wasLogged("No server supplied the damaged") || wasLogged("Repairing"));
+    runFor(ofSeconds(5));
+    assertThat(wasLogged("Repairing")).isFalse();
+    salvageAsAdvised();
+    waitUntil(
+        () ->
+            getBlockedShards().stream()
+                .anyMatch(blocked -> blocked.command().endsWith("declare-lost " + backup1)));
+  }
+
+  @Test
   void salvageWaitsForEveryRunningServer() {
     removeBackup2();
     append("n");
@@ -162,12 +187,7 @@ final class RecoveryScenarioTest extends ShardScenario {
     waitForMembers(primary);
     cluster.getAdmin().drain(backup1.getId());
     waitUntil(() -> !getConfiguration().involvesServer(backup1.getId()));
-    String run =
-        primary.getDisk().listFiles().stream()
-            .filter(name -> name.startsWith("run-"))
-            .findFirst()
-            .orElseThrow();
-    primary.getDisk().flipBit(run, /* bitIndex= */ 1_000);
+    damageFirstRun(primary);
 
     assertThat(waitForBlockedShard().command()).endsWith("declare-lost " + primary);
 
@@ -233,6 +253,15 @@ final class RecoveryScenarioTest extends ShardScenario {
             operator, operator.getNetwork(), List.of(backup2.getAddress()), ofSeconds(10));
 
     assertThatThrownBy(() -> awaitResult(admin.getStatus())).hasMessageContaining("force-recovery");
+  }
+
+  private static void damageFirstRun(ClusterNode server) {
+    String run =
+        server.getDisk().listFiles().stream()
+            .filter(name -> name.startsWith("run-"))
+            .findFirst()
+            .orElseThrow();
+    server.getDisk().flipBit(run, /* bitIndex= */ 1_000);
   }
 
   private BlockedShard waitForBlockedShard() {
