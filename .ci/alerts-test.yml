@@ -103,6 +103,8 @@ tests:
       - { series: 'gemlog_damaged_shards{instance="b"}', values: 1 0x8 }
       - { series: 'gemlog_overload_refusals_total{instance="a"}', values: 0+10x9 }
       - { series: 'gemlog_overload_refusals_total{instance="b"}', values: 0 10x8 }
+      - { series: 'gemlog_backlogged_milliseconds_total{instance="c"}', values: 0+30000x9 }
+      - { series: 'gemlog_backlogged_milliseconds_total{instance="d"}', values: 0+1000x9 }
     alert_rule_test:
       - eval_time: 6m
         alertname: GemlogSlowDisk
@@ -118,4 +120,6 @@ tests:
         alertname: GemlogOverload
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
-            exp_annotations: { summary: "a is refusing writes" }
+            exp_annotations: { summary: "a is refusing or delaying writes" }
+          - exp_labels: { severity: warning, instance: c }
+            exp_annotations: { summary: "c is refusing or delaying writes" }

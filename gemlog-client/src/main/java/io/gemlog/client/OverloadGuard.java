@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,12 +9,13 @@ import org.jspecify.annotations.Nullable;
  * journal/overload.md.
  *
  * <p>A queue is saturated during an interval if it completes only writes that it held at the start.
- * Its rate is then the servers' capacity, which gives the wait of a new write. A short burst or an
- * outage does not saturate enough intervals, so their writes keep the whole timeout.
+ * Its rate is then the servers' capacity, which gives the wait of a new write. The limit applies
+ * after a second of saturation, once writes have really waited for that long. Short bursts and
+ * outages thus keep the whole timeout.
  */
 final class OverloadGuard {
   /** A shorter queue needs no guard, and its rate is too uncertain. */
-  static final int MIN_QUEUED_COUNT = 16;
+  private static final int MIN_QUEUED_COUNT = 16;
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MIN_SATURATED_INTERVALS = 4;
@@ -27,44 +29,66 @@ final class OverloadGuard {
 
   private static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final LongSupplier nanoClock;
+
+  /** The newest id at the start of the current interval, and at the start of those before it. */
+  private final long[] intervalStartIds = new long[MIN_SATURATED_INTERVALS];
+
   private long newestId;
   private long intervalStartNanos;
-  private long intervalStartId;
+
   private int completedCount;
   private int saturatedIntervals;
   private long limitEndNanos;
+
+  /**
+   * A queue may keep about its length when the limit began, which a caller's window may explain.
+   */
+  private int toleratedCount;
 
   // Decaying sums over the saturated intervals.
   private double saturatedNanos;
   private double saturatedCompletions;
 
-  void recordCompletion(long id, long nowNanos) {
+  OverloadGuard(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  void recordCompletion(long id, int queuedCount) {
     completedCount++;
-    long elapsedNanos = nowNanos - intervalStartNanos;
-    if (elapsedNanos < INTERVAL_NANOS) {
-      return;
+    if (queuedCount >= MIN_QUEUED_COUNT
+        && nanoClock.getAsLong() - intervalStartNanos >= INTERVAL_NANOS) {
+      endInterval(id, queuedCount, nanoClock.getAsLong());
     }
-    saturatedIntervals = id <= intervalStartId ? saturatedIntervals + 1 : 0;
+  }
+
+  private void endInterval(long id, int queuedCount, long nowNanos) {
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    saturatedIntervals = id <= intervalStartIds[0] ? saturatedIntervals + 1 : 0;
     // The first interval may contain an outage, and understate the rate.
     if (saturatedIntervals > 1) {
       saturatedNanos = DECAY_FACTOR * saturatedNanos + elapsedNanos;
       saturatedCompletions = DECAY_FACTOR * saturatedCompletions + completedCount;
     }
-    if (saturatedIntervals >= MIN_SATURATED_INTERVALS) {
+    if (saturatedIntervals >= MIN_SATURATED_INTERVALS
+        && id <= intervalStartIds[MIN_SATURATED_INTERVALS - 1]) {
+      toleratedCount = nowNanos < limitEndNanos ? toleratedCount : queuedCount + queuedCount / 4;
       limitEndNanos = nowNanos + LIMIT_NANOS;
     }
     intervalStartNanos = nowNanos;
-    intervalStartId = newestId;
+    System.arraycopy(intervalStartIds, 0, intervalStartIds, 1, intervalStartIds.length - 1);
+    intervalStartIds[0] = newestId;
     completedCount = 0;
   }
 
   /** Notes a new write, the last of {@code queuedCount}, and returns why to reject it, or null. */
-  @Nullable String checkWrite(long id, int queuedCount, long nowNanos, long deadlineNanos) {
+  @Nullable String checkWrite(long id, int queuedCount, long deadlineNanos) {
     newestId = id;
-    if (nowNanos >= limitEndNanos) {
+    if (queuedCount <= Math.max(MIN_QUEUED_COUNT, toleratedCount)
+        || nanoClock.getAsLong() >= limitEndNanos) {
       return null;
     }
-    long timeoutNanos = deadlineNanos - nowNanos;
+    long timeoutNanos = deadlineNanos - nanoClock.getAsLong();
     long waitNanos = (long) (queuedCount * saturatedNanos / saturatedCompletions);
     if (waitNanos <= Math.max(timeoutNanos / TIMEOUT_DIVISOR, MIN_WAIT_NANOS)) {
       return null;

@@ -27,8 +27,7 @@ final class WriteQueue extends RequestQueue {
   private static final int MAX_WINDOW = 1 << 20;
 
   private final RequestList<WriteRequest> writes = new RequestList<>();
-  private final OverloadGuard guard = new OverloadGuard();
-  private final EventLoop loop;
+  private final OverloadGuard guard;
   private final DeferredTask sendTask;
 
   /** Writes that completed without a success, and whose outcome a queued successor depends on. */
@@ -44,7 +43,7 @@ final class WriteQueue extends RequestQueue {
 
   WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
-    this.loop = loop;
+    this.guard = new OverloadGuard(loop::getNanoTime);
     this.sendTask = new DeferredTask(loop, this::sendWaitingRequests);
   }
 
@@ -67,10 +66,7 @@ final class WriteQueue extends RequestQueue {
     if (nextToSend == null) {
       nextToSend = write;
     }
-    String rejection =
-        writeCount > OverloadGuard.MIN_QUEUED_COUNT
-            ? guard.checkWrite(write.id, writeCount, loop.getNanoTime(), write.deadlineNanos)
-            : null;
+    String rejection = guard.checkWrite(write.id, writeCount, write.deadlineNanos);
     if (rejection == null) {
       sendWaitingRequests();
     } else {
@@ -109,9 +105,7 @@ final class WriteQueue extends RequestQueue {
   void handleResult(Request request, ClientMessage result) {
     if (result instanceof WriteResult writeResult) {
       recordSuccess();
-      if (writeCount >= OverloadGuard.MIN_QUEUED_COUNT) {
-        guard.recordCompletion(request.id, loop.getNanoTime());
-      }
+      guard.recordCompletion(request.id, writeCount);
       window = Math.min(window + 1, MAX_WINDOW);
       ((WriteRequest) request).complete(writeResult);
     }

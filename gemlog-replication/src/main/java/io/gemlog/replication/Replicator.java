@@ -223,7 +223,7 @@ public final class Replicator {
     if (closed || !context.detector().onTick(nowNanos)) {
       return;
     }
-    context.admission().clearStalledBytes();
+    context.admission().onTick(context.settings().getHeartbeatIntervalNanos());
     context.joinGate().onTick(replicas);
     context.throttle().onTick(replicas.size());
     replicas.forEach(replica -> replica.onTick(nowNanos));

@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.storage.Storage;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,12 @@ final class WriteAdmission {
     return pendingBytes - stalledBytes > windowBytes || storage.isOverloaded();
   }
 
-  void clearStalledBytes() {
+  /** Starts an interval, before the shards report their stalls again. */
+  void onTick(long intervalNanos) {
+    if (isBacklogged()) {
+      metrics.add(
+          Metric.BACKLOGGED_MILLISECONDS_TOTAL, TimeUnit.NANOSECONDS.toMillis(intervalNanos));
+    }
     stalledBytes = 0;
   }
 

@@ -24,7 +24,8 @@ public enum Metric {
   QUARANTINED("1 while the server finds its own disk too slow to be a member."),
   CONTROLLER_CONNECTED("1 while the server follows a controller leader."),
   READY("1 once the server has an incarnation and may be a member."),
-  UNREACHABLE_CONTROLLERS("Controllers to which the server has no connection.");
+  UNREACHABLE_CONTROLLERS("Controllers to which the server has no connection."),
+  BACKLOGGED_MILLISECONDS_TOTAL("Time for which busy clients had to wait, in samples of a tick.");
 
   private final String description;
 
