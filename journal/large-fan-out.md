@@ -1,0 +1,19 @@
+# Ten thousand subscribers of one log
+
+**Problem.** `fan-out` met its delivery target in one run, but "other logs unaffected" had not been measured. Each append sent 9,500 messages in one task. With three servers, every save needs that event loop, as its primary or as a backup.
+
+The figures are from one 8-core VM without pinning, 15 s each, at 950,000 deliveries/s.
+
+| Design | Save p99 over all logs, ms | Delivery p99, ms |
+|---|---|---|
+| No subscribers | 10 | |
+| All deliveries in one task | 43, 48 | 67, 61 |
+| Rounds, in slices of 128 KiB | 12, 11 | 85, 76 |
+| The same, and a grant of credit starts no read at the tail | 12, 18 | 73, 57 |
+| The same, in slices of 512 KiB | 14, 13 | 41, 32 |
+
+**Decision.** Rounds in slices of 512 KiB. A round goes through the subscriptions by connection, since slices in the order of subscription would write to every socket in every slice. Entries that commit during a round share one message in the next.
+
+**Wrong guess.** With small slices, deliveries got slower. The guess was that the subscribers, which all grant credit at the same entry, found themselves behind a pending round and read the storage. They did, but fixing that gained little. The cause was arithmetic: an iteration with other traffic takes about 0.4 ms, so 128 KiB slices allow 320 MB/s, and the log needs 275 MB/s.
+
+**Not built.** One message for all of a connection's subscriptions to a log would cut those bytes by 99% here. It needs a new protocol version, and gains nothing where each subscriber has a connection of its own.
