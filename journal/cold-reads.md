@@ -48,6 +48,6 @@ On `gemline` scaled to 3 servers (12,000 appends/s, 1 million logs, 25,000 of th
 
 The cache saves CPU and no latency at this load, and stays.
 
-Bloom filters would not help a tail read. The index has the sequence of the log's last change, and the summaries bound the sequences of each chunk, so the first run that is read has the entry. They would spare a read of old entries the newer runs that lack the log, but those are under 1% of `gemline`'s reads, and RocksDB with filters was no faster at them: see [sorted runs](sorted-runs-and-index.md).
+Bloom filters would not help a tail read. The index has the sequence of the log's last change, and the summaries bound the sequences of each chunk, so the first run that is read has the entry. They would spare a read of old entries the newer runs that lack the log, but those are under 1% of `gemline`'s reads, and RocksDB with filters and tiered runs was no faster at them: see [sorted runs](sorted-runs-and-index.md).
 
 **Dropped.** Decoding a chunk's directory was 20% of a worker's read. Skipping over the summaries, and decoding only those that the binary search visits, made it 13%. That is about 1% of a server, for a second copy of the format.

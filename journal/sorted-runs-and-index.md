@@ -4,11 +4,33 @@ Millions of logs each get a few small appends, yet one log's history must read a
 
 ## Runs
 
-RocksDB was not measured. It cannot run on the simulated disk, which would have left flushes, compactions and their crashes outside the simulation.
+RocksDB, which is [compared below](#against-rocksdb), cannot run on the simulated disk, which would have left flushes, compactions and their crashes outside the simulation.
 
 Compaction is tiered with a fan-in of 16. By arithmetic, a change is written to the log, to a 32 MiB run, to a 512 MiB run and at most once more. The cost is more runs per read.
 
 A repair cannot overwrite a block: another replica's copy of the same range may hold more changes, or fewer after a trim. It goes through the memtable instead, the checkpoint retires the chunk, and merges drop duplicate keys. Runs are then not strictly ordered by age. A read first assumes that they are, checks that its entries are contiguous, and otherwise merges all runs.
+
+## Against RocksDB
+
+Flushes and merges are among a server's top costs, so the choice was measured afterwards. Commit d401e73 has `StoreComparison`, and 4e060c0 removes it.
+
+Both stores got 12 million appends at 150,000/s on one 8-core VM: 2 million logs with `gemline`'s skew, and incompressible payloads of 255 bytes on average. RocksDB 11.8.1 ran without its log or compression, with batches of 500, 32 MiB memtables, 16 KiB blocks, direct I/O for flushes and compactions, and Bloom filters on the name's hash. It kept no log index, which the runs' figures include. Every read went through a loop and a worker, which accounts for much of a cached read's time.
+
+| | Sorted runs, 3 runs | Universal compaction, 2 runs | Leveled, 1 run |
+|---|---|---|---|
+| Insert, µs of CPU per record | 1.2 to 1.4 | 2.7 | 2.5 |
+| Flush | 0.8 | 1.0 | 1.0 |
+| Merges | 0.6 to 0.8 | 1.6, 2.2 | 4.2 |
+| Sum, with garbage collection | 2.8 to 3.1 | 5.4, 6.0 | 7.7 |
+| Bytes written / read / stored per record, without the log | 672 / 352 / 328 | 783 / 487 / 295 | 1,533 / 1,239 / 294 |
+| Last entry of an idle log, cached, p50 in µs | 254, 220, 389 | 307, 220 | 238 |
+| The same, page cache evicted | 399, 487, 540 | 503, 312 | 338 |
+| 100 old entries, page cache evicted | 1,432, 1,945, 1,744 | 2,531, 2,425 | 1,144 |
+| 100,000 entries, page cache evicted, ms | 36 to 88, once 170 | 59 to 118 | 89 to 111 |
+
+Universal compaction started at 24 runs and merged at least 12. The first tuning, with 16 and 8, wrote 978 bytes and took 6.6 µs.
+
+**Decision.** The runs stay: they need half the CPU, and an insert is an append to a slab rather than a search of a skip list. RocksDB stores 10% less, because it shares key prefixes, and its cold tail read needs one disk read instead of two, because it keeps the block index in memory. Leveled compaction reads short histories faster, for 2.3 times the writes.
 
 ## Index
 
