@@ -24,3 +24,32 @@ Discarding the whole uncommitted suffix on rejoin would be simpler still, and wr
 ## Old disks
 
 A disk that returns rolled back was to be wiped. Its committed records are still a correct prefix, so it only loses its standing in cold recovery, and catches up from where it is.
+
+## Writes that outrun the copy
+
+With one log at 120,000 appends/s, a restarted server had not joined after two minutes. One page of 128 KiB per round trip, from a source that sorts its memtable for each page, is slower than those writes, and so is a throttled rate.
+
+| Option | Why not |
+|---|---|
+| Slow the writers until the learner converges | It makes users pay, and the primary is often not the source |
+| Write the stream to disk beyond the gap | A second kind of uncommitted state in the storage |
+| Grow each page by twice what the shard committed since the previous page, free of charge | Chosen: it needs no new message, and holds for any rate and round trip up to 2 MiB of growth |
+
+The same run then had three copies after 9.5 and 14.8 s, with no save above 95 ms.
+
+## Live saves during a rejoin
+
+Runs of `rejoin` with 2 GiB, on VMs where all three servers share one disk. The rate includes two starts of the JVM.
+
+| Step | MiB/s | Longest save | p99 before, during |
+|---|---|---|---|
+| Before (see [failure-detection.md](failure-detection.md)) | 85 to 112 | 109 to 181 ms | |
+| `Throttle`, with a margin of 1 ms | 61, 73 | 51, 56 ms | 2.7, 16 ms; 5.3, 21 ms |
+| `JoinGate` | 73, 90 | 26, 44 ms | 1.2, 14 ms; 11, 20 ms |
+| A margin of 3 ms | 50, 88 | 37, 112 ms | 13, 23 ms; 20, 45 ms |
+| The same with pages of 512 KiB | 75, 93 | 36, 55 ms | 4.7, 18 ms; 11, 28 ms |
+| Pages of 256 KiB, and repairs keep 40% of the rate (5 GiB) | 111 | 48 ms | 3.1, 26 ms |
+
+No rate met the p99 target, since a p99 sees anything that happens 1% of the time. On tmpfs it still doubled: each page reopens every run of the source, and the garbage of that costs the sources five collections of 3 ms a second. Throttling further only missed the target for the rate as well, so repairs have a floor.
+
+The first `JoinGate` opened at once, because a learner's first attempt fails before its links are up. The gate has a price: copied shards stay on two synchronous copies until the last one is copied.

@@ -74,9 +74,9 @@ It removes the worst case, and does nothing for a rejoin.
 - **64 clients in `mass-reconfiguration`.** The longest save was 7.1 s with the generator on two cores, holding 64 views of 15,000 shards, and 0.76 s with 4 clients and no pinning.
 - **Joining only after all shards are copied**, so that no save waits for the busy disk. In alternating 2 GiB rejoins the longest save fell from 105 and 124 ms to 75 and 99 ms, but the p99 hardly moved (53 and 57 ms to 43 and 56 ms), and 20% more appends had two copies.
 
-## Open
+## Drains
 
-`drain` delays saves by about 300 ms, against a target of 100 ms. Spreading handoffs over 1.5 s was not enough, and a warm-up of 90 s changed nothing (275, 346 ms). The burst of copies at the start is the likely cause, in code that has never run before:
+`drain` delayed saves by about 300 ms, against a target of 100 ms. Spreading handoffs over 1.5 s was not enough, and a warm-up of 90 s changed nothing (275, 346 ms). The burst of copies at the start is the likely cause, in code that has never run before:
 
 | Setting | Longest save |
 |---|---|
@@ -85,4 +85,4 @@ It removes the worst case, and does nothing for a rejoin.
 | `transfer-rate=4MiB`, `transfer-page-size=8KiB` | 165 to 198 ms |
 | `max-learners=2` | 86, 171, 209 ms |
 
-The next step is a slow start for copies that are not repairs. A restarted server also takes its primaries back while its code is still cold, which at 70% of the peak load costs more than its crash.
+[planned-changes.md](planned-changes.md) continues from here, and [overload.md](overload.md) from the section on overload. Joining only after all shards are copied was adopted later: see [catch-up.md](catch-up.md).

@@ -223,9 +223,10 @@ public final class Replicator {
     if (closed || !context.detector().onTick(nowNanos)) {
       return;
     }
+    boolean backlogged = isBacklogged();
     context.admission().onTick(context.settings().getHeartbeatIntervalNanos());
     context.joinGate().onTick(replicas);
-    context.throttle().onTick(replicas.size());
+    context.throttle().onTick(replicas.size(), backlogged);
     replicas.forEach(replica -> replica.onTick(nowNanos));
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);

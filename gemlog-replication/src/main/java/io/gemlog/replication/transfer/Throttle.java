@@ -14,15 +14,15 @@ import java.util.concurrent.TimeUnit;
 public final class Throttle {
   static final double MIN_SHARE = 1.0 / 8;
 
-  /** Redundancy comes before latency: two sources still supply most of what a learner accepts. */
-  static final double MIN_REPAIR_COPY_SHARE = 0.4;
-
   private static final double GROWTH_FACTOR = 1.25;
 
   /** A mean latency above this multiple of the usual one, plus the margin, is congestion. */
   private static final double CONGESTION_FACTOR = 1.5;
 
   private static final long CONGESTION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** The margin for pages that restore a lost copy, which is worth some latency. */
+  private static final long REPAIR_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The usual latency follows a fall within about 2 s, and a lasting rise within a minute. */
   private static final double FALL_WEIGHT = 1.0 / 16;
@@ -41,6 +41,7 @@ public final class Throttle {
   static final int PLANNED_STEP_COST = 16;
 
   private double share = 1;
+  private double repairShare = 1;
   private double stepCredit = MIN_FULL_STEPS;
   private double usualNanos;
   private long sampleSumNanos;
@@ -73,34 +74,44 @@ public final class Throttle {
   /** Notes that a page was copied, and returns the share of the full rate at which it counts. */
   double takeCopyShare(boolean repair) {
     intervalsSinceWork = 0;
-    return repair ? Math.max(share, MIN_REPAIR_COPY_SHARE) : share;
+    return repair ? repairShare : share;
   }
 
   public boolean hasRecentWrites() {
     return intervalsSinceSample < IDLE_INTERVALS;
   }
 
-  /** Ends an interval. */
-  public void onTick(int replicaCount) {
+  /** Ends an interval, which counts as congested if clients are {@code backlogged}. */
+  public void onTick(int replicaCount, boolean backlogged) {
     intervalsSinceWork = Math.min(intervalsSinceWork + 1, IDLE_INTERVALS);
     intervalsSinceSample = sampleCount > 0 ? 0 : Math.min(intervalsSinceSample + 1, IDLE_INTERVALS);
     if (sampleCount > 0) {
-      adaptShare((double) sampleSumNanos / sampleCount);
+      adaptShares((double) sampleSumNanos / sampleCount, backlogged);
       sampleSumNanos = 0;
       sampleCount = 0;
     }
     if (!hasRecentWrites()) {
       share = 1;
+      repairShare = 1;
     } else if (intervalsSinceWork == IDLE_INTERVALS) {
       share = MIN_SHARE;
+      repairShare = MIN_SHARE;
     }
     double fullSteps = Math.max(MIN_FULL_STEPS, FULL_STEPS_PER_REPLICA * replicaCount);
     stepCredit = Math.min(stepCredit, 0) + share * fullSteps;
   }
 
-  private void adaptShare(double meanNanos) {
+  private static double adaptShare(double previous, boolean congested) {
+    return Math.clamp(congested ? previous / 2 : previous * GROWTH_FACTOR, MIN_SHARE, 1);
+  }
+
+  private void adaptShares(double meanNanos, boolean backlogged) {
     double limitNanos = CONGESTION_FACTOR * usualNanos + CONGESTION_MARGIN_NANOS;
-    share = Math.clamp(meanNanos > limitNanos ? share / 2 : share * GROWTH_FACTOR, MIN_SHARE, 1);
+    share = adaptShare(share, backlogged || meanNanos > limitNanos);
+    repairShare =
+        adaptShare(
+            repairShare,
+            backlogged || meanNanos > CONGESTION_FACTOR * usualNanos + REPAIR_MARGIN_NANOS);
     // The limit keeps one failover from raising the usual latency.
     double changeNanos = Math.min(meanNanos, limitNanos) - usualNanos;
     double weight = changeNanos < 0 ? FALL_WEIGHT : RISE_WEIGHT;

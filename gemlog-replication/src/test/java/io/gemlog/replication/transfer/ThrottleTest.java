@@ -12,7 +12,7 @@ class ThrottleTest {
 
   @Test
   void serverWithoutWritesWorksAtTheFullRate() {
-    throttle.onTick(120);
+    throttle.onTick(120, /* backlogged= */ false);
     assertThat(throttle.takeCopyShare(/* repair= */ false)).isEqualTo(1);
   }
 
@@ -22,8 +22,14 @@ class ThrottleTest {
     assertThat(runIntervals(12, USUAL_MILLIS)).isEqualTo(1);
     assertThat(runIntervals(1, 10 * USUAL_MILLIS)).isEqualTo(0.5);
     assertThat(runIntervals(20, 10 * USUAL_MILLIS)).isEqualTo(Throttle.MIN_SHARE);
-    assertThat(throttle.takeCopyShare(/* repair= */ true))
-        .isEqualTo(Throttle.MIN_REPAIR_COPY_SHARE);
+    assertThat(throttle.takeCopyShare(/* repair= */ true)).isEqualTo(Throttle.MIN_SHARE);
+  }
+
+  @Test
+  void repairToleratesMoreLatencyThanAMove() {
+    runIntervals(1, USUAL_MILLIS);
+    assertThat(runIntervals(12, 5 * USUAL_MILLIS)).isEqualTo(Throttle.MIN_SHARE);
+    assertThat(throttle.takeCopyShare(/* repair= */ true)).isEqualTo(1);
   }
 
   @Test
@@ -50,7 +56,7 @@ class ThrottleTest {
     double share = 0;
     for (int interval = 0; interval < count; interval++) {
       throttle.recordCommitLatency(TimeUnit.MILLISECONDS.toNanos(latencyMillis));
-      throttle.onTick(120);
+      throttle.onTick(120, /* backlogged= */ false);
       share = throttle.takeCopyShare(/* repair= */ false);
     }
     return share;
