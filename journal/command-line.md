@@ -67,4 +67,4 @@ Neither is used. Training needs a running cluster, which the launcher does not h
 | Variants of the token, token key and CA files | Each was read correctly, or refused with its cause | None |
 | The dashboard with one server down | Two tables of 12 identical rows | Rows are grouped by cause |
 
-One temporary cluster in 108 had failed with "Address already in use". It was not reproduced, but the code had two races: a probed range looked free to other processes until its nodes had started and while one was down, and added servers used ports beyond the probed range. A retry would have covered only the first start. Each range is now locked as a range of bytes in a shared file, with room for three more servers. A program other than Gemlog can still take such a port.
+One temporary cluster in 108 had failed with "Address already in use". It was not reproduced, but the code had two races: a probed range looked free to other processes until its nodes had started and while one was down, and added servers used ports beyond the probed range. A retry would have covered only the first start. Each block of 32 ports now has a lock, a bound UDP port, and a range has room for three more servers. The first version locked bytes of a file in the temporary directory. The demo then left that file behind, which its test caught, and processes with different temporary directories shared no lock. A program other than Gemlog can still take such a port.

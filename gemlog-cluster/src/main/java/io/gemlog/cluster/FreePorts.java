@@ -1,18 +1,15 @@
 package io.gemlog.cluster;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Reserves unused loopback ports for temporary clusters. Thread-safe.
  *
  * <p>A probe alone is not enough: a port also looks free until its node has started, and while that
- * node is down. So each range is also locked, as the same range of bytes in a file that all of the
- * user's processes share, until this process exits.
+ * node is down. So each block of ports has a lock, which is a UDP port below the first block. This
+ * process keeps it bound until it exits.
  */
 public final class FreePorts {
   private static final Path EPHEMERAL_RANGE_FILE =
@@ -31,8 +28,10 @@ public final class FreePorts {
   private static final int MIN_END_PORT = 8192;
   private static final int MAX_ATTEMPTS = 200;
 
-  /** Never closed, since that would release every lock. */
-  private static @Nullable FileChannel lockFile;
+  private static final int BLOCK_PORTS = 32;
+
+  /** An unreachable socket would be closed by the collector. */
+  private static final List<DatagramSocket> HELD_LOCKS = new ArrayList<>();
 
   private FreePorts() {}
 
@@ -40,46 +39,34 @@ public final class FreePorts {
   public static synchronized int findRange(int portCount) {
     int endPort = findEndPort();
     int startPort = endPort / 8 * 5;
-    try {
-      for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-        int firstPort = ThreadLocalRandom.current().nextInt(startPort, endPort - portCount);
-        if (tryReserve(firstPort, portCount)) {
-          return firstPort;
-        }
+    int blockCount = Math.ceilDiv(portCount, BLOCK_PORTS);
+    int choiceCount = (endPort - startPort) / BLOCK_PORTS - blockCount + 1;
+    for (int attempt = 0; attempt < MAX_ATTEMPTS && choiceCount > 0; attempt++) {
+      int firstBlock = ThreadLocalRandom.current().nextInt(choiceCount);
+      int firstPort = startPort + firstBlock * BLOCK_PORTS;
+      List<DatagramSocket> locks =
+          IntStream.range(firstBlock, firstBlock + blockCount)
+              .mapToObj(block -> tryLock(startPort - 1 - block))
+              .filter(Objects::nonNull)
+              .toList();
+      if (locks.size() == blockCount
+          && IntStream.range(firstPort, firstPort + portCount).allMatch(FreePorts::isFree)) {
+        HELD_LOCKS.addAll(locks);
+        return firstPort;
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      locks.forEach(DatagramSocket::close);
     }
     throw new IllegalStateException(
         "found no %d consecutive free ports between %d and %d"
             .formatted(portCount, startPort, endPort));
   }
 
-  private static boolean tryReserve(int firstPort, int portCount) throws IOException {
-    FileLock lock;
+  private static @Nullable DatagramSocket tryLock(int lockPort) {
     try {
-      lock = getLockFile().tryLock(firstPort, portCount, /* shared= */ false);
-    } catch (OverlappingFileLockException reservedByThisProcess) {
-      return false;
+      return new DatagramSocket(lockPort, InetAddress.ofLiteral(ClusterLayout.HOST));
+    } catch (IOException locked) {
+      return null;
     }
-    if (lock != null
-        && !IntStream.range(firstPort, firstPort + portCount).allMatch(FreePorts::isFree)) {
-      lock.release();
-    }
-    return lock != null && lock.isValid();
-  }
-
-  private static FileChannel getLockFile() throws IOException {
-    if (lockFile == null) {
-      String name = "gemlog-ports-" + System.getProperty("user.name") + ".lock";
-      lockFile =
-          FileChannel.open(
-              Path.of(System.getProperty("java.io.tmpdir"), name),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE,
-              LinkOption.NOFOLLOW_LINKS);
-    }
-    return lockFile;
   }
 
   /** Stays below the ephemeral range, where a connection may take the port of a stopped node. */

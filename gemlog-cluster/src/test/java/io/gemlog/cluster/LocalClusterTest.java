@@ -85,7 +85,7 @@ final class LocalClusterTest {
 
   @Test
   void reservedRangesDoNotOverlapAlthoughNothingListens() {
-    // Without the reservation, two of these would overlap with a probability above 99.8%.
+    // Without the reservation, two of these would overlap with a probability above 99%.
     Stream<Integer> ports =
         Stream.generate(() -> FreePorts.findRange(50))
             .limit(40)
