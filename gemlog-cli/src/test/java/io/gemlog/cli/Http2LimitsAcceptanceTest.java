@@ -98,6 +98,34 @@ final class Http2LimitsAcceptanceTest {
     }
   }
 
+  /** A server with two cores starts its second event loop at 1,024 connections. */
+  @Test
+  void limitAndDeliveriesSpanTheEventLoops() throws Exception {
+    List<RawHttp2Connection> others = new ArrayList<>();
+    try {
+      while (others.size() < 1_100) {
+        others.add(new RawHttp2Connection(api.baseUrl()));
+      }
+      RawHttp2Connection last = others.getLast();
+      int reader = last.sendHeaders("GET", eventsPath, true);
+      last.readUntil(reader, response -> response.status == 200);
+      int firstReader = connection.sendHeaders("GET", eventsPath, true);
+      for (int count = 2; count < MAX_STREAMS; count++) {
+        connection.sendHeaders("GET", eventsPath, true);
+      }
+      assertRefusal(connection.sendHeaders("GET", path, true), 503, "streams=201");
+
+      api.send("POST", path, "second", "Content-Type", "text/plain");
+
+      last.readUntil(reader, response -> response.body.indexOf("second") >= 0);
+      connection.resetStream(firstReader);
+    } finally {
+      for (RawHttp2Connection other : others) {
+        other.close();
+      }
+    }
+  }
+
   @Test
   void readerResumesWhenItsWindowOpensAndIsResetOtherwise() throws Exception {
     int stalled = connection.sendHeaders("GET", eventsPath, true);

@@ -4,6 +4,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.operations.OperationsApi;
+import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.stream.StreamApi;
 import io.gemlog.http.transport.HttpListener;
 import io.gemlog.http.transport.HttpSettings;
@@ -26,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The HTTP API of one data server. It has an event loop of its own, on which the listener and an
- * ordinary {@link GemlogClient} run, so any server answers for any log.
+ * The HTTP API of one data server. It has event loops of its own, each with an ordinary {@link
+ * GemlogClient}, so any server answers for any log.
  */
 public final class HttpGateway {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
@@ -55,18 +56,30 @@ public final class HttpGateway {
       return;
     }
     NettyRuntime runtime = new NettyRuntime("gemlog-http", failureHandler, credentials);
-    GemlogClient client =
-        GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
-            .clusterId(settings.get(NodeSettings.CLUSTER_ID))
-            .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
-            .maxResultBytes(MAX_LISTING_BYTES)
-            .build(runtime, runtime);
     AdminClient admin =
         new AdminClient(runtime, runtime, settings.get(NodeSettings.CONTROLLERS), STATUS_TIMEOUT);
-    Map<String, Route> routes =
-        new TreeMap<>(new OperationsApi(admin, measurements).createRoutes());
-    routes.putAll(new StreamApi(client, runtime, settings).createRoutes());
-    new HttpListener(runtime, settings, credentials, routes).bind(address);
+    Map<String, Route> operationsRoutes = new OperationsApi(admin, measurements).createRoutes();
+    ReaderLimit readerLimit = new ReaderLimit(settings);
+    new HttpListener(
+            settings,
+            runtime,
+            number -> new NettyRuntime("gemlog-http-" + number, failureHandler, credentials),
+            loop -> {
+              Map<String, Route> routes = new TreeMap<>(operationsRoutes);
+              routes.putAll(
+                  new StreamApi(createClient(settings, loop), loop, settings, readerLimit)
+                      .createRoutes());
+              return routes;
+            })
+        .bind(address);
     LOGGER.info("The HTTP API listens on {}", address);
+  }
+
+  private static GemlogClient createClient(Settings settings, NettyRuntime runtime) {
+    return GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
+        .clusterId(settings.get(NodeSettings.CLUSTER_ID))
+        .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
+        .maxResultBytes(MAX_LISTING_BYTES)
+        .build(runtime, runtime);
   }
 }

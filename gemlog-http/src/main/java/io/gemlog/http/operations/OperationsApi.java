@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Health checks, metrics and the dashboard. Owned by the HTTP event loop. */
+/** Health checks, metrics and the dashboard. Any HTTP event loop may call it. */
 public final class OperationsApi {
   private static final String TEXT = "text/plain; charset=utf-8";
   private static final String PAGE_POLICY = "default-src 'self'; frame-ancestors 'none'";
@@ -97,11 +97,8 @@ public final class OperationsApi {
 
   private void serveStatus(Exchange exchange) {
     exchange.getAuthorization().checkAdministration();
-    if (report == null || report.isDone()) {
-      report = admin.getReport();
-    }
     exchange.await(
-        report,
+        fetchReport(),
         result ->
             respond(
                 exchange,
@@ -112,6 +109,13 @@ public final class OperationsApi {
                 createUnavailable(
                     String.valueOf(
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage()))));
+  }
+
+  private synchronized CompletableFuture<ClusterReport> fetchReport() {
+    if (report == null || report.isDone()) {
+      report = admin.getReport();
+    }
+    return report;
   }
 
   private static HttpError createUnavailable(String message) {

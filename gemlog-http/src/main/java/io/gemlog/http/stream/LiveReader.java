@@ -46,7 +46,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
   abstract long getTimeoutNanos();
 
   final void start() {
-    readers.admitReader();
+    readers.limit.admitReader();
     exchange.discardBody();
     exchange.setDisconnectHandler(this::end);
     readPage();
@@ -124,7 +124,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
     if (!ended) {
       ended = true;
       leaveTail();
-      readers.releaseReader();
+      readers.limit.releaseReader();
       if (timer != null) {
         timer.cancel(false);
       }

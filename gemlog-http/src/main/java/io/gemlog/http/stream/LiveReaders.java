@@ -1,48 +1,25 @@
 package io.gemlog.http.stream;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
-
 import io.gemlog.client.GemlogClient;
-import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.EventLoop;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Counts the live readers of a server, and finds the tail that each can share. Owned by the loop.
- */
+/** Finds the tail that each live reader of one event loop can share. Owned by that loop. */
 final class LiveReaders {
   final GemlogClient client;
   final EventLoop loop;
-  private final int maxReaders;
+  final ReaderLimit limit;
 
   /** The newest tail of each log. Older ones merge into it when their positions allow. */
   private final Map<String, LogTail> newestTails = new HashMap<>();
 
-  private int readerCount;
-
-  LiveReaders(GemlogClient client, EventLoop loop, int maxReaders) {
+  LiveReaders(GemlogClient client, EventLoop loop, ReaderLimit limit) {
     this.client = client;
     this.loop = loop;
-    this.maxReaders = maxReaders;
-  }
-
-  void admitReader() {
-    if (readerCount == maxReaders) {
-      throw new HttpError(
-              TOO_MANY_REQUESTS,
-              "too-many-readers",
-              "live readers=" + (readerCount + 1) + " exceeds http-max-live-readers=" + maxReaders)
-          .withHeader(HttpHeaderNames.RETRY_AFTER, 1);
-    }
-    readerCount++;
-  }
-
-  void releaseReader() {
-    readerCount--;
+    this.limit = limit;
   }
 
   /** Returns a tail that will deliver every entry after {@code position}. */

@@ -37,10 +37,11 @@ public final class StreamApi {
   private final long sseLifetimeNanos;
 
   /** The {@code client} must run on {@code loop}, the loop of the HTTP connections. */
-  public StreamApi(GemlogClient client, EventLoop loop, Settings settings) {
+  public StreamApi(
+      GemlogClient client, EventLoop loop, Settings settings, ReaderLimit readerLimit) {
     this.client = client;
     this.loop = loop;
-    this.liveReaders = new LiveReaders(client, loop, settings.get(HttpSettings.MAX_LIVE_READERS));
+    this.liveReaders = new LiveReaders(client, loop, readerLimit);
     this.longPollTimeoutNanos = settings.get(HttpSettings.LONG_POLL_TIMEOUT);
     this.sseLifetimeNanos = settings.get(HttpSettings.SSE_LIFETIME);
   }

@@ -1,17 +1,18 @@
 package io.gemlog.http.transport;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the open connections or streams. A few beyond the limit may stay open to receive their
- * refusal. Owned by the loop.
+ * refusal. Any thread may call it.
  */
 final class AdmissionLimit {
   static final int MAX_EXCESS_COUNT = 256;
 
   private final String noun;
   private final int limit;
-  private int count;
+  private final AtomicInteger count = new AtomicInteger();
 
   /** The setting of the limit is {@code http-max-NOUN}. */
   AdmissionLimit(String noun, int limit) {
@@ -21,18 +22,19 @@ final class AdmissionLimit {
 
   /** Returns whether the next one must be closed without a response, instead of being counted. */
   boolean isExhausted() {
-    return count - limit >= MAX_EXCESS_COUNT;
+    return count.get() - limit >= MAX_EXCESS_COUNT;
   }
 
   /** Counts one more until {@link #release}, and returns its refusal if it exceeds the limit. */
   @Nullable HttpError acquire() {
-    return ++count <= limit
+    int newCount = count.incrementAndGet();
+    return newCount <= limit
         ? null
         : HttpError.ofOverloaded(
-            "%s=%d exceeds http-max-%s=%d".formatted(noun, count, noun, limit));
+            "%s=%d exceeds http-max-%s=%d".formatted(noun, newCount, noun, limit));
   }
 
   void release() {
-    count--;
+    count.decrementAndGet();
   }
 }

@@ -1,7 +1,10 @@
 package io.gemlog.http.transport;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
- * Bounds the bytes of request bodies and unsent responses over all connections. Owned by the loop.
+ * Bounds the bytes of request bodies and unsent responses over all connections. Any thread may call
+ * it, so each loop may exceed the limit by one message.
  */
 final class BufferBudget {
   /**
@@ -12,7 +15,7 @@ final class BufferBudget {
   private static final int SMALL_MESSAGE_BYTES = 4 << 10;
 
   private final long limitBytes;
-  private long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
 
   BufferBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -20,19 +23,21 @@ final class BufferBudget {
 
   boolean hasCapacity(long bytes) {
     long reserveBytes = bytes <= SMALL_MESSAGE_BYTES ? limitBytes / RESERVE_DIVISOR : 0;
-    return usedBytes + bytes <= limitBytes + reserveBytes;
+    return usedBytes.get() + bytes <= limitBytes + reserveBytes;
   }
 
   boolean isExhausted() {
-    return usedBytes > limitBytes;
+    return usedBytes.get() > limitBytes;
   }
 
   HttpError createRefusal(long bytes) {
     return HttpError.ofOverloaded(
-        "buffered bytes=" + (usedBytes + bytes) + " exceeds http-buffer-size=" + limitBytes);
+        "buffered bytes=" + (usedBytes.get() + bytes) + " exceeds http-buffer-size=" + limitBytes);
   }
 
   void addUsage(long bytes) {
-    usedBytes += bytes;
+    if (bytes != 0) {
+      usedBytes.addAndGet(bytes);
+    }
   }
 }

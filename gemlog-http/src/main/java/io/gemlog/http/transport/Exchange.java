@@ -35,7 +35,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
       AsciiString.cached("cross-origin-resource-policy");
   private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
 
-  final HttpListener listener;
+  final HttpWorker worker;
   final Channel channel;
   final RequestBody body;
   private final HttpMethod method;
@@ -46,12 +46,12 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
   private boolean responseStarted;
   private Runnable disconnectHandler = () -> {};
 
-  Exchange(HttpListener listener, Channel channel, HttpMethod method, String uri) {
-    this.listener = listener;
+  Exchange(HttpWorker worker, Channel channel, HttpMethod method, String uri) {
+    this.worker = worker;
     this.channel = channel;
     this.method = method;
     this.uri = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
-    this.body = new RequestBody(listener.budget);
+    this.body = new RequestBody(worker.budget);
   }
 
   /** Returns the first value of the header {@code name}, which is in lower case, or null. */
@@ -122,7 +122,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
   }
 
   public Offsets getOffsets() {
-    return listener.offsets;
+    return worker.offsets;
   }
 
   public String getRawPath() {
@@ -131,7 +131,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
 
   /** Returns the scheme and the authority by which the client addressed this server. */
   public String getBaseUrl() {
-    String scheme = listener.usesTls() ? "https://" : "http://";
+    String scheme = worker.usesTls() ? "https://" : "http://";
     return scheme + Objects.toString(findAuthority(), "localhost");
   }
 
@@ -155,7 +155,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
    */
   public Authorization getAuthorization() {
     if (authorization == null) {
-      authorization = listener.authenticateRequest(findHeader(HttpHeaderNames.AUTHORIZATION));
+      authorization = worker.authenticateRequest(findHeader(HttpHeaderNames.AUTHORIZATION));
     }
     return authorization;
   }
@@ -216,7 +216,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
     headers.add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
     headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, SANDBOX);
     headers.add(RESOURCE_POLICY, SAME_ORIGIN);
-    listener.cors.addHeaders(this, headers);
+    worker.cors.addHeaders(this, headers);
     return headers;
   }
 
@@ -228,8 +228,8 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange {
    * Responds to a request without effect, or throws if {@code content} exceeds the buffer budget.
    */
   public void respond(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
-    if (!listener.budget.hasCapacity(content.length)) {
-      throw listener.budget.createRefusal(content.length);
+    if (!worker.budget.hasCapacity(content.length)) {
+      throw worker.budget.createRefusal(content.length);
     }
     sendResponse(status, headers, content);
   }

@@ -36,7 +36,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     CLOSING
   }
 
-  final HttpListener listener;
+  final HttpWorker worker;
   final Channel channel;
   private final Queue<Object> pipelinedInput = new ArrayDeque<>(0);
   private State state = State.IDLE;
@@ -48,10 +48,10 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
   /** Whether pipelined requests were dropped, which makes the current response the last. */
   private boolean inputDiscarded;
 
-  Http1Connection(HttpListener listener, Channel channel) {
-    this.listener = listener;
+  Http1Connection(HttpWorker worker, Channel channel) {
+    this.worker = worker;
     this.channel = channel;
-    transitionTo(State.IDLE, listener.idleTimeoutNanos);
+    transitionTo(State.IDLE, worker.idleTimeoutNanos);
   }
 
   /**
@@ -68,12 +68,12 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
 
   private void transitionTo(State next, long timeoutNanos) {
     state = next;
-    deadlineNanos = listener.getNanoTime() + timeoutNanos;
+    deadlineNanos = worker.getNanoTime() + timeoutNanos;
   }
 
   void onInput() {
     if (state == State.IDLE) {
-      transitionTo(State.RECEIVING, listener.transferTimeoutNanos);
+      transitionTo(State.RECEIVING, worker.transferTimeoutNanos);
     }
   }
 
@@ -92,8 +92,8 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
   private void queueInput(Object message) {
     pipelinedInput.add(message);
     channel.config().setAutoRead(false);
-    listener.budget.addUsage(estimateBytes(message));
-    if (listener.budget.isExhausted()) {
+    worker.budget.addUsage(estimateBytes(message));
+    if (worker.budget.isExhausted()) {
       inputDiscarded = true;
       discardQueuedInput();
       requireNonNull(exchange).disableKeepAlive();
@@ -102,7 +102,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
 
   private Object takeQueuedInput() {
     Object message = pipelinedInput.remove();
-    listener.budget.addUsage(-estimateBytes(message));
+    worker.budget.addUsage(-estimateBytes(message));
     return message;
   }
 
@@ -158,7 +158,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     if (content instanceof LastHttpContent) {
       state = State.RESPONDING;
       deadlineNanos = NO_DEADLINE;
-      current.runGuarded(() -> listener.routeRequest(current));
+      current.runGuarded(() -> worker.routeRequest(current));
     }
   }
 
@@ -179,14 +179,14 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     ChannelFuture write = channel.writeAndFlush(message);
     if (write.isSuccess()) {
       onSent.run();
-    } else if (write.isDone() || !listener.budget.hasCapacity(sizeBytes)) {
+    } else if (write.isDone() || !worker.budget.hasCapacity(sizeBytes)) {
       channel.close();
     } else {
-      listener.budget.addUsage(sizeBytes);
-      deadlineNanos = listener.getNanoTime() + listener.transferTimeoutNanos;
+      worker.budget.addUsage(sizeBytes);
+      deadlineNanos = worker.getNanoTime() + worker.transferTimeoutNanos;
       write.addListener(
           _ -> {
-            listener.budget.addUsage(-sizeBytes);
+            worker.budget.addUsage(-sizeBytes);
             if (write.isSuccess()) {
               deadlineNanos = NO_DEADLINE;
               onSent.run();
@@ -201,7 +201,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
   void finishExchange(boolean keepAlive) {
     exchange = null;
     if (keepAlive) {
-      transitionTo(State.IDLE, listener.idleTimeoutNanos);
+      transitionTo(State.IDLE, worker.idleTimeoutNanos);
     } else if (state == State.CLOSING || inputDiscarded) {
       transitionTo(State.CLOSING, LINGER_NANOS);
       channel.config().setAutoRead(true);
@@ -227,8 +227,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     if (state != State.RECEIVING) {
       channel.close();
     } else {
-      refuseRequest(
-          admissionRefusal == null ? listener.createSlowSenderRefusal() : admissionRefusal);
+      refuseRequest(admissionRefusal == null ? worker.createSlowSenderRefusal() : admissionRefusal);
     }
   }
 

@@ -27,7 +27,7 @@ final class Http1Exchange extends Exchange {
   private boolean keepAlive;
 
   Http1Exchange(Http1Connection connection, HttpRequest request) {
-    super(connection.listener, connection.channel, request.method(), request.uri());
+    super(connection.worker, connection.channel, request.method(), request.uri());
     this.connection = connection;
     this.request = request;
     this.isHttp11 = request.protocolVersion().isKeepAliveDefault();
@@ -80,8 +80,7 @@ final class Http1Exchange extends Exchange {
   @Override
   public void sendChunk(byte[] chunk, Runnable onSent) {
     connection.sendMessage(
-        isHttp11 ? listener.http1Encoder.encodeChunk(chunk) : Unpooled.wrappedBuffer(chunk),
-        onSent);
+        isHttp11 ? worker.http1Encoder.encodeChunk(chunk) : Unpooled.wrappedBuffer(chunk), onSent);
   }
 
   @Override
@@ -104,7 +103,7 @@ final class Http1Exchange extends Exchange {
 
   private ByteBuf encodeResponse(
       HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
-    return listener.http1Encoder.encodeResponse(status, headers, content);
+    return worker.http1Encoder.encodeResponse(status, headers, content);
   }
 
   private void finish() {

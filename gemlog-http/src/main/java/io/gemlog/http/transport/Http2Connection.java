@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * of input leave in one system call. Owned by the loop.
  */
 final class Http2Connection extends Http2EventAdapter implements HttpConnection {
-  final HttpListener listener;
+  final HttpWorker worker;
   final Http2Codec codec = Http2Codec.create(this);
   final ChannelHandlerContext context;
   private final @Nullable HttpError admissionRefusal;
@@ -35,14 +35,13 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
    * Installs the codec at the end of the channel's pipeline. With an {@code admissionRefusal}, the
    * connection answers every request with that, and soon closes.
    */
-  Http2Connection(HttpListener listener, Channel channel, @Nullable HttpError admissionRefusal) {
-    this.listener = listener;
+  Http2Connection(HttpWorker worker, Channel channel, @Nullable HttpError admissionRefusal) {
+    this.worker = worker;
     this.admissionRefusal = admissionRefusal;
     this.context = channel.pipeline().addLast(new FrameCoalescer(), codec).lastContext();
-    this.flushTask = listener.createDeferredTask(channel::flush);
+    this.flushTask = worker.createDeferredTask(channel::flush);
     this.deadlineNanos =
-        listener.getNanoTime()
-            + (admissionRefusal == null ? listener.idleTimeoutNanos : LINGER_NANOS);
+        worker.getNanoTime() + (admissionRefusal == null ? worker.idleTimeoutNanos : LINGER_NANOS);
     codec.connection().addListener(this);
   }
 
@@ -73,13 +72,13 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
 
   private Http2Exchange startExchange(Http2Stream stream, Http2Headers headers, boolean endOfStream)
       throws Http2Exception {
-    if (listener.streamLimit.isExhausted()) {
+    if (worker.streamLimit.isExhausted()) {
       throw Http2Exception.streamError(
           stream.id(), Http2Error.REFUSED_STREAM, "http-max-streams is reached");
     }
     Http2Exchange exchange = new Http2Exchange(this, stream, headers);
     stream.setProperty(exchangeKey, exchange);
-    HttpError streamRefusal = listener.streamLimit.acquire();
+    HttpError streamRefusal = worker.streamLimit.acquire();
     exchange.startRequest(admissionRefusal == null ? streamRefusal : admissionRefusal, endOfStream);
     return exchange;
   }
@@ -101,11 +100,11 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
   public void onStreamClosed(Http2Stream stream) {
     Http2Exchange exchange = stream.removeProperty(exchangeKey);
     if (exchange != null) {
-      listener.streamLimit.release();
+      worker.streamLimit.release();
       exchange.handleClose();
     }
     if (admissionRefusal == null && codec.connection().numActiveStreams() == 0) {
-      deadlineNanos = listener.getNanoTime() + listener.idleTimeoutNanos;
+      deadlineNanos = worker.getNanoTime() + worker.idleTimeoutNanos;
     }
   }
 

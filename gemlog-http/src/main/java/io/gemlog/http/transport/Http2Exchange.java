@@ -42,7 +42,7 @@ final class Http2Exchange extends Exchange {
 
   Http2Exchange(Http2Connection connection, Http2Stream stream, Http2Headers requestHeaders) {
     super(
-        connection.listener,
+        connection.worker,
         connection.context.channel(),
         HttpMethod.valueOf(String.valueOf(requestHeaders.method())),
         Objects.toString(requestHeaders.path(), ""));
@@ -69,7 +69,7 @@ final class Http2Exchange extends Exchange {
   }
 
   void startRequest(@Nullable HttpError admissionRefusal, boolean endOfStream) {
-    deadlineNanos = listener.getNanoTime() + listener.transferTimeoutNanos;
+    deadlineNanos = worker.getNanoTime() + worker.transferTimeoutNanos;
     try {
       if (admissionRefusal != null) {
         throw admissionRefusal;
@@ -112,7 +112,7 @@ final class Http2Exchange extends Exchange {
     if (state == State.RECEIVING) {
       state = State.RESPONDING;
       deadlineNanos = NO_DEADLINE;
-      runGuarded(() -> listener.routeRequest(this));
+      runGuarded(() -> worker.routeRequest(this));
     }
   }
 
@@ -121,7 +121,7 @@ final class Http2Exchange extends Exchange {
    */
   private void refuseRequest(HttpError error) {
     state = State.REFUSED;
-    deadlineNanos = listener.getNanoTime() + LINGER_NANOS;
+    deadlineNanos = worker.getNanoTime() + LINGER_NANOS;
     fail(error);
   }
 
@@ -157,7 +157,7 @@ final class Http2Exchange extends Exchange {
           _ -> {
             if (isConnected()) {
               // Deferred, since the flow controller is in the middle of a write.
-              listener.execute(() -> runGuarded(onSent));
+              worker.execute(() -> runGuarded(onSent));
             }
           });
     }
@@ -185,7 +185,7 @@ final class Http2Exchange extends Exchange {
 
   /** Returns null if the stream is closed, or is reset because the buffer budget is exhausted. */
   private @Nullable ChannelFuture writeData(byte[] data, boolean endOfStream) {
-    if (!listener.budget.hasCapacity(data.length)) {
+    if (!worker.budget.hasCapacity(data.length)) {
       abortResponse();
     }
     if (!isConnected()) {
@@ -207,17 +207,17 @@ final class Http2Exchange extends Exchange {
 
   /** Charges {@code write} to the buffer budget and to the transfer timeout until it completes. */
   private void trackWrite(ChannelFuture write, int sizeBytes) {
-    listener.budget.addUsage(sizeBytes);
+    worker.budget.addUsage(sizeBytes);
     if (unsentPartCount++ == 0) {
       restartSendTimeout();
     }
     write.addListener(
         _ -> {
-          listener.budget.addUsage(-sizeBytes);
+          worker.budget.addUsage(-sizeBytes);
           unsentPartCount--;
           restartSendTimeout();
           if (!write.isSuccess()) {
-            listener.execute(this::abortResponse);
+            worker.execute(this::abortResponse);
           }
         });
     connection.requestFlush();
@@ -226,9 +226,7 @@ final class Http2Exchange extends Exchange {
   private void restartSendTimeout() {
     if (state == State.RESPONDING) {
       deadlineNanos =
-          unsentPartCount == 0
-              ? NO_DEADLINE
-              : listener.getNanoTime() + listener.transferTimeoutNanos;
+          unsentPartCount == 0 ? NO_DEADLINE : worker.getNanoTime() + worker.transferTimeoutNanos;
     }
   }
 
@@ -240,7 +238,7 @@ final class Http2Exchange extends Exchange {
   private void resetStream(Http2Error error) {
     if (isConnected()) {
       state = State.RESETTING;
-      deadlineNanos = listener.getNanoTime() + listener.transferTimeoutNanos;
+      deadlineNanos = worker.getNanoTime() + worker.transferTimeoutNanos;
       connection.codec.resetStream(
           connection.context, stream.id(), error.code(), connection.context.newPromise());
       connection.requestFlush();
@@ -253,7 +251,7 @@ final class Http2Exchange extends Exchange {
 
   void handleTimeout() {
     switch (state) {
-      case RECEIVING -> refuseRequest(listener.createSlowSenderRefusal());
+      case RECEIVING -> refuseRequest(worker.createSlowSenderRefusal());
       case REFUSED -> resetStream(Http2Error.NO_ERROR);
       case RESPONDING -> abortResponse();
       case RESETTING -> channel.close();

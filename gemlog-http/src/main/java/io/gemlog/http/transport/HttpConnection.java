@@ -2,7 +2,7 @@ package io.gemlog.http.transport;
 
 import java.util.concurrent.TimeUnit;
 
-/** A connection of either protocol version, as its {@link HttpListener} sees it. */
+/** A connection of either protocol version, as its {@link HttpWorker} sees it. */
 interface HttpConnection {
   long NO_DEADLINE = Long.MAX_VALUE;
 

@@ -1,216 +1,99 @@
 package io.gemlog.http.transport;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
-import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.gemlog.protocol.Address;
-import io.gemlog.runtime.DeferredTask;
-import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
-import io.gemlog.runtime.security.NodeCredentials;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.ssl.OptionalSslHandler;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
- * Accepts HTTP connections, enforces their timeouts and routes their requests. Owned by the loop.
+ * Accepts HTTP connections, and gives each to the {@link HttpWorker} that has the fewest. Owned by
+ * the first worker's loop.
  */
 public final class HttpListener {
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int BACKLOG = 4096;
+  /**
+   * A further loop has a client with connections of its own, so it starts only when every loop has
+   * this many HTTP connections. Sending to all of them then takes 10 to 25 ms.
+   */
+  private static final int CONNECTIONS_PER_BUSY_WORKER = 1024;
 
-  final BufferBudget budget;
-  final AdmissionLimit streamLimit;
-  final Http1Encoder http1Encoder = new Http1Encoder();
-  final CorsPolicy cors;
-  final Offsets offsets;
-  final long transferTimeoutNanos;
-  final long idleTimeoutNanos;
-  private final NettyRuntime runtime;
-  private final @Nullable NodeCredentials credentials;
-  private final Map<String, Route> routes;
-  private final List<String> prefixes;
-  private final AdmissionLimit connectionLimit;
-  private final Map<Channel, HttpConnection> connections = new HashMap<>();
+  private final NettyRuntime firstRuntime;
+  private final IntFunction<NettyRuntime> runtimeFactory;
+  private final Function<NettyRuntime, Map<String, Route>> routeFactory;
+  private final Settings settings;
+  private final SharedLimits limits;
+  private final int maxWorkerCount;
+  private final List<HttpWorker> workers = new ArrayList<>();
 
-  /** A key of {@code routes} is a path, or a prefix if it ends in "/" and is not the root. */
+  /**
+   * Creates the first worker.
+   *
+   * @param runtimeFactory starts the loop of a further worker, whose number is 2 or more
+   * @param routeFactory creates the routes of one loop. A key is a path, or a prefix if it ends in
+   *     "/" and is not the root
+   */
   public HttpListener(
-      NettyRuntime runtime,
       Settings settings,
-      @Nullable NodeCredentials credentials,
-      Map<String, Route> routes) {
-    this.credentials = credentials;
-    this.runtime = runtime;
-    this.routes = Map.copyOf(routes);
-    this.prefixes =
-        routes.keySet().stream()
-            .filter(path -> path.length() > 1 && path.endsWith("/"))
-            .sorted(Comparator.reverseOrder())
-            .toList();
-    this.budget = new BufferBudget(settings.get(HttpSettings.BUFFER_SIZE));
-    this.offsets = new Offsets(settings.get(NodeSettings.CLUSTER_ID));
-    this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));
-    this.transferTimeoutNanos = settings.get(HttpSettings.TRANSFER_TIMEOUT);
-    this.idleTimeoutNanos = settings.get(HttpSettings.IDLE_TIMEOUT);
-    this.connectionLimit =
-        new AdmissionLimit(
-            "connections",
-            Math.clamp(getDescriptorAllowance(), 1, settings.get(HttpSettings.MAX_CONNECTIONS)));
-    this.streamLimit = new AdmissionLimit("streams", settings.get(HttpSettings.MAX_STREAMS));
-  }
-
-  /** Leaves an eighth of the file descriptors to the node, which halts if it cannot open a file. */
-  private static long getDescriptorAllowance() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? system.getMaxFileDescriptorCount() / 8 * 7 - AdmissionLimit.MAX_EXCESS_COUNT
-        : Long.MAX_VALUE;
+      NettyRuntime firstRuntime,
+      IntFunction<NettyRuntime> runtimeFactory,
+      Function<NettyRuntime, Map<String, Route>> routeFactory) {
+    this.settings = settings;
+    this.firstRuntime = firstRuntime;
+    this.runtimeFactory = runtimeFactory;
+    this.routeFactory = routeFactory;
+    this.limits = SharedLimits.of(settings);
+    this.maxWorkerCount =
+        Math.min(
+            settings.get(HttpSettings.MAX_THREADS), Runtime.getRuntime().availableProcessors());
+    addWorker(firstRuntime);
   }
 
   /** Blocks until the listener is bound, so the loop must not call it. */
   public void bind(Address address) throws IOException {
-    Throwable cause =
-        runtime
-            .createServerBootstrap()
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptChannel(channel);
-                  }
-                })
-            .bind(address.host(), address.port())
-            .awaitUninterruptibly()
-            .cause();
-    if (cause != null) {
-      throw new IOException(
-          "cannot listen on HTTP address=%s (see http-port): %s"
-              .formatted(address, cause.getMessage()),
-          cause);
+    CompletableFuture<Address> bound = new CompletableFuture<>();
+    firstRuntime.execute(
+        () -> {
+          try {
+            firstRuntime.listenForChannels(address, this::acceptChannel);
+            bound.complete(address);
+          } catch (IOException e) {
+            bound.completeExceptionally(e);
+          }
+        });
+    try {
+      bound.join();
+    } catch (CompletionException e) {
+      throw new IOException(requireNonNull(e.getCause()).getMessage() + " (see http-port)", e);
     }
-    runtime.execute(() -> runtime.scheduleRepeatedly(SWEEP_INTERVAL_NANOS, this::enforceDeadlines));
   }
 
   private void acceptChannel(Channel channel) {
-    if (connectionLimit.isExhausted()) {
-      channel.close();
+    if (limits.connections().isExhausted()) {
+      channel.unsafe().closeForcibly();
       return;
     }
-    Http1Connection connection = new Http1Connection(this, channel);
-    HttpError refusal = connectionLimit.acquire();
-    if (refusal != null) {
-      connection.refuseAdmission(refusal);
+    HttpWorker worker =
+        Collections.min(workers, Comparator.comparingInt(HttpWorker::getConnectionCount));
+    if (worker.getConnectionCount() >= CONNECTIONS_PER_BUSY_WORKER
+        && workers.size() < maxWorkerCount) {
+      worker = addWorker(runtimeFactory.apply(workers.size() + 1));
     }
-    ChannelPipeline pipeline = channel.pipeline();
-    if (credentials != null) {
-      pipeline.addLast(createTlsHandler(credentials, connection));
-    }
-    pipeline.addLast(
-        new ProtocolDetector(connection::onInput, () -> switchToHttp2(connection)),
-        new RequestDecoder(connection::onInput),
-        connection);
-    connections.put(channel, connection);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              connections.remove(channel);
-              connectionLimit.release();
-            });
+    worker.addChannel(channel, limits.connections().acquire());
   }
 
-  /** Plaintext gets as far as its request, so that the refusal is one that the sender can read. */
-  private static ChannelHandler createTlsHandler(
-      NodeCredentials credentials, Http1Connection connection) {
-    return new OptionalSslHandler(credentials.getHttpContext()) {
-      @Override
-      protected @Nullable ChannelHandler newNonSslHandler(ChannelHandlerContext context) {
-        connection.refuseAdmission(HttpError.ofInvalid("this server needs TLS: use https://"));
-        return null;
-      }
-    };
-  }
-
-  private void switchToHttp2(Http1Connection replaced) {
-    Channel channel = replaced.channel;
-    channel.pipeline().remove(RequestDecoder.class);
-    channel.pipeline().remove(replaced);
-    connections.replace(
-        channel, new Http2Connection(this, channel, replaced.findAdmissionRefusal()));
-  }
-
-  private void enforceDeadlines() {
-    long nowNanos = getNanoTime();
-    List.copyOf(connections.values()).forEach(connection -> connection.enforceDeadlines(nowNanos));
-  }
-
-  HttpError createSlowSenderRefusal() {
-    return new HttpError(
-        REQUEST_TIMEOUT,
-        "slow-sender",
-        "the request did not arrive within http-transfer-timeout=%dms"
-            .formatted(TimeUnit.NANOSECONDS.toMillis(transferTimeoutNanos)));
-  }
-
-  void execute(Runnable task) {
-    runtime.execute(task);
-  }
-
-  DeferredTask createDeferredTask(Runnable task) {
-    return new DeferredTask(runtime, task);
-  }
-
-  long getNanoTime() {
-    return runtime.getNanoTime();
-  }
-
-  boolean usesTls() {
-    return credentials != null;
-  }
-
-  Authorization authenticateRequest(@Nullable String authorizationHeader) {
-    return Authorization.verifyHeader(credentials, authorizationHeader, runtime.getClockMillis());
-  }
-
-  void routeRequest(Exchange exchange) {
-    if (exchange.getMethod().equals(HttpMethod.OPTIONS)) {
-      cors.respondToPreflight(exchange);
-    } else {
-      cors.checkOrigin(exchange);
-      getRoute(exchange.getPath()).handleRequest(exchange);
-    }
-  }
-
-  private Route getRoute(String path) {
-    for (String prefix : prefixes) {
-      if (path.startsWith(prefix)) {
-        return requireNonNull(routes.get(prefix));
-      }
-    }
-    Route route = routes.get(path);
-    if (route == null) {
-      throw new HttpError(NOT_FOUND, "unknown-path", "path=" + path + " is not part of the API");
-    }
-    return route;
+  private HttpWorker addWorker(NettyRuntime runtime) {
+    workers.add(new HttpWorker(runtime, settings, limits, routeFactory.apply(runtime)));
+    return workers.getLast();
   }
 }

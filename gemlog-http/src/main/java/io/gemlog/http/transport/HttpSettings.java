@@ -58,6 +58,12 @@ public final class HttpSettings {
       Setting.ofCount("http-max-streams", "30000", "Open HTTP/2 requests, over all connections.");
   public static final Setting<Integer> MAX_LIVE_READERS =
       Setting.ofCount("http-max-live-readers", "25000", "Open SSE and long-poll requests.");
+  static final Setting<Integer> MAX_THREADS =
+      Setting.ofCount(
+          "http-max-threads",
+          "2",
+          "Event loops of the HTTP API, at most one per core. A further one starts when each has"
+              + " 1,024 connections.");
   static final Setting<Long> BUFFER_SIZE =
       Setting.ofBytes(
           "http-buffer-size",
@@ -76,6 +82,7 @@ public final class HttpSettings {
           MAX_CONNECTIONS,
           MAX_STREAMS,
           MAX_LIVE_READERS,
+          MAX_THREADS,
           BUFFER_SIZE);
 
   private HttpSettings() {}

@@ -1,53 +1,33 @@
 package io.gemlog.runtime.netty;
 
-import io.gemlog.runtime.ConnectionHandler;
-import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.OptionalSslHandler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns the channels that a listener accepts into connections. It runs on the loop. */
+/**
+ * Passes on the channels that a listener accepts, and pauses it after an error. It runs on the
+ * loop.
+ */
 final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionAcceptor.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopThread loop;
-  private final Sockets sockets;
-  private final FrameBuffers buffers;
-  private final @Nullable NodeCredentials credentials;
-  private final Function<NettyConnection, ConnectionHandler> handlerFactory;
+  private final Consumer<Channel> receiver;
 
-  ConnectionAcceptor(
-      LoopThread loop,
-      Sockets sockets,
-      FrameBuffers buffers,
-      @Nullable NodeCredentials credentials,
-      Function<NettyConnection, ConnectionHandler> handlerFactory) {
-
+  ConnectionAcceptor(LoopThread loop, Consumer<Channel> receiver) {
     this.loop = loop;
-    this.sockets = sockets;
-    this.buffers = buffers;
-    this.credentials = credentials;
-    this.handlerFactory = handlerFactory;
+    this.receiver = receiver;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
-    NettyConnection connection = new NettyConnection(loop, buffers);
-    // Plaintext gets as far as its Hello, so that the refusal is one that the sender can read.
-    ChannelHandler tls =
-        credentials == null ? null : new OptionalSslHandler(credentials.getAcceptorContext());
-    if (connection.accept(sockets, (Channel) accepted, tls)) {
-      loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
-    }
+    receiver.accept((Channel) accepted);
   }
 
   /** Usually the process is out of file descriptors, and an immediate retry would spin. */

@@ -14,12 +14,12 @@ import io.gemlog.runtime.security.ClientTls;
 import io.gemlog.runtime.security.DatagramAuthenticator;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -166,13 +166,27 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   public void listen(Address address, Function<Connection, ConnectionHandler> acceptor)
       throws IOException {
     loop.checkCurrentThread();
-    Function<NettyConnection, ConnectionHandler> handlerFactory = acceptor::apply;
-    if (nodeSettings != null) {
+    if (nodeSettings == null) {
+      listenForChannels(address, channel -> acceptConnection(channel, acceptor::apply));
+    } else {
       AcceptedConnections connections = new AcceptedConnections(this, nodeSettings, credentials);
-      handlerFactory = connection -> connections.addConnection(connection, acceptor);
+      listenForChannels(
+          address,
+          channel ->
+              acceptConnection(
+                  channel, connection -> connections.addConnection(connection, acceptor)));
     }
-    sockets.bindListener(
-        address, new ConnectionAcceptor(loop, sockets, buffers, credentials, handlerFactory));
+  }
+
+  private void acceptConnection(
+      Channel channel, Function<NettyConnection, ConnectionHandler> handlerFactory) {
+    NettyConnection connection = new NettyConnection(loop, buffers);
+    // Plaintext gets as far as its Hello, so that the refusal is one that the sender can read.
+    ChannelHandler tls =
+        credentials == null ? null : new OptionalSslHandler(credentials.getAcceptorContext());
+    if (connection.accept(sockets, channel, tls)) {
+      loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
+    }
   }
 
   @Override
@@ -195,10 +209,21 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     }
   }
 
-  /** Returns a bootstrap for a listener of another protocol, whose channels share this loop. */
-  public ServerBootstrap createServerBootstrap() {
-    ChannelFactory<ServerChannel> factory = transport::createListenerChannel;
-    return new ServerBootstrap().group(loop.getNettyLoop()).channelFactory(factory);
+  /** Listens for any protocol. {@code receiver} gets each channel before it belongs to a loop. */
+  public void listenForChannels(Address address, Consumer<Channel> receiver) throws IOException {
+    loop.checkCurrentThread();
+    sockets.bindListener(address, new ConnectionAcceptor(loop, receiver));
+  }
+
+  /**
+   * Registers an accepted channel of another protocol with this loop, or closes it and returns
+   * false if it has already failed. Its first input arrives in a later iteration.
+   */
+  public boolean adoptChannel(Channel channel) {
+    loop.checkCurrentThread();
+    // Netty enables TCP_NODELAY on every socket.
+    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+    return loop.registerChannel(channel).isSuccess();
   }
 
   /** Returns a bootstrap for connections of another protocol, which share this loop. */
