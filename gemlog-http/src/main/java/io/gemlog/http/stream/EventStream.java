@@ -1,5 +1,7 @@
 package io.gemlog.http.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.http.transport.ResponseHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,12 @@ final class EventStream extends LiveReader {
       return;
     }
     sending = true;
+    // The callback must not retain the page, whose entries and body no budget counts.
+    boolean closed = page.closed;
+    boolean upToDate = page.upToDate;
     exchange.sendChunk(
         page.encodeEvents(exchange.getOffsets(), format, getStreamCursor()),
-        () -> continueAfter(page));
+        () -> continueAfterPage(closed, upToDate));
     if (sending) {
       leaveTail();
     }
@@ -57,12 +62,12 @@ final class EventStream extends LiveReader {
     exchange.startStreaming(headers);
   }
 
-  private void continueAfter(Page page) {
+  private void continueAfterPage(boolean closed, boolean upToDate) {
     sending = false;
-    if (page.closed || overdue) {
+    if (closed || overdue) {
       endResponse();
-    } else if (page.upToDate) {
-      joinTail(page.contentType);
+    } else if (upToDate) {
+      joinTail(requireNonNull(contentType));
     } else {
       readPage();
     }

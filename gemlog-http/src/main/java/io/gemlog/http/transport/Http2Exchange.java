@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on one stream of an {@link Http2Connection}. A failure resets only that stream. */
 final class Http2Exchange extends Exchange {
+  private static final int LARGE_DATA_BYTES = 64 << 10;
+
   private enum State {
     RECEIVING,
     /** The request was refused before its end, and the rest of it is discarded. */
@@ -195,14 +197,18 @@ final class Http2Exchange extends Exchange {
     Http2ConnectionEncoder encoder = connection.codec.encoder();
     ChannelFuture write =
         encoder.writeData(
-            context,
-            stream.id(),
-            Unpooled.wrappedBuffer(data),
-            0,
-            endOfStream,
-            context.newPromise());
+            context, stream.id(), wrapData(data), 0, endOfStream, context.newPromise());
     trackWrite(write, data.length);
     return write;
+  }
+
+  /**
+   * A large array can take twice its size in the heap, so it must not wait there for the client.
+   */
+  private ByteBuf wrapData(byte[] data) {
+    return data.length < LARGE_DATA_BYTES
+        ? Unpooled.wrappedBuffer(data)
+        : channel.alloc().directBuffer(data.length).writeBytes(data);
   }
 
   /** Charges {@code write} to the buffer budget and to the transfer timeout until it completes. */
