@@ -48,10 +48,13 @@ public final class CompareCommand implements Callable<Integer> {
   private String warmup = "25";
 
   @Option(names = "--warmup-rate", paramLabel = "N", description = "Appends per second.")
-  private String warmupRate = "50000";
+  private String warmupRate = "100000";
 
   @Option(names = "--duration", paramLabel = "SECONDS", description = "Of each step and fault.")
   private String duration = "4";
+
+  @Option(names = "--heap-mib", paramLabel = "N", description = "Of each server; 0 for defaults.")
+  private String heapMib = "4096";
 
   @Option(names = "--first-rate", paramLabel = "N", description = "Where the search starts.")
   private int firstSearchRate = 25_000;
@@ -97,6 +100,7 @@ public final class CompareCommand implements Callable<Integer> {
     checkArgument(faultRate > 0, "--fault-rate=%d is not positive", faultRate);
     Map<String, String> values = new LinkedHashMap<>();
     values.put("rate", warmupRate);
+    values.put("cluster.heapMib", heapMib);
     values.put("warmupSeconds", warmup);
     values.put("durationSeconds", duration);
     values.putAll(overrides);

@@ -8,7 +8,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.TemporaryCluster;
 import java.io.IOException;
 
-/** Gemlog, with its default settings in every run. */
+/** Gemlog, with its default settings in every run, apart from the memory sizes. */
 final class GemlogDeployment implements Deployment {
   private final Workload workload;
   private final TemporaryCluster temporary;

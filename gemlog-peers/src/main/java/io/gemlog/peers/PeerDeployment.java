@@ -35,11 +35,12 @@ abstract class PeerDeployment implements Deployment {
           "-XX:+PerfDisableSharedMem",
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=10",
-          "-Xms2g",
-          "-Xmx2g",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
           "-XX:MaxDirectMemorySize=4g");
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final int DEFAULT_HEAP_MIB = 2048;
   private static final int MAX_QUOTED_LOG_LINES = 20;
 
   final Environment environment;
@@ -108,6 +109,9 @@ abstract class PeerDeployment implements Deployment {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
+    int heapMib = environment.workload().cluster().heapMib();
+    String heap = (heapMib > 0 ? heapMib : DEFAULT_HEAP_MIB) + "m";
+    command.addAll(List.of("-Xms" + heap, "-Xmx" + heap));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(arguments));
     Path logFile = directory.resolve(name + ".log");

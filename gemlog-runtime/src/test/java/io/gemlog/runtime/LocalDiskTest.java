@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,24 @@ final class LocalDiskTest {
       assertThatThrownBy(() -> file.read(1, ByteBuffer.allocate(4)))
           .isInstanceOf(EOFException.class)
           .hasMessageContaining("offset=1 length=4 exceeds size=4");
+    }
+  }
+
+  @Test
+  void writesDurablyAtAnyOffsetAndLength() throws IOException {
+    try (LocalDisk disk = LocalDisk.open(directory);
+        DiskFile file = disk.openFile("a")) {
+      long offset = 0;
+      for (int length : new int[] {DiskFile.PAGE_BYTES, 1 << 20, 100, DiskFile.PAGE_BYTES}) {
+        byte[] expected = new byte[length];
+        new Random(length).nextBytes(expected);
+        file.writeDurably(offset, ByteBuffer.wrap(expected));
+        ByteBuffer actual = ByteBuffer.allocate(length);
+        file.read(offset, actual);
+        assertThat(actual.array()).isEqualTo(expected);
+        offset += length;
+      }
+      assertThat(file.getSize()).isEqualTo(offset);
     }
   }
 

@@ -1,11 +1,11 @@
 package io.gemlog.storage;
 
-import io.gemlog.runtime.Disk;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * Spreads flushes, merges and deletions over time, so that a write of the log seldom queues behind
@@ -20,7 +20,7 @@ final class BackgroundPacer {
   /** A merge both reads and writes its step. */
   private static final long MERGE_PAUSE_NANOS = 2 * FLUSH_PAUSE_NANOS;
 
-  private final Disk disk;
+  private final LongConsumer pauseWorker;
   private final BooleanSupplier isStopping;
 
   /** Held during a flush. It is fair, so a merge advances even if flushes never pause. */
@@ -30,8 +30,8 @@ final class BackgroundPacer {
   private volatile long logPositionAtPause;
   private volatile boolean mergeOverdue;
 
-  BackgroundPacer(Disk disk, BooleanSupplier isStopping) {
-    this.disk = disk;
+  BackgroundPacer(LongConsumer pauseWorker, BooleanSupplier isStopping) {
+    this.pauseWorker = pauseWorker;
     this.isStopping = isStopping;
   }
 
@@ -77,7 +77,7 @@ final class BackgroundPacer {
   private void pauseIfLogIsActive(long nanos) {
     if (logPosition != logPositionAtPause && !mergeOverdue && !isStopping.getAsBoolean()) {
       logPositionAtPause = logPosition;
-      disk.pauseWorker(nanos);
+      pauseWorker.accept(nanos);
     }
   }
 }

@@ -39,7 +39,7 @@ final class Workers {
   Workers(NodeContext context) {
     Disk disk = context.disk();
     loop = context.loop();
-    pacer = new BackgroundPacer(disk, this::isStopping);
+    pacer = new BackgroundPacer(disk::pauseWorker, this::isStopping);
     wal = disk.createWorker("wal", 1);
     flush = disk.createWorker("flush", 1);
     background = disk.createWorker("background", BACKGROUND_THREADS);
