@@ -74,7 +74,8 @@ public final class LaunchOptions {
             List.of(
                 "-Xms" + heap, "-Xmx" + heap, "-Xmn" + heapMib / 4 + "m", "-XX:+AlwaysPreTouch"))
         .putSetting(Role.SERVER, "memtable-size", heapMib / 16 + "MiB")
-        .putSetting(Role.SERVER, "tail-cache-size", heapMib / 8 + "MiB");
+        .putSetting(Role.SERVER, "tail-cache-size", heapMib / 8 + "MiB")
+        .putSetting(Role.SERVER, "write-window", heapMib * 2 + "KiB");
   }
 
   public synchronized LaunchOptions putEnvironmentVariable(NodeId id, String name, String value) {

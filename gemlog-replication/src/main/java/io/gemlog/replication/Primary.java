@@ -231,9 +231,14 @@ public final class Primary implements ReplicaRole {
     if (target < epochStartSequence || waitingForLease) {
       return;
     }
+    // In a short loop of their own, the cache misses of the records overlap.
+    for (long sequence = storage.getCommitSequence() + 1; sequence <= target; sequence++) {
+      if (storage.getRecord(sequence).change() instanceof LogChange change) {
+        context.metrics().recordCommit(change);
+      }
+    }
     while (storage.getCommitSequence() < target) {
       if (storage.commitNextRecord().change() instanceof LogChange change) {
-        context.metrics().recordCommit(change);
         context.listener().onCommit(replica.getShard(), change);
       }
     }
