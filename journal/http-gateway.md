@@ -24,13 +24,44 @@ The 250 core conformance tests passed on their first run. The problems were outs
 - The test machines allow 20,000 file descriptors, fewer than the default connection limit. Connections could have starved the storage, so the limit now follows the descriptor limit.
 - Byte limits did not bound memory: 8 KiB of tiny headers, or one read of pipelined requests, decodes to thousands of objects. Both are now counted.
 
-## Appends: a miss
+## Appends
 
-[performance.md](../docs/performance.md#http) has the figures. The first guess was that the codec and the futures would dominate. In two CPU profiles at about 47,000 appends/s, system calls were 55 to 60% of the HTTP thread, and the response's `send` alone 42 to 47%; about half of that is the loopback device running the client's receive path. Decoding and encoding were about 5% each. A custom parser could therefore gain about a tenth, and was not written. Without pipelining, a request costs one `recv` and one `send`, and nothing batches them across connections.
+[performance.md](../docs/performance.md#http) has the final figures. The target allows 60 microseconds of CPU per append. Profiles on an 8-vCPU VM, with the clients on loopback, gave this roofline:
 
-The second wrong guess was that more connections would help: 6,000 gave 38,000 to 55,000/s, like 1,500. The generator's two threads were at 77 to 90% of the two cores that they shared with the controllers, while the servers used 3.3 to 4.1 of 6. With one core per server and five for the generator, the servers were saturated at 39,000 to 49,000/s. `wrk`, a cheaper client, reached 81,000/s at best with the servers at 4.3 cores. Six cores might thus do 80,000 to 110,000/s, but that is an extrapolation: no quiet machine with more than eight cores was available. On a 32-core machine at a load average of 34 to 50, one run gave 23,000/s.
+| Microseconds per append | HTTP/1.1 | HTTP/2, 30 connections |
+|---|---|---|
+| HTTP thread, kernel | 21 | 2 to 3 |
+| HTTP thread, Java | 15 | 9 to 11 |
+| Replication and storage, three copies | 40, falling as batches grow | 25 to 30 |
+| Generator | 30 | 6 |
 
-Not tried: HTTP/2, which would batch the system calls of one client, and io_uring.
+Without pipelining, an HTTP/1.1 request costs one `recv` and one `send`, and nothing batches them across connections. About half of the `send` is the loopback device running the client's receive path. Even a free parser would leave HTTP/1.1 at the limit on that machine, and the generator's two cores stop at about 60,000 appends/s. So the target needs requests that share TCP segments.
+
+| Change | Its own gain |
+|---|---|
+| [io_uring](epoll-or-io-uring.md) | None: 43,000/s against 45,000/s |
+| One buffer per HTTP/1.1 response, and a list instead of a hash table for its headers | 3% of the HTTP thread at 35,000/s: 1.50, 1.57 and 1.27 cores against 1.59, 1.56 and 1.32 |
+| A generator without Netty's response decoder | With the row above, 45,000/s became 56,000/s. Most of that is the generator. |
+| HTTP/2 on Netty's frame listener | The HTTP thread fell from 36 to 17.5 microseconds. |
+| Coalescing HTTP/2 frames, with arrays instead of pooled buffers | 17.4 and 17.5 became 14.5 and 13.4 microseconds. |
+| A second event loop | None for HTTP/2: 125,000 and 116,000/s against 124,000 and 128,000/s |
+| Netty without its object recycler | None: 68,000/s against 63,000 to 66,000/s, in one run |
+| Netty with `sun.misc.Unsafe` | 11.9 and 13.6 microseconds against 14.5 and 13.4. Not adopted, since the JDK is removing it. |
+
+Two options were rejected from the profiles. A path from the gateway to its own server without TCP saves a third of the 4 to 10% that the binary protocol's system calls take. Netty's usual HTTP/2 API makes a channel and a pipeline for each stream; it would have reused the HTTP/1.1 code, but the HTTP thread was already the largest cost. Instead `Exchange` has a subclass for each version, and the conformance suite runs on both.
+
+Wrong guesses:
+
+- The codec and the futures were expected to dominate HTTP/1.1. Decoding and encoding were about 5% each.
+- The first HTTP/2 run was slower than HTTP/1.1, at 40,000/s with the servers half idle. Netty's HTTP/2 client cost more than the server. The generator now writes its own frames.
+- With a cheap generator, 1,500 appends in flight gave 66,000/s and saturated nothing: four busy threads on two cores, on each of three servers in turn, made a round trip of 21 ms. The benchmark uses 3,600.
+
+The same build gave 81,000 to 125,000/s within ten minutes on one VM, following the time that its host stole. CPU time per append was therefore the measure for single changes.
+
+### What HTTP/2 broke
+
+- SSE takes a write that does not complete at once for a slow reader, and moves that reader off the shared subscription. Every HTTP/2 write waits for the flush, so a chunk within the client's window counts as sent.
+- One connection can start 1,000 reads at once, which found an older bug. A stalled SSE reader retained its page's entries and body beside the events that the budget counted, and an array of 1 MiB takes two G1 regions. A server with 256 MiB of heap ran out of memory.
 
 ## Fan-out: yielding
 
@@ -44,3 +75,16 @@ At 150,000 deliveries/s, the HTTP thread spent 77% of its time in `writev`. A pa
 | | Slices | 310-318 | 320-383 | 734-773 |
 
 Slices raise the median delivery time of the overloaded log, and keep it from stalling every other request. They were kept.
+
+## Fan-out: a second core
+
+One log with 15,000 subscribers and 5 appends/s kept the HTTP thread at 98% of a core, 80% of it in the kernel. A third of that was waking the generator's threads. Three alternating runs each:
+
+| Version | Delivery p50, ms | Delivery p99, ms |
+|---|---|---|
+| Netty's chunk encoder: three buffers and `writev` | 285, 350, 461 | 652, 650, 829 |
+| One buffer and `send` | 284, 273, 374 | 588, 609, 799 |
+| The same, on another VM | 336, 413, 340 | 690, 737, 660 |
+| Two event loops, on that VM | 115, 100, 97 | 329, 330, 303 |
+
+The gain is more than double because two loops finish a page before the next append, so no subscriber waits for the previous round. The prototype bound two listeners with `SO_REUSEPORT`, which divided the limits and would have let two servers share a port unnoticed. Now one loop accepts, the limits are atomic counters, and the second loop starts at 1,024 connections. An idle or lightly loaded server thus has no second client, with its connections to every other server.
