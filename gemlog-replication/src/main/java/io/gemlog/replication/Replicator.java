@@ -280,8 +280,8 @@ public final class Replicator {
     Replica replica = replicasByShard.get(message.shard());
 
     switch (message) {
-      case FetchSnapshot fetch -> transferSource.answerFetch(sender, fetch);
-      case FetchChanges fetch -> transferSource.answerFetch(sender, fetch);
+      case FetchSnapshot fetch -> transferSource.respondToFetch(sender, fetch);
+      case FetchChanges fetch -> transferSource.respondToFetch(sender, fetch);
       case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
       case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
       default -> {

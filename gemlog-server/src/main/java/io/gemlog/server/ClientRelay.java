@@ -22,12 +22,12 @@ final class ClientRelay implements ConnectionHandler {
   /** Reading from one side pauses while the other has this much unsent. */
   private static final long MAX_QUEUED_BYTES = 1 << 20;
 
-  private final DataServer server;
+  private final ServerContext server;
   private final Connection client;
   private final Address targetAddress;
   private @Nullable Connection target;
 
-  ClientRelay(DataServer server, Connection client, Address targetAddress) {
+  ClientRelay(ServerContext server, Connection client, Address targetAddress) {
     this.server = server;
     this.client = client;
     this.targetAddress = targetAddress;
@@ -41,7 +41,7 @@ final class ClientRelay implements ConnectionHandler {
   public void onMessage(Message message) {
     if (target == null && isPermitted(message)) {
       LOGGER.debug("Relaying a client to {}", targetAddress);
-      target = server.getNetwork().connect(targetAddress, new TargetHandler());
+      target = server.network().connect(targetAddress, new TargetHandler());
     }
     if (target == null) {
       close();
@@ -54,7 +54,7 @@ final class ClientRelay implements ConnectionHandler {
   private boolean isPermitted(Message firstMessage) {
     return firstMessage instanceof Hello hello
         && hello.role() == SessionMessage.Role.CLIENT
-        && server.getViews().getView().getServers().stream()
+        && server.views().getView().getServers().stream()
             .anyMatch(info -> info.location().address().equals(targetAddress));
   }
 

@@ -36,7 +36,7 @@ final class ClientSession implements ConnectionHandler {
   /** A client that leaves this much unread is disconnected. */
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
-  private final DataServer server;
+  private final ServerContext server;
   private final Connection connection;
   private final long clientId;
   private final ClusterView view;
@@ -45,14 +45,15 @@ final class ClientSession implements ConnectionHandler {
   private final InputScheduler.Input input;
   private final Long2ObjectHashMap<Subscription> subscriptionsById = new Long2ObjectHashMap<>();
 
-  ClientSession(DataServer server, Connection connection, long clientId) {
+  ClientSession(ServerContext server, Connection connection, long clientId) {
     this.server = server;
     this.connection = connection;
     this.clientId = clientId;
-    this.view = server.getViews().getView();
-    this.subscriptions = server.getSubscriptions();
-    this.queries = server.createQueryScheduler(connection);
-    this.input = server.getInputs().createInput(connection);
+    this.view = server.views().getView();
+    this.subscriptions = server.subscriptions();
+    this.queries =
+        new QueryScheduler(server.loop(), connection, server.readQuota(), server.runningReads());
+    this.input = server.inputs().createInput(connection);
   }
 
   @Override
@@ -71,9 +72,9 @@ final class ClientSession implements ConnectionHandler {
       case ListLogs list -> onListLogs(list);
       case InspectReplica inspect -> onInspectReplica(inspect);
       case FetchStatistics fetch ->
-          connection.send(new StatisticsResult(fetch.requestId(), server.getStatistics()));
+          connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
       case Ping _ -> connection.send(new Pong(view.getIndex()));
-      case FetchView fetch -> server.getViews().answerFetch(connection, fetch);
+      case FetchView fetch -> server.views().respondToFetch(connection, fetch);
       case Goodbye _ -> close();
       default -> {
         connection.send(
@@ -171,7 +172,7 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private void onInspectReplica(InspectReplica request) {
-    Replicator replicator = server.getReplicator();
+    Replicator replicator = server.replicator().get();
     if (replicator == null) {
       refuseRequest(request.requestId(), RefusalCode.UNAVAILABLE, "the server is not ready");
     } else {
@@ -192,7 +193,7 @@ final class ClientSession implements ConnectionHandler {
 
   /** Returns the serving primary of {@code shard}, or refuses the request and returns null. */
   private @Nullable Primary findPrimary(long requestId, int shard) {
-    Replicator replicator = server.getReplicator();
+    Replicator replicator = server.replicator().get();
     Primary primary = replicator == null ? null : replicator.findPrimary(shard);
     if (replicator == null) {
       redirectRequest(requestId);
@@ -221,7 +222,7 @@ final class ClientSession implements ConnectionHandler {
   }
 
   void sendDelivery(long requestId, List<Entry> entries) {
-    server.getMetrics().add(Metric.DELIVERED_ENTRIES_TOTAL, entries.size());
+    server.metrics().add(Metric.DELIVERED_ENTRIES_TOTAL, entries.size());
     connection.send(new Delivery(requestId, entries));
   }
 
@@ -242,7 +243,7 @@ final class ClientSession implements ConnectionHandler {
   private void close() {
     connection.close();
     queries.close();
-    server.getViews().removeFollower(connection);
+    server.views().removeFollower(connection);
     subscriptionsById.values().forEach(subscriptions::remove);
     subscriptionsById.clear();
   }

@@ -6,7 +6,6 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
-import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.Replicator;
 import io.gemlog.replication.ServerMetrics;
@@ -14,9 +13,6 @@ import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
 import io.gemlog.replication.control.ViewTracker;
-import io.gemlog.runtime.Connection;
-import io.gemlog.runtime.EventLoop;
-import io.gemlog.runtime.Network;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
@@ -30,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A data server: storage, replication and client sessions on one event loop. */
+/** Starts and stops a data server: storage, replication and client sessions on one event loop. */
 public final class DataServer implements Node {
   public static final List<Setting<?>> SETTINGS =
       Stream.of(NodeSettings.ALL, Quota.SETTINGS, ReplicationSettings.ALL, StorageSettings.ALL)
@@ -41,11 +37,7 @@ public final class DataServer implements Node {
   private final Storage storage;
   private final ViewTracker views;
   private final Subscriptions subscriptions;
-  private final Quota readQuota;
   private final ServerMetrics metrics;
-  private final RunningReads runningReads;
-  private final InputScheduler inputs;
-  private final Handshake handshake;
   private final ControllerLink controllers;
   private final Registration registration;
 
@@ -56,15 +48,10 @@ public final class DataServer implements Node {
     this.node = node;
     this.storage = storage;
     this.views = new ViewTracker(node.settings().get(NodeSettings.CONTROLLERS));
-    this.readQuota = new Quota(node.settings(), Quota.MAX_PENDING_READS);
     this.metrics = new ServerMetrics(node.loop());
     this.subscriptions =
         new Subscriptions(
             node.loop(), new Quota(node.settings(), Quota.MAX_SUBSCRIPTIONS), metrics);
-    this.runningReads =
-        new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS));
-    this.inputs = new InputScheduler(node.loop(), views.getView(), this::isBacklogged);
-    this.handshake = Handshake.of(node);
     this.controllers = new ControllerLink(node, views);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
   }
@@ -73,10 +60,27 @@ public final class DataServer implements Node {
   public static DataServer start(NodeContext node) throws IOException {
     SETTINGS.forEach(node.settings()::get);
     DataServer server = new DataServer(node, DiskStorage.open(node));
+    ServerContext context = server.createContext();
     Address address = NodeSettings.getBindAddress(node.settings());
-    node.network().listen(address, connection -> new InboundConnection(server, connection));
+    node.network().listen(address, connection -> new InboundConnection(context, connection));
     node.network().listenForDatagrams(address, server::onDatagram);
     return server;
+  }
+
+  private ServerContext createContext() {
+    return new ServerContext(
+        node.loop(),
+        node.network(),
+        Handshake.of(node),
+        registration,
+        views,
+        new InputScheduler(node.loop(), views.getView(), this::isBacklogged),
+        subscriptions,
+        new Quota(node.settings(), Quota.MAX_PENDING_READS),
+        new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS)),
+        metrics,
+        this::getStatistics,
+        () -> replicator);
   }
 
   private void startReplication(Member self) {
@@ -120,47 +124,11 @@ public final class DataServer implements Node {
     metrics.set(
         Metric.SYNC_LATENCY_MICROSECONDS,
         TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()));
-    return metrics.toStatistics(handshake.serverId());
+    return metrics.toStatistics(registration.getSelf().serverId());
   }
 
   /** Only the event loop may use the result. */
   public ServerMetrics getMetrics() {
     return metrics;
-  }
-
-  EventLoop getLoop() {
-    return node.loop();
-  }
-
-  Network getNetwork() {
-    return node.network();
-  }
-
-  InputScheduler getInputs() {
-    return inputs;
-  }
-
-  ViewTracker getViews() {
-    return views;
-  }
-
-  Subscriptions getSubscriptions() {
-    return subscriptions;
-  }
-
-  QueryScheduler createQueryScheduler(Connection connection) {
-    return new QueryScheduler(node.loop(), connection, readQuota, runningReads);
-  }
-
-  Handshake getHandshake() {
-    return handshake;
-  }
-
-  Hello createHello() {
-    return handshake.createHello(registration.getSelf().incarnation());
-  }
-
-  @Nullable Replicator getReplicator() {
-    return replicator;
   }
 }

@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class InboundConnection implements ConnectionHandler {
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final DataServer server;
+  private final ServerContext server;
   private final Connection connection;
   private @Nullable ConnectionHandler delegate;
 
-  InboundConnection(DataServer server, Connection connection) {
+  InboundConnection(ServerContext server, Connection connection) {
     this.server = server;
     this.connection = connection;
-    server.getLoop().schedule(HANDSHAKE_TIMEOUT_NANOS, this::closeIfUnidentified);
+    server.loop().schedule(HANDSHAKE_TIMEOUT_NANOS, this::closeIfUnidentified);
   }
 
   private void closeIfUnidentified() {
@@ -48,8 +48,8 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   private void onHello(Hello hello) {
-    String incompatibility = server.getHandshake().findIncompatibility(hello);
-    Replicator replicator = server.getReplicator();
+    String incompatibility = server.handshake().findIncompatibility(hello);
+    Replicator replicator = server.replicator().get();
     if (incompatibility != null) {
       refuseConnection(incompatibility);
     } else if (hello.role() != SessionMessage.Role.SERVER) {

@@ -161,7 +161,7 @@ public final class ControllerLink {
           pushedIndex = update.delta().index();
           views.applyDelta(update.delta());
         }
-        case FetchView fetch -> views.answerFetch(connection, fetch);
+        case FetchView fetch -> views.respondToFetch(connection, fetch);
         case FloorsRaised raised -> floorHandler.accept(raised);
         case Goodbye goodbye -> onRefusal(goodbye.reason());
         default -> onRefusal("unexpected message " + message.getClass().getSimpleName());

@@ -63,7 +63,7 @@ public final class ViewTracker {
     return false;
   }
 
-  public void answerFetch(Connection connection, FetchView request) {
+  public void respondToFetch(Connection connection, FetchView request) {
     connection.send(
         new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
     if (request.follow()) {

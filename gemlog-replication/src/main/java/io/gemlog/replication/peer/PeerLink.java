@@ -110,7 +110,7 @@ final class PeerLink implements ConnectionHandler {
           onClose(false, "not a server of this cluster: " + incompatibility);
         }
       }
-      case FetchView fetch -> views.answerFetch(connection, fetch);
+      case FetchView fetch -> views.respondToFetch(connection, fetch);
       case ViewUpdate update -> {
         peers.onViewFetched(this);
         views.applyDelta(update.delta());

@@ -69,14 +69,14 @@ public final class TransferSource {
     this.pageBytes = settings.transferPageBytes();
   }
 
-  public void answerFetch(Peer sender, FetchSnapshot request) {
+  public void respondToFetch(Peer sender, FetchSnapshot request) {
     ShardStorage storage = sources.findSource(request.shard(), sender.getMember(), 0);
     sender.send(
         new SnapshotResult(
             request.shard(), request.requestId(), storage == null ? null : storage.takeSnapshot()));
   }
 
-  public void answerFetch(Peer sender, FetchChanges request) {
+  public void respondToFetch(Peer sender, FetchChanges request) {
     if (waitingFetches.size() == MAX_WAITING_FETCHES) {
       refuseFetch(sender, request);
       return;
