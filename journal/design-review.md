@@ -1,4 +1,4 @@
-# Design review of the append path
+# Design review
 
 ## Problem and method
 
@@ -28,13 +28,30 @@ The guess was that fast development had left much. It had not. A script counted 
 
 A duplicate detector reported 221 pairs, 217 of them by shape alone. The eight that it listed first are message codecs, command-line options and fault registrations. The others were not examined.
 
+## Second pass
+
+Another model, which also wrote none of the code, read the rest for bugs: the peer, control and transfer packages, cold recovery, the sorted runs, the controller with its Raft adapter and most of its planner, the client, HTTP, backup and the commands. It then read the server, storage and HTTP/2 changes that followed 0.1.0. It did not read the network runtime, the benchmarks or the checker.
+
+It found no wrong answer, leak or unbounded queue in normal operation. It found two ways to lose entries in a recovery, which [their own entry](cold-recovery-and-salvage-limits.md) describes, and [faults in the commands](command-line.md#a-second-pass-as-a-new-user) and [the alerts](observability.md#checks-with-prometheus). A rolling upgrade of three servers and three controllers from 0.1.0, under conditional appends from old and new clients, kept every entry and failed no append.
+
+| Finding | Change |
+|---|---|
+| `Replica` changed roles, judged the stored history, decided when to drop a replica and chose a learner's source | `ReplicaHistory`, `Retired` and `Learner` do the last three. An enum selects the role |
+| `DataServer` was the composition root and the context of its sessions | `ServerContext` |
+| `AdminClient` held the operations and the retry machinery, in 417 lines | `AdminOperation` |
+| "Sealed" meant a salvaged shard, a full log batch and a full frame | A batch is *submitted*, and a frame *finished* |
+| Two definitions of a settled cluster, of a query's release, and of a search for free ports; `ServerInfo` rebuilt field by field | `ClusterStatus.isSettled`, `FutureQuery`, `--base-port 0`, `toReady` and `toLost` |
+| Bare verbs and everyday words in method names: `crash`, `wipe`, answer, obstacle | Each names its object; response, wait reason |
+
+Of the first 50 pairs that the duplicate detector listed outside boilerplate, one was the same logic; the others match only in shape. A search by name again found no unused method or constant.
+
 ## Not fixed
 
 | Finding | Why it stays, and the likely fix |
 |---|---|
-| "Sealed" means both a salvaged shard and a write-ahead log batch that takes no more entries; `DiskShard.sealedSequence` is the latter | Storage was being tuned at the time. Call the batch "submitted". |
 | `Primary.sealStorage` moves the commit point through an empty transfer | A detour, but it reuses a crash-safe path, where a direct one needs a new log entry type. |
-| `Replica` still mixes role transitions with predicates about sealing, and selects roles through `Class` objects | Safety-critical, and 50 seeds are too few to justify moving it. |
-| `DataServer` is the composition root and also the context of its sessions, with many getters | A context record, as in `ReplicationContext`. |
 | `Primary.sealStorage` and others have branches that only log | The simulation counts log templates as coverage probes. |
-| Prose and some names still say "answer" for "response", and the simulated faults have bare-verb names (`crash`, `wipe`) | Not reached. |
+| Sealing needs `SealExtender` and positions above 2^62, for a case in which every member has lost its disk | It is the hardest code to follow, but the positions are in the disk format. |
+| The first scrub starts one `scrub-interval` after the process | A server that restarts more often is never scrubbed. The time of the last pass would have to be stored. |
+| `list` has one timeout for all shards | A large cluster may need `--timeout`. |
+| Comments and docs still say "answer" for "response" | Not reached. |

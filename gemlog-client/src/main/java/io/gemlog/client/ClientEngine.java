@@ -47,7 +47,7 @@ final class ClientEngine implements ServerConnection.Listener {
     this.pool = new ConnectionPool(loop, network, options, this);
     this.router = new Router(pool, view, table);
     this.follower = new ViewFollower(pool, view, options.bootstrapAddresses());
-    this.timer = new RequestTimer(loop, router, this::describeObstacle);
+    this.timer = new RequestTimer(loop, router, this::describeWaitReason);
     this.tickAlarm = new Alarm(loop, this::handleTick);
     this.inbox = new Inbox(loop, options, this::startRequest);
   }
@@ -94,8 +94,10 @@ final class ClientEngine implements ServerConnection.Listener {
     }
   }
 
-  private String describeObstacle(Request request) {
-    return request.queue == null ? follower.describeObstacle() : request.queue.describeObstacle();
+  private String describeWaitReason(Request request) {
+    return request.queue == null
+        ? follower.describeWaitReason()
+        : request.queue.describeWaitReason();
   }
 
   @Override
@@ -107,7 +109,7 @@ final class ClientEngine implements ServerConnection.Listener {
   @Override
   public void onMessage(ServerConnection connection, Message message) {
     if (message instanceof ClientMessage answer) {
-      table.dispatchAnswer(connection, answer);
+      table.dispatchResponse(connection, answer);
       if (answer instanceof Refusal refusal && refusal.code() == RefusalCode.NOT_PRIMARY) {
         fetchViewIfBehind(connection, refusal.value());
       }
@@ -138,12 +140,12 @@ final class ClientEngine implements ServerConnection.Listener {
   @Override
   public void onLoss(ServerConnection connection) {
     if (connection.hasFailed()) {
-      LOGGER.debug("The connection to {}", connection.describeObstacle());
+      LOGGER.debug("The connection to {}", connection.describeWaitReason());
     }
     router.handleLoss(connection);
     Reason rejection = view.getShardCount() == 0 ? follower.findBootstrapRejection() : null;
     if (rejection != null) {
-      router.abortRequests(rejection, follower.describeObstacle());
+      router.abortRequests(rejection, follower.describeWaitReason());
     }
     follower.handleLoss(connection);
   }

@@ -15,7 +15,7 @@ public final class RejectedException extends GemlogException {
      * overloaded shard can complete soon.
      */
     BUFFER_FULL,
-    /** The timeout passed. The message names the last obstacle. */
+    /** The timeout passed. The message names what the request last waited for. */
     TIMEOUT,
     /** The token does not permit the request. */
     FORBIDDEN,

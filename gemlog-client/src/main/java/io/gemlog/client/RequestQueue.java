@@ -94,9 +94,9 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   }
 
   /** Says why requests are not completing, for the message of a timeout. */
-  final String describeObstacle() {
+  final String describeWaitReason() {
     return primary.isReady() && lastRefusal != null
         ? primary + " refused with " + lastRefusal.code() + ": " + lastRefusal.message()
-        : primary.describeObstacle();
+        : primary.describeWaitReason();
   }
 }

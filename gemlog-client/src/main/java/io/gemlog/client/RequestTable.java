@@ -29,7 +29,7 @@ final class RequestTable {
   }
 
   /** Passes an answer to its request's queue. An answer to a completed request is dropped. */
-  void dispatchAnswer(ServerConnection source, ClientMessage answer) {
+  void dispatchResponse(ServerConnection source, ClientMessage answer) {
     Request request = requests.get(getRequestId(answer));
     if (request == null) {
       return;

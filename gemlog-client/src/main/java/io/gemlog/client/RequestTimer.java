@@ -16,15 +16,15 @@ final class RequestTimer {
 
   private final EventLoop loop;
   private final Router router;
-  private final Function<Request, String> obstacleDescriber;
+  private final Function<Request, String> waitReasonDescriber;
   private final Alarm alarm;
   private long nextScanNanos;
   private long earliestDeadlineNanos;
 
-  RequestTimer(EventLoop loop, Router router, Function<Request, String> obstacleDescriber) {
+  RequestTimer(EventLoop loop, Router router, Function<Request, String> waitReasonDescriber) {
     this.loop = loop;
     this.router = router;
-    this.obstacleDescriber = obstacleDescriber;
+    this.waitReasonDescriber = waitReasonDescriber;
     this.alarm = new Alarm(loop, this::abortExpiredRequests);
   }
 
@@ -39,7 +39,7 @@ final class RequestTimer {
     router.forEachTimedRequest(
         request -> {
           if (request.deadlineNanos <= nowNanos) {
-            request.abort(Reason.TIMEOUT, "timed out: " + obstacleDescriber.apply(request));
+            request.abort(Reason.TIMEOUT, "timed out: " + waitReasonDescriber.apply(request));
           } else {
             earliestDeadlineNanos = Math.min(earliestDeadlineNanos, request.deadlineNanos);
             nextScanNanos += SCAN_INTERVAL_NANOS_PER_REQUEST;

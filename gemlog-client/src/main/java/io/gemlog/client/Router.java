@@ -92,7 +92,7 @@ final class Router {
         queue -> {
           queue.abandonAttempts();
           if (connection.isIncompatible()) {
-            String message = connection.describeObstacle();
+            String message = connection.describeWaitReason();
             queue.forEachRequest(
                 request -> request.abort(connection.getRejectionReason(), message));
           }

@@ -166,7 +166,7 @@ final class ServerConnection implements ConnectionHandler {
     return forbidden ? Reason.FORBIDDEN : Reason.INCOMPATIBLE;
   }
 
-  String describeObstacle() {
+  String describeWaitReason() {
     return failure == null ? address + " did not answer" : address + " failed: " + failure;
   }
 
@@ -281,7 +281,7 @@ final class ServerConnection implements ConnectionHandler {
       fail(
           "queuedBytes=" + queuedBytes + " exceeds " + pool.maxQueuedBytes, /* permanent= */ false);
     } else if (unansweredTicks >= 0) {
-      checkAnswerTimeout();
+      checkResponseTimeout();
     } else if (idleTicks >= IDLE_TIMEOUT_TICKS) {
       close();
       pool.listener.onLoss(this);
@@ -293,7 +293,7 @@ final class ServerConnection implements ConnectionHandler {
     }
   }
 
-  private void checkAnswerTimeout() {
+  private void checkResponseTimeout() {
     int limitTicks = ready ? timeoutTicks : MIN_TIMEOUT_TICKS;
     // A relay may itself have failed. Only its handshake, which crosses two links, gets longer.
     if (limitTicks == MIN_TIMEOUT_TICKS && (ready || !relayed) && pool.findRelay(this) != null) {

@@ -94,15 +94,15 @@ final class ViewFollower {
   }
 
   /** Says why there is no view yet. */
-  String describeObstacle() {
-    List<String> obstacles = new ArrayList<>();
+  String describeWaitReason() {
+    List<String> reasons = new ArrayList<>();
     for (ServerConnection connection : bootstrap) {
-      obstacles.add(
+      reasons.add(
           connection.isReady()
               ? connection + " knows no shards yet"
-              : connection.describeObstacle());
+              : connection.describeWaitReason());
     }
-    return String.join("; ", obstacles);
+    return String.join("; ", reasons);
   }
 
   private void replaceServer(ServerConnection connection) {

@@ -26,7 +26,7 @@ final class DiskShard implements ShardStorage {
   private long loggedCommitSequence;
 
   /** The sequence that becomes durable with the batch being written. */
-  private long sealedSequence;
+  private long submittedSequence;
 
   private long durableSequence;
   private boolean changed;
@@ -39,7 +39,7 @@ final class DiskShard implements ShardStorage {
     this.queries = queries;
     this.damage = damage;
     loggedCommitSequence = state.getCommitSequence();
-    sealedSequence = durableSequence = state.getLastSequence();
+    submittedSequence = durableSequence = state.getLastSequence();
   }
 
   @Override
@@ -203,19 +203,19 @@ final class DiskShard implements ShardStorage {
     dropped = true;
   }
 
-  /** Adds the commit point to the batch that is about to be sealed. */
-  void sealChanges() {
+  /** Adds the commit point to the batch that is about to be submitted. */
+  void submitChanges() {
     changed = false;
     if (!dropped) {
       logCommit();
-      sealedSequence = getLastSequence();
+      submittedSequence = getLastSequence();
     }
   }
 
   /** Returns whether the durable sequence has risen. */
-  boolean markSealedChangesDurable() {
-    boolean risen = sealedSequence > durableSequence;
-    durableSequence = sealedSequence;
+  boolean markSubmittedChangesDurable() {
+    boolean risen = submittedSequence > durableSequence;
+    durableSequence = submittedSequence;
     return risen;
   }
 
@@ -247,7 +247,7 @@ final class DiskShard implements ShardStorage {
   }
 
   private void lowerDurableSequence(long sequence) {
-    sealedSequence = Math.min(sealedSequence, sequence);
+    submittedSequence = Math.min(submittedSequence, sequence);
     durableSequence = Math.min(durableSequence, sequence);
   }
 

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * Decides when the write-ahead log seals a batch and when a checkpoint follows it, and reports what
- * has become durable. Owned by the loop.
+ * Decides when the write-ahead log submits a batch and when a checkpoint follows it, and reports
+ * what has become durable. Owned by the loop.
  */
 final class GroupCommit {
   /** With this many memtables waiting for their flush, the storage is overloaded. */
   private static final int OVERLOAD_FROZEN_COUNT = 2;
 
-  /** With this many, no batch is sealed until a flush ends. */
+  /** With this many, no batch is submitted until a flush ends. */
   private static final int MAX_FROZEN_COUNT = 4;
 
   /** A checkpoint is due after this many memtable sizes of log, even if nothing commits. */
@@ -27,7 +27,7 @@ final class GroupCommit {
   private final Memtables memtables;
   private final long memtableBytes;
   private final IntConsumer onShardDurable;
-  private final DeferredTask sealTask;
+  private final DeferredTask submitTask;
 
   /** The shards with an entry in the open batch, or with a commit point that is not yet logged. */
   private List<DiskShard> changedShards = new ArrayList<>();
@@ -50,7 +50,7 @@ final class GroupCommit {
     this.onShardDurable = onShardDurable;
     memtableBytes = context.settings().get(StorageSettings.MEMTABLE_SIZE);
     applyQueue = new ApplyQueue(context.loop(), this::checkMemtableSize);
-    sealTask = new DeferredTask(context.loop(), this::sealBatch);
+    submitTask = new DeferredTask(context.loop(), this::submitBatch);
     checkpointPosition = wal.getDurablePosition();
   }
 
@@ -104,11 +104,11 @@ final class GroupCommit {
     }
     if (!syncRequested) {
       syncRequested = true;
-      sealTask.request();
+      submitTask.request();
     }
   }
 
-  private void sealBatch() {
+  private void submitBatch() {
     if (!syncRequested || wal.isWriting() || memtables.getFrozenCount() >= MAX_FROZEN_COUNT) {
       return;
     }
@@ -117,22 +117,22 @@ final class GroupCommit {
     List<Runnable> callbacks = syncCallbacks;
     changedShards = new ArrayList<>(shards.size());
     syncCallbacks = new ArrayList<>();
-    shards.forEach(DiskShard::sealChanges);
+    shards.forEach(DiskShard::submitChanges);
     wal.writeBatch(() -> completeBatch(shards, callbacks));
 
-    long logBytes = wal.getSealedPosition() - checkpointPosition;
+    long logBytes = wal.getSubmittedPosition() - checkpointPosition;
     if (!closed && (checkpointRequested || logBytes >= CHECKPOINT_LOG_FACTOR * memtableBytes)) {
       applyQueue.applyRecords();
       checkpointRequested = false;
-      checkpointPosition = wal.getSealedPosition();
-      callbacks.addFirst(flusher.freezeState(checkpointPosition, wal.nonce, sealTask::request));
+      checkpointPosition = wal.getSubmittedPosition();
+      callbacks.addFirst(flusher.freezeState(checkpointPosition, wal.nonce, submitTask::request));
     }
   }
 
   private void completeBatch(List<DiskShard> shards, List<Runnable> callbacks) {
     // All sequences rise before any listener runs, since a listener may use any shard.
-    shards.removeIf(shard -> !shard.markSealedChangesDurable());
-    sealBatch();
+    shards.removeIf(shard -> !shard.markSubmittedChangesDurable());
+    submitBatch();
     for (DiskShard shard : shards) {
       if (!shard.isDropped()) {
         onShardDurable.accept(shard.getShard());

@@ -52,7 +52,7 @@ final class ReadAhead {
       if (stream.isContinuedBy(logs, request)) {
         stream.waiter = new Waiter(request, callback);
         stream.used = true;
-        stream.answerIfReady();
+        stream.respondIfReady();
         return true;
       }
     }
@@ -118,7 +118,7 @@ final class ReadAhead {
       }
     }
 
-    void answerIfReady() {
+    void respondIfReady() {
       Waiter current = waiter;
       List<Entry> entries = current == null ? null : segments.getFirst().entries;
       if (current == null || entries == null) {
@@ -171,7 +171,7 @@ final class ReadAhead {
       @Override
       public void onResult(List<Entry> result) {
         entries = result;
-        answerIfReady();
+        respondIfReady();
       }
 
       @Override

@@ -22,8 +22,8 @@ final class WriteAheadLog {
   private final WalSegments segments;
   private final byte[] zeros = new byte[BatchHeader.PAGE_BYTES];
   private ByteWriter openBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
-  private ByteWriter sealedBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
-  private long sealedPosition;
+  private ByteWriter submittedBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
+  private long submittedPosition;
   private long durablePosition;
   private long writeStartNanos;
   private long syncLatencyNanos;
@@ -34,7 +34,7 @@ final class WriteAheadLog {
     this.workers = workers;
     this.segments = segments;
     nonce = image.walNonce();
-    sealedPosition = durablePosition = image.disk().logPosition();
+    submittedPosition = durablePosition = image.disk().logPosition();
     openBatch.writeRawBytes(zeros, 0, BatchHeader.SIZE_BYTES);
   }
 
@@ -53,11 +53,11 @@ final class WriteAheadLog {
   }
 
   boolean isWriting() {
-    return sealedPosition > durablePosition;
+    return submittedPosition > durablePosition;
   }
 
-  long getSealedPosition() {
-    return sealedPosition;
+  long getSubmittedPosition() {
+    return submittedPosition;
   }
 
   long getDurablePosition() {
@@ -72,18 +72,18 @@ final class WriteAheadLog {
     return syncLatencyNanos;
   }
 
-  /** Seals, writes and syncs the open batch. No other batch may be in progress. */
+  /** Submits the open batch, to be written and synced. No other batch may be in progress. */
   void writeBatch(Runnable onDurable) {
     ByteWriter batch = openBatch;
     int payloadLength = batch.getSize() - BatchHeader.SIZE_BYTES;
     batch.writeRawBytes(zeros, 0, (int) BatchHeader.getPaddedSize(payloadLength) - batch.getSize());
-    openBatch = sealedBatch;
+    openBatch = submittedBatch;
     openBatch.writeRawBytes(zeros, 0, BatchHeader.SIZE_BYTES);
-    sealedBatch = batch;
+    submittedBatch = batch;
 
-    long position = sealedPosition;
-    sealedPosition += batch.getSize();
-    workers.pacer.setLogPosition(sealedPosition);
+    long position = submittedPosition;
+    submittedPosition += batch.getSize();
+    workers.pacer.setLogPosition(submittedPosition);
     writeStartNanos = loop.getNanoTime();
     WalSegments.Location location = segments.allocateBatch(position, batch.getSize());
     workers.submitTask(
@@ -109,12 +109,12 @@ final class WriteAheadLog {
   }
 
   private void completeBatch(long latencyNanos) {
-    durablePosition = sealedPosition;
+    durablePosition = submittedPosition;
     syncLatencyNanos +=
         (latencyNanos - syncLatencyNanos) / (syncLatencyNanos == 0 ? 1 : LATENCY_SMOOTHING);
-    if (sealedBatch.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
-      sealedBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
+    if (submittedBatch.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
+      submittedBatch = new ByteWriter(BatchHeader.PAGE_BYTES);
     }
-    sealedBatch.truncate(0);
+    submittedBatch.truncate(0);
   }
 }

@@ -57,7 +57,7 @@ final class DatagramEndpoint {
           "datagram bytes",
           frame.getSize(),
           MAX_DATAGRAM_BYTES - DatagramAuthenticator.MAX_TRAILER_BYTES);
-      ByteBuf datagram = Frames.sealFrame(frame);
+      ByteBuf datagram = Frames.finishFrame(frame);
       if (authenticator != null) {
         authenticator.appendTags(datagram, recipient);
       }

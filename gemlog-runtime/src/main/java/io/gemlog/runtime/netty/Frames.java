@@ -18,7 +18,7 @@ final class Frames {
   }
 
   /** Completes the header, and returns a direct copy of the frame that the caller must release. */
-  static ByteBuf sealFrame(ByteWriter writer) {
+  static ByteBuf finishFrame(ByteWriter writer) {
     int payloadBytes = writer.getSize() - HEADER_BYTES;
     writer.setInt(0, payloadBytes);
     writer.setInt(Integer.BYTES, computeChecksum(writer.getArray(), HEADER_BYTES, payloadBytes));

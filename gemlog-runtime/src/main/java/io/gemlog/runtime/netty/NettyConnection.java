@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * sees one buffer and one promise per frame, and nothing per message.
  */
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
-  /** A frame is sealed at this size, so that both sides encode and decode within the CPU cache. */
+  /**
+   * A frame is finished at this size, so that both sides encode and decode within the CPU cache.
+   */
   static final int TARGET_FRAME_BYTES = 64 << 10;
 
   private enum State {
@@ -51,14 +53,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final FrameBuffers buffers;
   private final FrameParser parser;
   private final Runnable flushTask = this::flushOutput;
-  private final List<ByteBuf> sealedFrames = new ArrayList<>();
+  private final List<ByteBuf> finishedFrames = new ArrayList<>();
   private State state = State.CONNECTING;
   private boolean readEnabled = true;
   private boolean flushRequested;
   private boolean drainEventDue;
   private @Nullable Channel channel;
   private @Nullable ByteWriter openFrame;
-  private long sealedBytes;
+  private long finishedBytes;
 
   /** The bytes of the frames that the channel holds and the socket has not yet accepted whole. */
   private long channelBytes;
@@ -216,21 +218,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     int messageOffset = frame.getSize();
     MessageCodec.writeMessage(message, frame);
     if (frame.getSize() >= TARGET_FRAME_BYTES) {
-      sealFullFrame(frame, message, messageOffset);
+      finishFullFrame(frame, message, messageOffset);
       reportBufferChange();
     } else if (message instanceof SessionMessage.Hello) {
-      sealOpenFrame(); // A node accepts only small frames until it has seen the Hello.
+      finishOpenFrame(); // A node accepts only small frames until it has seen the Hello.
     }
   }
 
-  private void sealFullFrame(ByteWriter frame, Message lastMessage, int lastMessageOffset) {
+  private void finishFullFrame(ByteWriter frame, Message lastMessage, int lastMessageOffset) {
     int payloadBytes = frame.getSize() - Frames.HEADER_BYTES;
     drainEventDue = true;
     if (payloadBytes <= Limits.MAX_FRAME_BYTES) {
-      sealOpenFrame();
+      finishOpenFrame();
     } else if (lastMessageOffset > Frames.HEADER_BYTES) {
       frame.truncate(lastMessageOffset);
-      sealOpenFrame();
+      finishOpenFrame();
       send(lastMessage);
     } else {
       frame.truncate(lastMessageOffset);
@@ -241,10 +243,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void sealOpenFrame() {
+  private void finishOpenFrame() {
     if (openFrame != null) {
-      sealedBytes += openFrame.getSize();
-      sealedFrames.add(Frames.sealFrame(openFrame));
+      finishedBytes += openFrame.getSize();
+      finishedFrames.add(Frames.finishFrame(openFrame));
       buffers.releaseFrame(openFrame);
       openFrame = null;
     }
@@ -277,20 +279,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (observer != null) {
       long openFrameBytes = openFrame == null ? 0 : openFrame.getArray().length;
       observer.onBufferChange(
-          channelBytes + sealedBytes + openFrameBytes + parser.getBufferedBytes());
+          channelBytes + finishedBytes + openFrameBytes + parser.getBufferedBytes());
     }
   }
 
   private void writeFrames() {
     Channel target = requireNonNull(channel);
-    sealOpenFrame();
-    channelBytes += sealedBytes;
-    sealedBytes = 0;
-    for (ByteBuf frame : sealedFrames) {
+    finishOpenFrame();
+    channelBytes += finishedBytes;
+    finishedBytes = 0;
+    for (ByteBuf frame : finishedFrames) {
       int frameBytes = frame.readableBytes();
       target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
     }
-    sealedFrames.clear();
+    finishedFrames.clear();
     target.flush();
   }
 
@@ -313,7 +315,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public long getQueuedBytes() {
-    return channelBytes + sealedBytes + (openFrame == null ? 0 : openFrame.getSize());
+    return channelBytes + finishedBytes + (openFrame == null ? 0 : openFrame.getSize());
   }
 
   @Override
@@ -361,9 +363,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void releaseResources() {
     state = State.CLOSED;
     openFrame = null;
-    sealedFrames.forEach(ByteBuf::release);
-    sealedFrames.clear();
-    sealedBytes = 0;
+    finishedFrames.forEach(ByteBuf::release);
+    finishedFrames.clear();
+    finishedBytes = 0;
     parser.discardFrame();
     if (observer != null) {
       observer.onRelease();
