@@ -83,7 +83,7 @@ public final class CoreAssignment implements AutoCloseable {
       IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
           .forEach(cores::add);
     }
-    return cores.stream().distinct().toList();
+    return cores;
   }
 
   private static List<Integer> readAllowedCores() throws IOException {
