@@ -126,5 +126,8 @@ final class PendingResponses {
   private void addPendingBytes(long bytes) {
     pendingBytes += bytes;
     context.admission().addPendingBytes(bytes);
+    if (stalledTicks >= MIN_STALLED_TICKS) {
+      context.admission().addStalledBytes(bytes);
+    }
   }
 }

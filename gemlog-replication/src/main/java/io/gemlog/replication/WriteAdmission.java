@@ -19,7 +19,7 @@ final class WriteAdmission {
   private final long windowBytes;
   private long pendingBytes;
 
-  /** The pending bytes of the shards that wait for a reconfiguration, as of the last tick. */
+  /** The pending bytes of the shards that had stopped committing at the last tick. */
   private long stalledBytes;
 
   WriteAdmission(Storage storage, ServerMetrics metrics, ReplicationSettings settings) {

@@ -22,7 +22,7 @@ public final class Throttle {
   private static final long CONGESTION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** The margin for pages that restore a lost copy, which is worth some latency. */
-  private static final long REPAIR_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long REPAIR_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The usual latency follows a fall within about 2 s, and a lasting rise within a minute. */
   private static final double FALL_WEIGHT = 1.0 / 16;

@@ -28,7 +28,7 @@ public final class TransferClient {
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** When syncs take longer than this, the rate falls in proportion. */
-  private static final long TARGET_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long TARGET_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private static final int MAX_SLOWDOWN = 16;
 

@@ -21,7 +21,7 @@ class ThrottleTest {
     assertThat(runIntervals(1, USUAL_MILLIS)).isEqualTo(Throttle.MIN_SHARE);
     assertThat(runIntervals(12, USUAL_MILLIS)).isEqualTo(1);
     assertThat(runIntervals(1, 10 * USUAL_MILLIS)).isEqualTo(0.5);
-    assertThat(runIntervals(20, 10 * USUAL_MILLIS)).isEqualTo(Throttle.MIN_SHARE);
+    assertThat(runIntervals(20, 50 * USUAL_MILLIS)).isEqualTo(Throttle.MIN_SHARE);
     assertThat(throttle.takeCopyShare(/* repair= */ true)).isEqualTo(Throttle.MIN_SHARE);
   }
 

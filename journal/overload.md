@@ -1,0 +1,42 @@
+# Overload
+
+## Problem
+
+Overload had been made safe for heartbeats (see [failure-detection.md](failure-detection.md)), but a server still accepted 64 MiB of uncommitted writes. Those queued in front of every other log, survived collections, and grew the process to 1.8 GiB. Clients rejected nothing until they held 250,000 requests, and the benchmark hid that, because its generator blocked at 200,000.
+
+## Servers make clients wait
+
+A server stops reading connections that keep writing while it has more than `write-window` uncommitted. `hot-log` floods one log beside `fleet`, on two 8-vCPU VMs:
+
+| `write-window` | Save p99 of the other logs (5 to 15 ms before) | Hot log, appends/s |
+|---|---|---|
+| None | 105, 116 ms | 239,000, 242,000 |
+| 2 MiB (chosen) | 46, 51 ms | 236,000, 246,000 |
+| 768 KiB | 28, 42 ms | 160,000, 194,000 |
+| 256 KiB | 23, 31 ms | 121,000, 148,000 |
+
+2 MiB costs no throughput. The rest of the delay is probably the machine, whose eight cores the flood saturates. The peak resident size under overload fell from 1.8 to 0.9 GiB.
+
+The earlier objection was that a failover would fill the window and block the other shards. A shard that has not committed for two ticks therefore does not count. At first that was evaluated only at each tick, so clients stayed throttled during a pause, and the writes of the paused primary were then resent behind that backlog: 721 and 782 ms at 140,000 appends/s, with the removal at 460 ms. Writes to a stalled shard are now exempt as they arrive.
+
+A server used to refuse writes while its flushes were behind. The client then waited for all of its attempts and resent them behind its own backlog, which doubled their wait. They now wait in the socket instead.
+
+## Clients reject
+
+| Option | Why not |
+|---|---|
+| Servers refuse, and clients report that at once | A server must read and answer twice its capacity, and a released client retries |
+| Reject above a fixed queueing delay, as CoDel does | It fails bursts, and loaders with a large window, that used to succeed |
+| Reject a write whose expected wait exceeds a quarter of its timeout | Chosen. The caller's timeout states its tolerance. |
+
+It took three versions:
+
+1. A check once a second, twice in a row. The queue had reached 12 s by then, and a generator with 16 clients ran out of heap: 11,000 appends/s over 5 minutes.
+2. Intervals of 250 ms, timed by completions. It counted only completions of queues above 16 writes, underestimated their rate, and rejected 994 saves during a recovery in which none waited for 1 s.
+3. It counts every completion, and applies only after writes have really waited for a second. It also tolerates the queue length at which it began, so that a caller with a fixed window is not rejected.
+
+Reads have no such limit in the client. They wait until `maxPendingRequests` or their timeout.
+
+## Measuring it
+
+A generator that offers 400,000 appends/s and holds a million of them needs more than the five cores that three pinned servers leave. Its own collector then stalls it, and the figures show the generator. The published runs therefore put all three servers on one core.
