@@ -29,11 +29,12 @@ A server used to refuse writes while its flushes were behind. The client then wa
 | Reject above a fixed queueing delay, as CoDel does | It fails bursts, and loaders with a large window, that used to succeed |
 | Reject a write whose expected wait exceeds a quarter of its timeout | Chosen. The caller's timeout states its tolerance. |
 
-It took three versions:
+It took four versions:
 
 1. A check once a second, twice in a row. The queue had reached 12 s by then, and a generator with 16 clients ran out of heap: 11,000 appends/s over 5 minutes.
 2. Intervals of 250 ms, timed by completions. It counted only completions of queues above 16 writes, underestimated their rate, and rejected 994 saves during a recovery in which none waited for 1 s.
-3. It counts every completion, and applies only after writes have really waited for a second. It also tolerates the queue length at which it began, so that a caller with a fixed window is not rejected.
+3. It counts every completion, and applies only after writes have really waited for a second. It also tolerates the queue length at which it began, so that a caller with a fixed window is not rejected. After an overshoot that tolerance kept the queue at the timeout: 526,000 writes timed out in 90 s.
+4. The first rejection ends the tolerance, and each one extends the limit.
 
 Reads have no such limit in the client. They wait until `maxPendingRequests` or their timeout.
 

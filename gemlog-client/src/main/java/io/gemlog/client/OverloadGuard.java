@@ -93,6 +93,9 @@ final class OverloadGuard {
     if (waitNanos <= Math.max(timeoutNanos / TIMEOUT_DIVISOR, MIN_WAIT_NANOS)) {
       return null;
     }
+    // The caller has no fixed window, and writes that time out must not end the limit.
+    toleratedCount = 0;
+    limitEndNanos = nanoClock.getAsLong() + LIMIT_NANOS;
     return "the shard is overloaded: expectedWaitMillis="
         + TimeUnit.NANOSECONDS.toMillis(waitNanos)
         + " exceeds a quarter of timeoutMillis="

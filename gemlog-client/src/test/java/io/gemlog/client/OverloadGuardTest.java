@@ -27,6 +27,13 @@ class OverloadGuardTest {
   }
 
   @Test
+  void queueShrinksAfterItHasOvershot() {
+    runQueue(5000, 8, 1);
+    runQueue(20_000, 2, 1);
+    assertThat(queuedIds.size()).isLessThanOrEqualTo(2500);
+  }
+
+  @Test
   void burstIsNotRejected() {
     runQueue(500, 10, 1);
     runQueue(5000, 0, 1);
