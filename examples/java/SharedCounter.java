@@ -16,8 +16,8 @@ public final class SharedCounter {
 
   public static void main(String[] arguments) throws Exception {
     String bootstrap = arguments.length > 0 ? arguments[0] : "127.0.0.1:7400";
-    try (GemlogClient client = GemlogClient.builder(bootstrap).build();
-        ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
+    ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT);
+    try (GemlogClient client = GemlogClient.builder(bootstrap).build()) {
       var increments =
           IntStream.range(0, INCREMENT_COUNT)
               .mapToObj(index -> Executors.callable(() -> incrementCounter(client)))
@@ -26,6 +26,8 @@ public final class SharedCounter {
         increment.get();
       }
       System.out.println("counter=" + parseValue(client.readLast(LOG, 1).join()));
+    } finally {
+      writers.shutdownNow();
     }
   }
 
@@ -48,6 +50,6 @@ public final class SharedCounter {
   private static long parseValue(LogSlice last) {
     return last.entries().isEmpty()
         ? 0
-        : Long.parseLong(new String(last.entries().getFirst().data(), UTF_8));
+        : Long.parseLong(new String(last.entries().get(0).data(), UTF_8));
   }
 }
