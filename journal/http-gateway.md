@@ -54,7 +54,7 @@ Wrong guesses:
 
 - The codec and the futures were expected to dominate HTTP/1.1. Decoding and encoding were about 5% each.
 - The first HTTP/2 run was slower than HTTP/1.1, at 40,000/s with the servers half idle. Netty's HTTP/2 client cost more than the server. The generator now writes its own frames.
-- With a cheap generator, 1,500 appends in flight gave 66,000/s and saturated nothing: four busy threads on two cores, on each of three servers in turn, made a round trip of 21 ms. The benchmark uses 3,600.
+- With a cheap generator, 1,500 appends in flight gave 66,000/s and saturated nothing: four busy threads on two cores, on each of three servers in turn, are the likely cause of a round trip of 21 ms. The benchmark uses 3,600.
 
 The same build gave 81,000 to 125,000/s within ten minutes on one VM, following the time that its host stole. CPU time per append was therefore the measure for single changes.
 
@@ -87,4 +87,4 @@ One log with 15,000 subscribers and 5 appends/s kept the HTTP thread at 98% of a
 | The same, on another VM | 336, 413, 340 | 690, 737, 660 |
 | Two event loops, on that VM | 115, 100, 97 | 329, 330, 303 |
 
-The gain is more than double because two loops finish a page before the next append, so no subscriber waits for the previous round. The prototype bound two listeners with `SO_REUSEPORT`, which divided the limits and would have let two servers share a port unnoticed. Now one loop accepts, the limits are atomic counters, and the second loop starts at 1,024 connections. An idle or lightly loaded server thus has no second client, with its connections to every other server.
+The gain is more than double, probably because two loops finish a page before the next append, so no subscriber waits for the previous round. The prototype bound two listeners with `SO_REUSEPORT`, which divided the limits and would have let two servers share a port unnoticed. Now one loop accepts, the limits are atomic counters, and the second loop starts at 1,024 connections. An idle or lightly loaded server thus has no second client, with its connections to every other server.
