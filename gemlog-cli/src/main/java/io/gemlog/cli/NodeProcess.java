@@ -17,6 +17,7 @@ import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.SecuritySettings;
 import io.gemlog.server.DataServer;
+import io.gemlog.storage.Storage;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
@@ -65,6 +66,12 @@ final class NodeProcess {
     NodeProcess process = new NodeProcess(id);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> process.haltProcess(cause));
     LocalDisk disk = LocalDisk.open(settings.get(DATA_DIRECTORY), process::haltProcess);
+    disk.setThreadInitializer(
+        name -> {
+          if (name.equals(Storage.LOG_WORKER_NAME)) {
+            TimeSlice.requestShortSlice();
+          }
+        });
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
     Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));

@@ -44,6 +44,7 @@ public final class LocalDisk implements Disk, Closeable {
   private final Consumer<Throwable> failureHandler;
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean failed = new AtomicBoolean();
+  private volatile Consumer<String> threadInitializer = name -> {};
 
   private LocalDisk(
       Path directory,
@@ -170,6 +171,11 @@ public final class LocalDisk implements Disk, Closeable {
     return fileStore.getUsableSpace();
   }
 
+  /** Each later worker thread starts by passing the name of its worker to {@code initializer}. */
+  public void setThreadInitializer(Consumer<String> initializer) {
+    threadInitializer = initializer;
+  }
+
   /** The caller bounds the number of queued tasks. Tasks submitted after close are dropped. */
   @Override
   public Executor createWorker(String name, int threadCount) {
@@ -181,7 +187,13 @@ public final class LocalDisk implements Disk, Closeable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             body -> {
-              Thread thread = new Thread(body, name);
+              Thread thread =
+                  new Thread(
+                      () -> {
+                        threadInitializer.accept(name);
+                        body.run();
+                      },
+                      name);
               thread.setDaemon(true);
               return thread;
             },

@@ -12,6 +12,9 @@ import java.util.List;
  * A failed write or sync is never retried; it stops the node with a {@link NodeFailureException}.
  */
 public interface Storage {
+  /** The worker that writes the write-ahead log. Every save waits for it. */
+  String LOG_WORKER_NAME = "wal";
+
   /** Receives events on the event loop, never from within a call on the storage. */
   interface Listener {
     /** The durable sequence of {@code shard} has risen. */

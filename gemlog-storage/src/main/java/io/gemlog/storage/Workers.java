@@ -40,7 +40,7 @@ final class Workers {
     Disk disk = context.disk();
     loop = context.loop();
     pacer = new BackgroundPacer(disk::pauseWorker, this::isStopping);
-    wal = disk.createWorker("wal", 1);
+    wal = disk.createWorker(Storage.LOG_WORKER_NAME, 1);
     flush = disk.createWorker("flush", 1);
     background = disk.createWorker("background", BACKGROUND_THREADS);
     read = disk.createWorker("read", context.settings().get(StorageSettings.READ_THREADS));
