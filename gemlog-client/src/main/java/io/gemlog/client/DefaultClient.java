@@ -131,7 +131,7 @@ final class DefaultClient implements BackupClient {
 
   private CompletableFuture<LogSlice> submitRead(String log, ReadQuery.Range range) {
     checkMinimum("maxEntries", range.maxEntries(), 0);
-    ReadQuery query = new ReadQuery(engine.inbox, computeDeadline(), LogName.of(log), range);
+    ReadQuery query = new ReadQuery(engine, computeDeadline(), LogName.of(log), range);
     submitRequest(query);
     return query.future;
   }

@@ -8,9 +8,12 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,46 @@ class ReadTest {
           return normal.get();
         };
     assertRange(client.read("log", 1, 300), 150, 300);
+  }
+
+  @Test
+  void readsBothHalvesOfALongRangeAtOnce() {
+    List<Long> requestedNumbers = scriptLongLog(read -> {});
+    assertRange(client.read("log", 1, 1000), 1, 1000);
+    assertThat(requestedNumbers).doesNotHaveDuplicates().containsSubsequence(551L, 201L);
+  }
+
+  @Test
+  void startsAgainIfATrimOvertakesTheSecondHalf() {
+    scriptLongLog(
+        read -> {
+          if (read.fromEntryNumber() == 551) {
+            cluster.store.applyOperation(read.name(), new WriteOperation.Trim(600));
+          }
+        });
+    assertRange(client.read("log", 1, 1000), 600, 1000);
+  }
+
+  @Test
+  void readsTheSecondHalfItselfIfTheBufferIsFull() {
+    scriptLongLog(read -> {});
+    GemlogClient small = cluster.createClient(builder -> builder.maxPendingRequests(1));
+    assertRange(small.read("log", 1, 1000), 1, 1000);
+  }
+
+  /** Creates a log of 8 MB, and returns the list that receives the start of each request. */
+  private List<Long> scriptLongLog(Consumer<Read> beforeRead) {
+    cluster.appendEntries("log", Collections.nCopies(1000, "x".repeat(8000)));
+    List<Long> requestedNumbers = new ArrayList<>();
+    cluster.servers.getFirst().script =
+        (message, normal) -> {
+          if (message instanceof Read read) {
+            requestedNumbers.add(read.fromEntryNumber());
+            beforeRead.accept(read);
+          }
+          return normal.get();
+        };
+    return requestedNumbers;
   }
 
   @Test

@@ -66,7 +66,7 @@ final class ReadAhead {
         && streams.size() < MAX_STREAMS
         && nextEntryNumber <= logs.getState(request.name()).lastEntryNumber()) {
       Stream stream = new Stream(logs, reader, request);
-      stream.advancePast(page);
+      stream.advancePast(request, page);
       streams.add(stream);
       loop.schedule(IDLE_CHECK_NANOS, stream::endIfIdle);
     }
@@ -83,6 +83,10 @@ final class ReadAhead {
 
     private long nextEntryNumber;
     private long servedBytes;
+
+    /** The end of the latest long request, after which another reader may take over. */
+    private long limitEntryNumber = Long.MAX_VALUE;
+
     private @Nullable Waiter waiter;
     private boolean used = true;
 
@@ -101,14 +105,17 @@ final class ReadAhead {
     }
 
     /** Fills the window, which grows with the bytes served, so that a short read wastes little. */
-    void advancePast(List<Entry> page) {
+    void advancePast(EntryRequest request, List<Entry> page) {
       long pageBytes = Entry.getCostBytes(page);
       servedBytes += pageBytes;
       nextEntryNumber += page.size();
       int segmentBytes = (int) Math.min(servedBytes, maxSegmentBytes);
       long segmentCount = Math.min(2 * servedBytes / segmentBytes, SEGMENTS_PER_WINDOW);
       long entryCount = Math.max(1, (long) (SEGMENT_FILL * segmentBytes * page.size() / pageBytes));
-      long lastEntryNumber = logs.getState(name).lastEntryNumber();
+      if (request.throughEntryNumber() - nextEntryNumber > SEGMENTS_PER_WINDOW * entryCount) {
+        limitEntryNumber = request.throughEntryNumber();
+      }
+      long lastEntryNumber = Math.min(limitEntryNumber, logs.getState(name).lastEntryNumber());
       long from = segments.isEmpty() ? nextEntryNumber : segments.getLast().throughEntryNumber + 1;
       for (; from <= lastEntryNumber && segments.size() < segmentCount; from += entryCount) {
         long through = Math.min(from + entryCount - 1, lastEntryNumber);
@@ -141,7 +148,7 @@ final class ReadAhead {
           segments.clear();
         }
       }
-      advancePast(page);
+      advancePast(current.request(), page);
       if (segments.isEmpty()) {
         streams.remove(this);
       }
