@@ -33,7 +33,19 @@ The page cache alone would have used the whole target.
 
 ## Read-ahead in the server, or pipelining in the client
 
-A client that requests several pages at once would also overlap the server's loop with its own decoding, and would waste no read. It would help neither a subscription nor an HTTP client, which asks for one page after the other, nor released clients. Read-ahead serves them all, so only that was built. The remaining 25 to 40 ms above the disk's time are that missing overlap.
+Several pages in flight would help neither a subscription nor an HTTP client, which asks for one page after the other, nor released clients. Read-ahead serves them all, so it came first. It still leaves the server's loop idle while the client decodes, so the client now also reads the two halves of a long range at once.
+
+Three clients ran alternately against the same servers, on two VMs. Each figure is one run, in ms, and the first column has the median of five documents.
+
+| Client | With compiled code | Its very first read |
+|---|---|---|
+| One page in flight | 65, 38, 57, 70, 49, 47 | 122, 74, 213, 89, 96, 85 |
+| Two halves | 43, 40, 42, 51, 52, 47 | 91, 78, 74, 64, 98, 90 |
+| Two halves, in pages of 256 KiB | 54, 47, 58, 78 | 91, 110, 94, 87 |
+
+Two halves gain about 15%. Smaller pages were tried because a subscription, which uses them, was at times faster than a read; they only added round trips.
+
+A server's first long read remains slow. Its first page takes 22 to 35 ms instead of 6, presumably to load classes and link lambdas, and later ones stall for up to 10 ms. Running a read at startup would remove the former, and was not built.
 
 **Costs.** A reader that stops after one large page wastes two pages of reads. A subscription reads up to 43 MiB, since a segment of unexpectedly large entries discards those after it. Direct reads are never cached, so a large document that many open at once is read from the disk for each of them.
 
