@@ -19,6 +19,7 @@ import io.gemlog.runtime.security.SecuritySettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,8 +51,10 @@ final class NodeProcess {
           .toList();
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
 
   private final Logger logger = LoggerFactory.getLogger(NodeProcess.class);
+  private final AsynchronousOutput logOutput = new AsynchronousOutput(System.err);
   private final NodeId id;
 
   private NodeProcess(NodeId id) {
@@ -93,7 +96,7 @@ final class NodeProcess {
       if (!settings.get(PID_FILE).isEmpty()) {
         Files.writeString(Path.of(settings.get(PID_FILE)), ProcessHandle.current().pid() + "\n");
       }
-
+      System.setErr(new PrintStream(process.logOutput, false, System.err.charset()));
       Thread.currentThread().join();
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -125,7 +128,7 @@ final class NodeProcess {
           new NodeFailureException("shutdown exceeded " + STOP_TIMEOUT.toSeconds() + " seconds"));
     }
     logger.info("{} stopped cleanly", id);
-    Runtime.getRuntime().halt(0);
+    haltAfterLogOutput(0);
   }
 
   /** Skips the shutdown hook, which would mark possibly inconsistent state as clean. */
@@ -137,7 +140,15 @@ final class NodeProcess {
         logger.error("{} halts after an internal error: {}", id, cause.toString(), cause);
       }
     } finally {
-      Runtime.getRuntime().halt(ErrorReporter.EXIT_FAILURE);
+      haltAfterLogOutput(ErrorReporter.EXIT_FAILURE);
+    }
+  }
+
+  private void haltAfterLogOutput(int exitStatus) {
+    try {
+      logOutput.waitUntilWritten(LOG_TIMEOUT);
+    } finally {
+      Runtime.getRuntime().halt(exitStatus);
     }
   }
 
