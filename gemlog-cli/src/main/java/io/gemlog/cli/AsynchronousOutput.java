@@ -59,8 +59,8 @@ final class AsynchronousOutput extends OutputStream {
 
   private synchronized byte[] takeBuffer() {
     if (droppedBytes > 0) {
-      String notice = "The log could not be written in time: droppedBytes=%d%n";
-      buffer.writeBytes(notice.formatted(droppedBytes).getBytes(US_ASCII));
+      String notice = "The log could not be written in time: droppedBytes=" + droppedBytes + "\n";
+      buffer.writeBytes(notice.getBytes(US_ASCII));
       droppedBytes = 0;
     }
     byte[] bytes = buffer.toByteArray();

@@ -56,6 +56,7 @@ final class Leader {
   private final CommandQueue commands;
   private final Liveness liveness;
   private final Planner planner;
+  private final StatusReporter statuses;
   private final Leadership leadership;
   private final DeferredTask placementTask;
 
@@ -81,6 +82,7 @@ final class Leader {
             state.getShardCount(),
             context.settings().get(ControllerSettings.MAX_LEARNERS),
             loop.getRandom());
+    statuses = new StatusReporter(loop, worker, state, liveness, group::getMemberStatuses);
     leadership = new Leadership(group.getLeaderTerm());
     placementTask = new DeferredTask(loop, this::placeShards);
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
@@ -137,11 +139,7 @@ final class Leader {
           connection.send(
               AdminResult.ofRetry("the new leader is waiting for the servers' reports"));
       case GetStatus _ ->
-          respondAfterBarrier(
-              connection,
-              () ->
-                  new StatusResult(
-                      new StatusBuilder(state, liveness).buildStatus(group.getMemberStatuses())));
+          commands.submitCommand(new Barrier(), _ -> statuses.requestStatus(connection));
       case DeclareLost lost when liveness.isRunning(lost.server()) ->
           connection.send(
               AdminResult.ofRefusal(lost.server() + " is running: stop it first, or drain it"));
