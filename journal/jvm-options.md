@@ -31,6 +31,6 @@ Shenandoah and `SCHED_IDLE` gave the best calm seconds, and are the next things 
 - The scheduler: the loop waits for a core 1% to 5% of the time.
 - Deoptimization: a few methods still deoptimize after 20 s, but disabling uncommon traps changed nothing.
 
-The cause is unknown. A comparison of a 768 MiB young generation, 128 MiB memtables and Shenandoah at 2 GiB was void, because the VM's host was contended. `ReadCache` has not been measured by itself.
+The causes were found later: see [the hot path](hot-path.md). A comparison of a 768 MiB young generation, 128 MiB memtables and Shenandoah at 2 GiB was void, because the VM's host was contended. `ReadCache` has not been measured by itself.
 
 **Overload is still metastable.** At 400,000/s offered, the cluster completes 291,000 to 342,000/s with seconds of latency, while the loop is only 64% busy and collections take 0.22 cores. With 128 MiB memtables and 16 MiB of pending writes it completed 411,000/s.

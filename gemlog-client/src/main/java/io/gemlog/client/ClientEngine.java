@@ -36,6 +36,7 @@ final class ClientEngine implements ServerConnection.Listener {
   private final ConnectionPool pool;
   private final ViewFollower follower;
   private final RequestTimer timer;
+  private final Coalescer coalescer;
   private final Alarm tickAlarm;
   private long tickCount;
   private boolean stalled;
@@ -48,6 +49,7 @@ final class ClientEngine implements ServerConnection.Listener {
     this.router = new Router(pool, view, table);
     this.follower = new ViewFollower(pool, view, options.bootstrapAddresses());
     this.timer = new RequestTimer(loop, router, this::describeWaitReason);
+    this.coalescer = new Coalescer(loop);
     this.tickAlarm = new Alarm(loop, this::handleTick);
     this.inbox = new Inbox(loop, options, this::startRequest);
   }
@@ -70,6 +72,7 @@ final class ClientEngine implements ServerConnection.Listener {
       subscription.start();
     } else {
       timer.watchDeadline(request.deadlineNanos);
+      coalescer.onRequestStarted(request);
     }
   }
 
@@ -110,6 +113,7 @@ final class ClientEngine implements ServerConnection.Listener {
   public void onMessage(ServerConnection connection, Message message) {
     if (message instanceof ClientMessage answer) {
       table.dispatchResponse(connection, answer);
+      coalescer.onAnswerHandled();
       if (answer instanceof Refusal refusal && refusal.code() == RefusalCode.NOT_PRIMARY) {
         fetchViewIfBehind(connection, refusal.value());
       }

@@ -21,6 +21,12 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} on the loop after {@code delayNanos}. Only the loop may call this. */
   void schedule(long delayNanos, Runnable task);
 
+  /**
+   * Hints that the loop should take no further input until {@code nanos} after the end of the last
+   * extended iteration, so that the next batch is larger. Only the loop may call this.
+   */
+  default void extendIteration(long nanos) {}
+
   /** Returns a monotonic time that is never negative. Any thread may call this. */
   long getNanoTime();
 

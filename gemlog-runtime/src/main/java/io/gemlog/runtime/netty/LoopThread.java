@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ final class LoopThread {
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private boolean closeRequested;
   private volatile boolean stopped;
+  private long extensionNanos;
+  private long extendedEndNanos = System.nanoTime();
 
   private final Object externalTasksLock = new Object();
   private List<Runnable> externalTasks = new ArrayList<>();
@@ -101,6 +104,10 @@ final class LoopThread {
   void schedule(long delayNanos, Runnable task) {
     checkCurrentThread();
     nettyLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  void extendIteration(long nanos) {
+    extensionNanos = Math.max(extensionNanos, nanos);
   }
 
   /** Runs {@code flush} after the tasks of this iteration. */
@@ -177,6 +184,11 @@ final class LoopThread {
     }
     while (!flushes.isEmpty() && !stopped) {
       flushes.remove().run();
+    }
+    if (extensionNanos > 0) {
+      LockSupport.parkNanos(extendedEndNanos + extensionNanos - System.nanoTime());
+      extendedEndNanos = System.nanoTime();
+      extensionNanos = 0;
     }
   }
 

@@ -110,6 +110,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void extendIteration(long nanos) {
+    loop.extendIteration(nanos);
+  }
+
+  @Override
   public long getNanoTime() {
     return System.nanoTime() - startNanos;
   }
