@@ -19,7 +19,8 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionAcceptor.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final LoopThread loop;
+  int count; SocketThread st;
+private final LoopThread loop;
   private final Sockets sockets;
   private final FrameBuffers buffers;
   private final @Nullable NodeCredentials credentials;
@@ -45,7 +46,11 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     // Plaintext gets as far as its Hello, so that the refusal is one that the sender can read.
     ChannelHandler tls =
         credentials == null ? null : new OptionalSslHandler(credentials.getAcceptorContext());
-    if (connection.accept(sockets, (Channel) accepted, tls)) {
+    if (++count > Integer.getInteger("local", 1000000)) {
+if (st == null) st = new SocketThread(loop, Transport.findBest());
+connection.acceptRemote(st, (Channel) accepted);
+connection.setHandler(handlerFactory.apply(connection));
+} else if (connection.accept(sockets, (Channel) accepted, tls)) {
       loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
     }
   }

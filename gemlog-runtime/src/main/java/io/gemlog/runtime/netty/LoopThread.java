@@ -47,7 +47,9 @@ final class LoopThread {
     nettyLoop = new ManualIoEventLoop(thread, transport.createIoHandlerFactory());
   }
 
-  void start() {
+long paceNanos = Long.getLong("allpace", 0) * 1000;
+void executeFirst(Runnable t){tasks.add(t);}
+void start() {
     thread.start();
   }
 
@@ -146,8 +148,7 @@ final class LoopThread {
   private void runUntilStopped() {
     try {
       while (!stopped && !closeRequested) {
-        runIteration();
-      }
+        long t0=System.nanoTime(); runIteration(); if (paceNanos>0) { long r=paceNanos-(System.nanoTime()-t0); if (r>60000) java.util.concurrent.locks.LockSupport.parkNanos(r-50000);} }
     } catch (Throwable cause) {
       fail(cause);
     }

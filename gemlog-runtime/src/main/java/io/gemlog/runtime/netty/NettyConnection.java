@@ -130,7 +130,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return attachChannel(sockets, accepted, tls);
   }
 
-  private boolean attachChannel(Sockets sockets, Channel newChannel, @Nullable ChannelHandler tls) {
+  SocketThread st;
+void acceptRemote(SocketThread t, Channel c) { st=t; state=State.OPEN; channel=c; t.thread.execute(() -> t.sockets.registerStream(c, null, t.createBridge(this))); }
+private boolean attachChannel(Sockets sockets, Channel newChannel, @Nullable ChannelHandler tls) {
     Throwable cause;
     try {
       newChannel.config().setAutoRead(readEnabled);
@@ -261,7 +263,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** While the socket is full, output stays here, where small messages still share a frame. */
   private void flushOutput() {
     flushRequested = false;
-    if (state == State.OPEN && channelBytes == 0) {
+    if (st != null && channelBytes > 0) { drainEventDue = true; } else if (st != null && state == State.OPEN) { drainEventDue=false; writeFrames(); } else if (state == State.OPEN && channelBytes == 0) {
       writeFrames();
       if (channelBytes > 0) {
         drainEventDue = true;
@@ -286,7 +288,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     sealOpenFrame();
     channelBytes += sealedBytes;
     sealedBytes = 0;
-    for (ByteBuf frame : sealedFrames) {
+if (st != null) { if (sealedFrames.isEmpty()) return; List<ByteBuf> frames = List.copyOf(sealedFrames); sealedFrames.clear();
+st.thread.execute(() -> { for (ByteBuf f : frames) { int n = f.readableBytes(); target.write(f).addListener(r -> st.postEvent(() -> completeWrite(n, r.cause()))); } target.flush(); }); return; }
+for (ByteBuf frame : sealedFrames) {
       int frameBytes = frame.readableBytes();
       target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
     }
