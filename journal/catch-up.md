@@ -49,7 +49,9 @@ Runs of `rejoin` with 2 GiB, on VMs where all three servers share one disk. The 
 | A margin of 3 ms | 50, 88 | 37, 112 ms | 13, 23 ms; 20, 45 ms |
 | The same with pages of 512 KiB | 75, 93 | 36, 55 ms | 4.7, 18 ms; 11, 28 ms |
 | Pages of 256 KiB, and repairs keep 40% of the rate (5 GiB) | 111 | 48 ms | 3.1, 26 ms |
+| No floor, but a margin of 10 ms for repairs (5 GiB) | 86 | 76 ms | 9, 36 ms |
+| A margin of 20 ms, and the learner slows above syncs of 8 ms instead of 3 (5 GiB) | 120 | 60 ms | 3.4, 26 ms |
 
-No rate met the p99 target, since a p99 sees anything that happens 1% of the time. On tmpfs it still doubled: each page reopens every run of the source, and the garbage of that costs the sources five collections of 3 ms a second. Throttling further only missed the target for the rate as well, so repairs have a floor.
+No rate met the p99 target, since a p99 sees anything that happens 1% of the time. On tmpfs it still doubled: each page reopens every run of the source, and the garbage of that costs the sources five collections of 3 ms a second. Throttling further only missed the target for the rate as well, so repairs have a wide margin. A fixed floor was wrong at 140,000 appends/s, where it delayed saves by 891 ms.
 
 The first `JoinGate` opened at once, because a learner's first attempt fails before its links are up. The gate has a price: copied shards stay on two synchronous copies until the last one is copied.

@@ -17,7 +17,7 @@ A server stops reading connections that keep writing while it has more than `wri
 
 2 MiB costs no throughput. The rest of the delay is probably the machine, whose eight cores the flood saturates. The peak resident size under overload fell from 1.8 to 0.9 GiB.
 
-The earlier objection was that a failover would fill the window and block the other shards. A shard that has not committed for two ticks therefore does not count. At first that was evaluated only at each tick, so clients stayed throttled during a pause, and the writes of the paused primary were then resent behind that backlog: 721 and 782 ms at 140,000 appends/s, with the removal at 460 ms. Writes to a stalled shard are now exempt as they arrive.
+The earlier objection was that a failover would fill the window and block the other shards. A shard that has not committed for two ticks therefore does not count. At first that was evaluated only at each tick, so clients stayed throttled during a pause, and the writes of the paused primary were then resent behind that backlog: 721 and 782 ms at 140,000 appends/s, with the removal at 460 ms. Exempting writes to a stalled shard as they arrive was not enough (668 to 1,010 ms in seven runs), because the window also capped throughput while deoptimized code worked off the backlog. With a window 16 times wider from a late heartbeat until 2 s after a suspicion, four runs took 627 to 810 ms, and four without any window 666 to 900 ms.
 
 A server used to refuse writes while its flushes were behind. The client then waited for all of its attempts and resent them behind its own backlog, which doubled their wait. They now wait in the socket instead.
 

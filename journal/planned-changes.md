@@ -44,6 +44,8 @@ The throttle has one signal, the mean commit latency per 100 ms, because a commi
 
 A slice of 100 ms for C2, so that any waking thread preempts it, changed nothing for `crash` (105 to 253 ms against 125 to 210 ms). Lowering only C2, through `setpriority`, was no different from lowering both compilers with a JVM option, so that class was removed.
 
+At 140,000 appends/s, disabling uncommon traps in the servers (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) did shorten a crash: 154 to 262 ms against 201 to 434 ms, in six alternating runs each. It was rejected because the steady p99 at 150,000/s was 32 to 358 ms against 31 and 42 ms, and the return of the server was slower in five of the six pairs. Less inlining (730 to 1,319 ms) and compilers at normal priority (770 to 1,120 ms) did not shorten a pause at that rate (668 to 923 ms).
+
 ## Open
 
 What remains is first execution and recompilation in eight JVMs on one busy machine. An ahead-of-time cache, or a rehearsal of a failover at startup, would remove the linking but not the deoptimization in Netty or in the application's JVM. Neither was built.

@@ -312,6 +312,7 @@ public final class Replicator {
 
     @Override
     public void onStatusChanged() {
+      context.admission().onPeerStatusChanged(context.peers().getWorstStatus());
       evaluateReplicas();
     }
 

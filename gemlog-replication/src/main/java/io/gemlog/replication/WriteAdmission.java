@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.Storage;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class WriteAdmission {
   private static final int SHARD_FRACTION = 4;
 
+  /**
+   * A failover leaves a backlog and slow, deoptimized code. The window must not limit throughput
+   * then, so it is this many times wider.
+   */
+  private static final int WIDE_WINDOW_FACTOR = 16;
+
+  private static final int LATE_PEER_TICKS = 3;
+  private static final int FAILOVER_TICKS = 20;
+
   private final Storage storage;
   private final ServerMetrics metrics;
   private final long maxBytes;
   private final long windowBytes;
+  private int wideTicks;
   private long pendingBytes;
 
   /** The pending bytes of the shards that had stopped committing at the last tick. */
@@ -47,7 +58,8 @@ final class WriteAdmission {
 
   /** Stalled shards do not count, since clients must keep reaching the others. */
   boolean isBacklogged() {
-    return pendingBytes - stalledBytes > windowBytes || storage.isOverloaded();
+    return (pendingBytes - stalledBytes) / (wideTicks > 0 ? WIDE_WINDOW_FACTOR : 1) > windowBytes
+        || storage.isOverloaded();
   }
 
   /** Starts an interval, before the shards report their stalls again. */
@@ -57,6 +69,14 @@ final class WriteAdmission {
           Metric.BACKLOGGED_MILLISECONDS_TOTAL, TimeUnit.NANOSECONDS.toMillis(intervalNanos));
     }
     stalledBytes = 0;
+    wideTicks = Math.max(0, wideTicks - 1);
+  }
+
+  void onPeerStatusChanged(PeerStatus worstStatus) {
+    if (worstStatus != PeerStatus.HEALTHY) {
+      wideTicks =
+          Math.max(wideTicks, worstStatus == PeerStatus.LATE ? LATE_PEER_TICKS : FAILOVER_TICKS);
+    }
   }
 
   void addStalledBytes(long bytes) {

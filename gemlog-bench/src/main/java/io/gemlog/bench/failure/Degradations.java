@@ -17,7 +17,7 @@ final class Degradations {
   private static final Duration SHORT_STALL_PERIOD = Duration.ofSeconds(2);
   private static final Duration SYNC_DELAY = Duration.ofMillis(80);
   private static final Duration PEAK_SEARCH_STEP = Duration.ofSeconds(3);
-  private static final Duration PEAK_DURATION = Duration.ofSeconds(10);
+  private static final Duration PEAK_DURATION = Duration.ofSeconds(20);
   private static final double SUSTAINED_SHARE = 0.9;
 
   private interface Fault {
@@ -84,10 +84,15 @@ final class Degradations {
   static void overloadCluster(FailureRun run) throws IOException, InterruptedException {
     run.beginFault();
     double offeredRate = run.workload.rate();
+    double peakRate;
     do {
       offeredRate *= 2;
-    } while (measureRate(run, offeredRate, PEAK_SEARCH_STEP) >= SUSTAINED_SHARE * offeredRate);
-    double peakRate = measureRate(run, offeredRate, PEAK_DURATION);
+      peakRate = measureRate(run, offeredRate, PEAK_SEARCH_STEP);
+      if (peakRate < SUSTAINED_SHARE * offeredRate) {
+        // A short step can fall behind only because code is still being compiled.
+        peakRate = measureRate(run, offeredRate, PEAK_DURATION);
+      }
+    } while (peakRate >= SUSTAINED_SHARE * offeredRate);
     offeredRate = 2 * peakRate;
     run.putFigure(Figure.PEAK_RATE, peakRate);
     run.putFigure(Figure.OFFERED_RATE, offeredRate);

@@ -126,6 +126,14 @@ public final class Peers {
     return 2 * suspectedCount > watchedPeers.size();
   }
 
+  public PeerStatus getWorstStatus() {
+    PeerStatus worst = PeerStatus.HEALTHY;
+    for (Peer peer : watchedPeers) {
+      worst = peer.getStatus().isAtLeast(worst) ? peer.getStatus() : worst;
+    }
+    return worst;
+  }
+
   /** Sends {@code message} to a random healthy peer, if there is one. */
   public void sendToAnyPeer(Message message) {
     List<Peer> healthy =
