@@ -103,8 +103,8 @@ tests:
       - { series: 'gemlog_damaged_shards{instance="b"}', values: 1 0x8 }
       - { series: 'gemlog_overload_refusals_total{instance="a"}', values: 0+10x9 }
       - { series: 'gemlog_overload_refusals_total{instance="b"}', values: 0 10x8 }
-      - { series: 'gemlog_backlogged_milliseconds_total{instance="c"}', values: 0+30000x9 }
-      - { series: 'gemlog_backlogged_milliseconds_total{instance="d"}', values: 0+1000x9 }
+      - { series: 'gemlog_backlogged_seconds_total{instance="c"}', values: 0+30x9 }
+      - { series: 'gemlog_backlogged_seconds_total{instance="d"}', values: 0+1x9 }
     alert_rule_test:
       - eval_time: 6m
         alertname: GemlogSlowDisk

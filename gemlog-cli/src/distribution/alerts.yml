@@ -50,7 +50,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has corrupt data that no replica has repaired" }
       - alert: GemlogOverload
-        expr: rate(gemlog_overload_refusals_total[3m]) > 0 or rate(gemlog_backlogged_milliseconds_total[3m]) > 100
+        expr: rate(gemlog_overload_refusals_total[3m]) > 0 or rate(gemlog_backlogged_seconds_total[3m]) > 0.1
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is refusing or delaying writes" }

@@ -30,13 +30,15 @@ public record Measurements(ServerStatistics statistics, LatencyHistogram commitL
     return text.append(name + "_count " + count + "\n").toString();
   }
 
-  /** Converts microseconds to seconds, the base unit of Prometheus. */
+  /** Converts times to seconds, the base unit of Prometheus. */
   private void appendMetric(StringBuilder text, Metric metric) {
     String name = "gemlog_" + metric.name().toLowerCase(Locale.ROOT);
     String value = Long.toString(statistics.getValue(metric));
-    if (name.endsWith("_microseconds")) {
-      name = name.replace("_microseconds", "_seconds");
-      value = Double.toString(statistics.getValue(metric) / 1e6);
+    if (name.matches(".*_(micro|milli)seconds.*")) {
+      value =
+          Double.toString(
+              statistics.getValue(metric) / (name.contains("_microseconds") ? 1e6 : 1e3));
+      name = name.replaceFirst("_(micro|milli)seconds", "_seconds");
     }
     appendHeader(text, name, metric.isCounter() ? "counter" : "gauge", metric.getDescription());
     text.append(name).append(' ').append(value).append('\n');
