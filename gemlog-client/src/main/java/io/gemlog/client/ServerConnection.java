@@ -296,7 +296,8 @@ final class ServerConnection implements ConnectionHandler {
   private void checkResponseTimeout() {
     int limitTicks = ready ? timeoutTicks : MIN_TIMEOUT_TICKS;
     // A relay may itself have failed. Only its handshake, which crosses two links, gets longer.
-    if (limitTicks == MIN_TIMEOUT_TICKS && (ready || !relayed) && pool.findRelay(this) != null) {
+    boolean hasOtherPath = relayed ? ready : pool.findRelay(this) != null;
+    if (limitTicks == MIN_TIMEOUT_TICKS && hasOtherPath) {
       limitTicks = RELAY_TIMEOUT_TICKS;
     }
     if (++unansweredTicks >= limitTicks) {
