@@ -16,4 +16,6 @@ The figures are from one 8-core VM without pinning, 15 s each, at 950,000 delive
 
 **Wrong guess.** With small slices, deliveries got slower. The guess was that the subscribers, which all grant credit at the same entry, found themselves behind a pending round and read the storage. They did, but fixing that gained little. The cause was arithmetic: an iteration with other traffic takes about 0.4 ms, so 128 KiB slices allow 320 MB/s, and the log needs 275 MB/s.
 
+The random simulation has too few subscribers to reach this code, so a scenario test covers it. Once, 500 seeds also passed with the limits patched so that every delivery was a slice of its own, and every read above 100 bytes was split in halves.
+
 **Not built.** One message for all of a connection's subscriptions to a log would cut those bytes by 99% here. It needs a new protocol version, and gains nothing where each subscriber has a connection of its own.
