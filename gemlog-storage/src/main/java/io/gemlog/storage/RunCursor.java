@@ -48,10 +48,18 @@ final class RunCursor implements ChangeCursor {
     this.filter = filter;
   }
 
-  /** Returns a cursor for one pass over a section, which leaves the page cache to other reads. */
-  static RunCursor openScan(Run run, Run.Section section, Set<Chunk.Id> repairedChunks) {
+  /**
+   * Returns a cursor for one pass over a section, which leaves the page cache to other reads.
+   *
+   * @param finished a cursor that is no longer used, and whose buffer the new one takes over
+   */
+  static RunCursor openScan(
+      Run run, Run.Section section, Set<Chunk.Id> repairedChunks, @Nullable RunCursor finished) {
     RunCursor cursor = new RunCursor(run, section, repairedChunks, _ -> true);
     cursor.scanning = true;
+    if (finished != null) {
+      cursor.buffer = finished.buffer;
+    }
     return cursor;
   }
 
