@@ -28,5 +28,6 @@ Anyone who reached a port could act as a node or an operator, and a few clients 
   | `append-only` | 51 / 541 | 139 / 1,139 | 610 / 2,093 |
   | `gemline` | 11 / 93 | 28 / 140 | 34 / 524 |
 
-  The order was the same at the lower rates in docs/performance.md, so the command ships BoringSSL. The client library does not depend on it, because it is native code for five platforms.
+  The order was the same at 40,000 and 3,000 appends/s, where `gemline` had a p50 of 4.6, 11.5 and 33.8 ms, so the command ships BoringSSL. The client library does not depend on it, because it is native code for five platforms.
 - **CPU time says little about the cost.** A slower loop forms larger batches, so the servers used fewer cores with the JDK's TLS on `gemline` than in plaintext. The cost shows as latency, and probably follows the number of frames rather than bytes: 64 clients with small frames suffered more than 4 with large ones.
+- **A rate search was a poor measure of the peak.** With one client event loop, `append-only` collapsed to 100,000 to 123,000 appends/s when 200,000 were offered, with or without TLS. Two loops and a backlog of at most 10,000 gave 242,000 to 267,000 on the same VM, on a slightly later commit. The causes were not separated.
