@@ -57,11 +57,11 @@ We first blamed the controllers, and then the evaluation of every replica at eac
 
 | Fault | Change | Result |
 |---|---|---|
-| The leader planned over all shards four times a second | A round is skipped in proportion to the shard count, and 20 times as often while the view and the servers' availability are unchanged. Loads are still smoothed in every round. | See the table in `docs/performance.md` |
+| The leader planned over all shards four times a second | A round is skipped in proportion to the shard count, and 20 times as often while the view and the servers' availability are unchanged. Loads are still smoothed in every round. | The leader of 1,000 servers fell from 68% of a core to 11% |
 | With unequal zones, every round scanned all shards for moves that the zones forbid, up to its work limit | Replicas are balanced within each zone | The leader of 48 servers fell from 12% of a core to 4% or 5% (equal zones in the second run). The old rule also gave a new server in the largest zone nothing. |
 | A configuration was about 330 bytes of objects (by count), in every server and client | The view keeps the wire encoding, about 50 bytes, and forwards it without encoding again | Not measured by itself |
 | G1 never returned the heap that it had reached | A periodic collection of an idle heap, `MaxHeapFreeRatio=80`, and a trim of the native heap | 197 to 131 MiB resident, with 24 servers after 3 minutes |
-| Servers that had the first view removed peers that were still waiting for it | No proposal for a shard's first configuration during twice the time that the view needs to spread. A server also tells the leader when a peer has supplied a large delta. | See formation in `docs/performance.md` |
+| Servers that had the first view removed peers that were still waiting for it | No proposal for a shard's first configuration during twice the time that the view needs to spread. A server also tells the leader when a peer has supplied a large delta. | Forming 1,000 servers fell from 74 s to 18 s. Peers still suspected each other over 2,000 times, and proposed nothing. The second change was not measured by itself. |
 
 We rejected planning only on change. A plan ends at a work limit and starts at a random shard, so an empty plan does not prove that none exists.
 
@@ -93,11 +93,29 @@ A server queued up to 4 MiB of reads and deliveries per connection, and the kern
 
 Subscribers fell 40 s behind in both runs, as they must. No save timed out in either, so the link of the failed run must have been slower still, and the diagnosis rests on the signature.
 
+With this change and 64 generator machines instead of 24, the full rate ran for 10 minutes with a p99 of 73 ms and no error. We cannot divide that gain between the two.
+
+## Two delays that looked like noise
+
+**A save of 1.5 s after most pauses.** We had blamed the client's relays. The logs showed proposals after exactly `sole-failure-timeout`: our script chose the first server of machines with nearby numbers, which are neighbors on the ring, and never restarted the earlier victims. Those shards had two members, and behaved as designed. With distant victims, five pauses gave 460 to 901 ms.
+
+**700 to 835 ms for a stalled disk.** The server quarantined itself after 306 ms, and its event loop then blocked on the log line that said so, because the log was on the same disk. Peers removed it 400 ms later for silence. A node now writes its log on another thread, and the same fault costs 458 ms.
+
+## A status request caused elections
+
+The leader of 1,000 servers lost four elections while a script asked for the status every 3 s, none in the 80 idle seconds that followed, and one during the bulk load. A status decoded all 40,000 configurations on the event loop, into heap pages that had never been touched. We did not profile it, so the cause is inferred. The scan now runs on the worker. That is untested at this size.
+
+## Throughput is not linear
+
+The first measurement overloaded single-core servers sevenfold, and gave 71% and 68% of linear with up to half of the appends on fewer than three copies. With bounded load and three copies, three-core machines give 64% at 12 and 42% at 48. Three machines put five appends in a packet, and 48 machines need 1.6 packets per append. An earlier trial on other machines, open loop and with rejections, reached 89% at 12, so the machines matter as much as the size.
+
+Fewer peers was the only remedy that we built. Holding small frames for a millisecond would cut packets at the price of every save's latency. Fixed groups of three would batch replication as well as three machines do, but not the clients' requests.
+
 ## What remains
 
-- In two of three pauses of a single server, a save completed 2 s after the pause began, with a latency of 1.5 to 1.6 s, while all others took under 450 ms. The likely cause, from reading the code only: after 600 ms of silence a client reaches a server through a random relay, keeps that relay while it has subscriptions, and gives a relayed connection 2 s to answer. A pause of the relay then delays a healthy server's shards.
-- The initial wave of removals at 1,000 servers. A controller also pushes changes that a server already has from a peer, since reports carry no view index.
-- Overloaded clusters of 12 and 48 single-core servers ran with fewer than three copies. We lost those logs, so the reason for the removals is unknown.
-- Every server and client gets every change, so a cold start or the loss of a zone moves shards x servers configurations. Sending a server only its own shards would need a view rule per shard.
-- A history read still scans the hashes of the shard's memtable, and one connection's slow reads still delay its fast ones.
+- The start of a repair pauses the receiving servers for 200 to 440 ms at a time, and saves took up to 1.8 s. A few neighbors each start many copies at once. We have not profiled it.
+- Servers with 0.4 cores miss heartbeats under a bulk load, and remove healthy members until it ends.
+- The leader's heap grows to 1 GiB under load with 400 servers, from the garbage of planning and of statuses.
+- Every server gets every change, so a cold start or the loss of a zone moves shards x servers configurations. Sending a server only its own shards would need a view rule per shard.
+- On a saturated link, a subscription gets one turn per pass through the queue of reads, so it falls behind first.
 - A client rereads a server's address only when one of that server's shards changes. A restart changes them all.
