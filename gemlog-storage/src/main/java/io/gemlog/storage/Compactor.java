@@ -30,6 +30,9 @@ final class Compactor {
   private boolean mergingIndex;
   private boolean searchRequested;
 
+  /** Whether the last compaction lacked disk space, of which a single run needs less. */
+  private boolean mergeAbandoned;
+
   Compactor(Store store, Settings settings) {
     this.store = store;
     workers = store.workers;
@@ -64,7 +67,11 @@ final class Compactor {
       searchObsoleteRuns(checkpoint);
       return;
     }
-    inputs = inputs.isEmpty() ? selectFullLevel(runs) : inputs;
+    // A merge drops obsolete changes too, and does so for many runs in one pass.
+    List<Run> level = selectFullLevel(runs);
+    if (inputs.isEmpty() || (!mergeAbandoned && level.containsAll(inputs))) {
+      inputs = level;
+    }
     if (!inputs.isEmpty()) {
       compactRuns(checkpoint, inputs);
     }
@@ -119,6 +126,7 @@ final class Compactor {
         "compacting runs",
         () -> merge.writeOutput(store.directory, blockBytes),
         outcome -> {
+          mergeAbandoned = outcome instanceof RunMerge.Outcome.Abandoned;
           switch (outcome) {
             case RunMerge.Outcome.Written(Run output) -> installRun(inputs, output);
             case RunMerge.Outcome.Damaged(DamagedChunkException damage) -> {
