@@ -54,4 +54,6 @@ Runs of `rejoin` with 2 GiB, on VMs where all three servers share one disk. The 
 
 No rate met the p99 target, since a p99 sees anything that happens 1% of the time. On tmpfs it still doubled: each page reopens every run of the source, and the garbage of that costs the sources five collections of 3 ms a second. Throttling further only missed the target for the rate as well, so repairs have a wide margin. A fixed floor was wrong at 140,000 appends/s, where it delayed saves by 891 ms.
 
+At 175,000 appends/s, the copy still pushes the two sources into overload for seconds, even at the lowest share. A share of 1/64 once commits were 50 ms late gave no clear gain in six pairs of runs (223 to 4,228 ms against 234 to 2,512 ms), and was dropped. The likely reason is that the backlog waits in the clients, where a commit latency does not see it.
+
 The first `JoinGate` opened at once, because a learner's first attempt fails before its links are up. The gate has a price: copied shards stay on two synchronous copies until the last one is copied.

@@ -41,3 +41,5 @@ Reads have no such limit in the client. They wait until `maxPendingRequests` or 
 ## Measuring it
 
 A generator that offers 400,000 appends/s and holds a million of them needs more than the five cores that three pinned servers leave. Its own collector then stalls it, and the figures show the generator. The published runs therefore put all three servers on one core.
+
+That is harsh in its own way: with a third of a core, a loop paused for 563 ms and its server was removed. Four of four such runs had a removal, and none of the runs with a core per server.

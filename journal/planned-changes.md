@@ -48,4 +48,4 @@ At 140,000 appends/s, disabling uncommon traps in the servers (`-XX:PerMethodTra
 
 ## Open
 
-What remains is first execution and recompilation in eight JVMs on one busy machine. An ahead-of-time cache, or a rehearsal of a failover at startup, would remove the linking but not the deoptimization in Netty or in the application's JVM. Neither was built.
+With one server per machine, a rolling restart cost 40 ms and a crash 58 to 73 ms. What remains on one machine is first execution and recompilation in many JVMs that share its cores. An ahead-of-time cache, or a rehearsal of a failover at startup, would remove the linking but not the deoptimization in Netty or in the application's JVM. Neither was built.
