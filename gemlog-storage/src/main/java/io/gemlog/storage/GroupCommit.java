@@ -12,10 +12,10 @@ import java.util.function.IntConsumer;
  * what has become durable. Owned by the loop.
  */
 final class GroupCommit {
-  /** With this many memtables waiting for their flush, the storage is overloaded. */
-  private static final int OVERLOAD_FROZEN_COUNT = 2;
+  /** With this many memtable sizes waiting for their flush, the storage is overloaded. */
+  private static final int OVERLOAD_FROZEN_SIZES = 2;
 
-  /** With this many, no batch is submitted until a flush ends. */
+  /** With this many memtables waiting, no batch is submitted until a flush ends. */
   private static final int MAX_FROZEN_COUNT = 4;
 
   /** A checkpoint is due after this many memtable sizes of log, even if nothing commits. */
@@ -94,7 +94,8 @@ final class GroupCommit {
   }
 
   boolean isOverloaded() {
-    return memtables.getFrozenCount() >= OVERLOAD_FROZEN_COUNT
+    return memtables.getFrozenBytes() >= OVERLOAD_FROZEN_SIZES * memtableBytes
+        || memtables.getFrozenCount() >= MAX_FROZEN_COUNT - 1
         || wal.getOpenBatchBytes() > memtableBytes + BatchHeader.PAGE_BYTES;
   }
 

@@ -150,6 +150,25 @@ class DiskStorageTest {
   }
 
   @Test
+  void smallCheckpointDuringAFlushIsNoOverload() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "1ms"));
+    ShardStorage shard = fixture.storage.openShard(0);
+    shard.appendRecord(StorageFixture.createAppend(shard, NAME, new byte[17_000]));
+    fixture.sync();
+    fixture.disk.stall(Duration.ofSeconds(1));
+    shard.commitNextRecord();
+    fixture.simulation.runFor(Duration.ofMillis(1));
+    fixture.storage.dropShard(1);
+    fixture.simulation.runFor(Duration.ofMillis(998));
+    for (int step = 0; step < 1_000; step++) {
+      assertThat(fixture.storage.isOverloaded()).isFalse();
+      fixture.simulation.runFor(Duration.ofNanos(20_000));
+    }
+  }
+
+  @Test
   void commitBeforeATransferPageIsReplayedBeforeIt() {
     ShardStorage shard = fixture.storage.openShard(0);
     shard.appendRecord(StorageFixture.createAppend(shard, NAME, new byte[] {1}));
