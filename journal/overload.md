@@ -29,12 +29,13 @@ A server used to refuse writes while its flushes were behind. The client then wa
 | Reject above a fixed queueing delay, as CoDel does | It fails bursts, and loaders with a large window, that used to succeed |
 | Reject a write whose expected wait exceeds a quarter of its timeout | Chosen. The caller's timeout states its tolerance. |
 
-It took four versions:
+It took five versions:
 
 1. A check once a second, twice in a row. The queue had reached 12 s by then, and a generator with 16 clients ran out of heap: 11,000 appends/s over 5 minutes.
 2. Intervals of 250 ms, timed by completions. It counted only completions of queues above 16 writes, underestimated their rate, and rejected 994 saves during a recovery in which none waited for 1 s.
 3. It counts every completion, and applies only after writes have really waited for a second. It also tolerates the queue length at which it began, so that a caller with a fixed window is not rejected. After an overshoot that tolerance kept the queue at the timeout: 526,000 writes timed out in 90 s.
 4. The first rejection ends the tolerance, and each one extends the limit.
+5. The first rejection waits until a write would use three quarters of its timeout. At a quarter, the return of a server at 70% of peak had up to 46,000 saves rejected, although none waited for more than 2.1 s.
 
 Reads have no such limit in the client. They wait until `maxPendingRequests` or their timeout.
 

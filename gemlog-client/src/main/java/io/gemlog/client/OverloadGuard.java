@@ -24,8 +24,11 @@ final class OverloadGuard {
   /** The limit outlasts the saturation, which it may have ended itself, by this long. */
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A write may expect to wait for this fraction of its timeout. */
-  private static final int TIMEOUT_DIVISOR = 4;
+  /** Rejections begin when a write would wait for this share of its timeout. */
+  private static final double FIRST_REJECTION_SHARE = 0.75;
+
+  /** From then on, a write may wait for this share. */
+  private static final double LATER_REJECTION_SHARE = 0.25;
 
   private static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -42,7 +45,8 @@ final class OverloadGuard {
   private long limitEndNanos;
 
   /**
-   * A queue may keep about its length when the limit began, which a caller's window may explain.
+   * A queue may keep about its length when the limit began, which a caller's window may explain. It
+   * is 0 from the first rejection on.
    */
   private int toleratedCount;
 
@@ -90,7 +94,8 @@ final class OverloadGuard {
     }
     long timeoutNanos = deadlineNanos - nanoClock.getAsLong();
     long waitNanos = (long) (queuedCount * saturatedNanos / saturatedCompletions);
-    if (waitNanos <= Math.max(timeoutNanos / TIMEOUT_DIVISOR, MIN_WAIT_NANOS)) {
+    double share = toleratedCount == 0 ? LATER_REJECTION_SHARE : FIRST_REJECTION_SHARE;
+    if (waitNanos <= Math.max((long) (share * timeoutNanos), MIN_WAIT_NANOS)) {
       return null;
     }
     // The caller has no fixed window, and writes that time out must not end the limit.
@@ -98,7 +103,7 @@ final class OverloadGuard {
     limitEndNanos = nanoClock.getAsLong() + LIMIT_NANOS;
     return "the shard is overloaded: expectedWaitMillis="
         + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-        + " exceeds a quarter of timeoutMillis="
+        + " is too long for timeoutMillis="
         + TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
   }
 }

@@ -20,9 +20,10 @@ class OverloadGuardTest {
   private int longestQueue;
 
   @Test
-  void twofoldOverloadWaitsForAQuarterOfTheTimeout() {
+  void twofoldOverloadSettlesAtAQuarterOfTheTimeout() {
     runQueue(20_000, /* arrivalsPerMilli= */ 2, /* completionsPerMilli= */ 1);
-    assertThat(longestQueue).isBetween(2500, 3000);
+    assertThat(longestQueue).isBetween(7000, 8000);
+    assertThat(queuedIds.size()).isBetween(2400, 2500);
     assertThat(rejections.getFirst()).contains("expectedWaitMillis=", "timeoutMillis=10000");
   }
 
@@ -52,6 +53,13 @@ class OverloadGuardTest {
     runQueue(600, 1, 0);
     runQueue(3000, 1, 1);
     runQueue(500, 10, 1);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void backlogThatClearsWithinTheTimeoutIsNotRejected() {
+    runQueue(5000, 2, 1);
+    runQueue(6000, 1, 2);
     assertThat(rejections).isEmpty();
   }
 
