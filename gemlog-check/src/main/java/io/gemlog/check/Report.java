@@ -9,6 +9,7 @@ import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
+import io.gemlog.client.RejectedException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,14 +65,14 @@ record Report(History history, Instant startTime, List<Violation> violations) {
   }
 
   private void printCounts(PrintWriter output) {
-    output.printf("%n%-14s %s%n", "REQUEST", "OUTCOMES");
+    output.printf("%n%-15s %s%n", "REQUEST", "OUTCOMES");
     history.operations().stream()
         .collect(
             groupingBy(
                 Report::getRequestName,
                 TreeMap::new,
                 groupingBy(Report::getOutcomeName, TreeMap::new, counting())))
-        .forEach((request, counts) -> output.printf("%-14s %s%n", request, counts));
+        .forEach((request, counts) -> output.printf("%-15s %s%n", request, counts));
     output.printf(
         "%,d subscriptions received %,d entries.%n",
         history.subscriptions().size(),
@@ -154,7 +155,11 @@ record Report(History history, Instant startTime, List<Violation> violations) {
   }
 
   private static String getOutcomeName(Operation operation) {
-    return operation.outcome().getClass().getSimpleName();
+    String name = operation.outcome().getClass().getSimpleName();
+    return operation.outcome() instanceof Outcome.Rejected(String message)
+            && message.startsWith(RejectedException.Reason.BUFFER_FULL.name())
+        ? name + " for overload"
+        : name;
   }
 
   private static String truncateEvidence(String evidence) {

@@ -78,6 +78,13 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Omit the HTTP clients, which need plain HTTP on each server's port plus 1.")
   private boolean httpDisabled;
 
+  // Off by default, since it writes about 10 MB/s to three disks. It is the only load that reaches
+  // the write window and the rejection of overload. See journal/black-box-check.md.
+  @Option(
+      names = "--floods",
+      description = "Also overload a shard with 150 MB of appends about every 15 seconds.")
+  private boolean floodsEnabled;
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
 
   @Override
@@ -106,7 +113,7 @@ public final class VerifyCommand implements Callable<Integer> {
     try (Workload workload =
         createWorkload(
             clientOptions.createClientBuilder(), clientOptions.getBootstrapAddresses())) {
-      workload.startUsers(logCount);
+      startLoad(workload);
       printProgress("Recording for %d s with seed=%d", duration.toSeconds(), seed);
       Thread.sleep(duration);
       return checkHistory(workload, List.of(), List.of());
@@ -117,7 +124,7 @@ public final class VerifyCommand implements Callable<Integer> {
     List<Address> servers = cluster.getBootstrapAddresses();
     try (Workload workload = createWorkload(GemlogClient.builder(servers), servers);
         FaultInjector injector = new FaultInjector(cluster, workload, new Random(seed))) {
-      workload.startUsers(logCount);
+      startLoad(workload);
       printProgress("Recording with seed=%d", seed);
       return checkHistory(workload, injectFaults(injector), cluster.getNodes());
     }
@@ -125,6 +132,13 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private Workload createWorkload(ClientBuilder clientBuilder, List<Address> servers) {
     return new Workload(clientBuilder, httpDisabled ? List.of() : servers, seed);
+  }
+
+  private void startLoad(Workload workload) {
+    workload.startUsers(logCount);
+    if (floodsEnabled) {
+      workload.startFloods();
+    }
   }
 
   /** Stops at the first fault from which the cluster does not recover. */

@@ -45,6 +45,7 @@ public final class HistoryChecker {
               new ReadCheck(log, assignment).checkReads();
               new RealTimeCheck(log, assignment).checkOrder();
               new RemovalCheck(log).checkRemovals();
+              new PropertyCheck(log, assignment).checkProperties();
               listingCheck.addLog(log);
             });
     history.operations().forEach(listingCheck::checkListing);
@@ -58,7 +59,7 @@ public final class HistoryChecker {
           case Outcome.Undocumented _ -> false;
           case Outcome.Unknown _ -> operation.isWrite();
           case Outcome.Conflict _ ->
-              operation.request() instanceof Request.Append append && append.isConditional();
+              operation.request() instanceof Request.Write write && write.isConditional();
           default -> true;
         };
     if (!documented) {

@@ -58,6 +58,7 @@ record RealTimeCheck(LogHistory log, EntryAssignment assignment) {
     return switch (operation.outcome()) {
       case Outcome.Acknowledged(_, long last) -> new Step(last, last, operation);
       case Outcome.Slice(_, _, long last, _) -> new Step(last, last, operation);
+      case Outcome.Property(_, _, long last, _) -> new Step(last, last, operation);
       // The condition of an append whose predecessor failed need not have been tested.
       case Outcome.Conflict(long last) when !isChained(operation) ->
           new Step(last, last, operation);

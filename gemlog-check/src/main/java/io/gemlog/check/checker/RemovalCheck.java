@@ -2,6 +2,7 @@ package io.gemlog.check.checker;
 
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome.Acknowledged;
+import io.gemlog.check.history.Outcome.Conflict;
 import io.gemlog.check.history.Outcome.Slice;
 import io.gemlog.check.history.Request;
 import io.gemlog.check.history.SubscriptionTrace;
@@ -27,6 +28,7 @@ final class RemovalCheck {
 
   void checkRemovals() {
     log.operations().stream().filter(operation -> !operation.isRefused()).forEach(this::addRemoval);
+    log.operations().forEach(this::checkCondition);
     log.forEachSlice(this::checkState);
     for (SubscriptionTrace subscription : log.subscriptions()) {
       if (subscription.ending() instanceof SubscriptionTrace.Trimmed trimmed) {
@@ -40,7 +42,7 @@ final class RemovalCheck {
   }
 
   private void addRemoval(Operation operation) {
-    if (operation.request() instanceof Request.Trim(long before)) {
+    if (operation.request() instanceof Request.Trim(long before, _)) {
       trims.putIfAbsent(before, operation);
       if (operation.outcome() instanceof Acknowledged) {
         firstEntryNumber.addLowerBound(operation.endNanos(), before, operation);
@@ -51,6 +53,18 @@ final class RemovalCheck {
         firstEntryNumber.addLowerBound(operation.endNanos(), last + 1, operation);
       } else {
         unknownDeletes.add(operation);
+      }
+    }
+  }
+
+  private void checkCondition(Operation operation) {
+    if (operation.request() instanceof Request.Write removal
+        && !(removal instanceof Request.Append)
+        && removal.isConditional()) {
+      long expected = removal.expectedLastEntryNumber();
+      if ((operation.outcome() instanceof Acknowledged(_, long last) && last != expected)
+          || operation.outcome().equals(new Conflict(expected))) {
+        log.addViolation(Promise.CONDITION, "the outcome contradicts the condition: %s", operation);
       }
     }
   }

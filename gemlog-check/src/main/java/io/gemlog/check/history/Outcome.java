@@ -20,6 +20,12 @@ public sealed interface Outcome {
       boolean exists, long firstEntryNumber, long lastEntryNumber, List<ObservedEntry> entries)
       implements Outcome {}
 
+  /** The state of a log and the value of its property, or {@link #ABSENT}. */
+  record Property(boolean exists, long firstEntryNumber, long lastEntryNumber, long value)
+      implements Outcome {
+    public static final long ABSENT = -1;
+  }
+
   record Names(List<String> names) implements Outcome {}
 
   /** An answer that no document allows, or none at all. */

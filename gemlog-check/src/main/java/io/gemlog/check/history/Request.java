@@ -3,28 +3,47 @@ package io.gemlog.check.history;
 /** What a client sent. */
 public sealed interface Request {
   /** A request that may change its log. */
-  sealed interface Write extends Request {}
+  sealed interface Write extends Request {
+    long UNCONDITIONAL = -1;
+
+    /** Returns the condition, or {@link #UNCONDITIONAL}. */
+    long expectedLastEntryNumber();
+
+    default boolean isConditional() {
+      return expectedLastEntryNumber() != UNCONDITIONAL;
+    }
+  }
 
   /**
    * An atomic batch. Each entry carries a value that is unique in the history, and the values of a
    * batch are consecutive.
    *
-   * @param expectedLastEntryNumber the condition, or {@link #UNCONDITIONAL}
    * @param chained whether it may apply only directly after the client's previous append to the log
    */
   record Append(long firstValue, int entryCount, long expectedLastEntryNumber, boolean chained)
       implements Write {
-    public static final long UNCONDITIONAL = -1;
+    private static final int APPENDS_PER_PROPERTY_UPDATE = 4;
 
-    public boolean isConditional() {
-      return expectedLastEntryNumber != UNCONDITIONAL;
+    /** Returns whether a Java client also sets the log's property to {@code firstValue}. */
+    public boolean setsProperty() {
+      return !isConditional() && firstValue % APPENDS_PER_PROPERTY_UPDATE == 0;
     }
   }
 
   /** A trim that does not pass the end of the log. */
-  record Trim(long beforeEntryNumber) implements Write {}
+  record Trim(long beforeEntryNumber, long expectedLastEntryNumber) implements Write {
+    public Trim(long beforeEntryNumber) {
+      this(beforeEntryNumber, UNCONDITIONAL);
+    }
+  }
 
-  record Delete() implements Write {}
+  record Delete(long expectedLastEntryNumber) implements Write {
+    public Delete() {
+      this(UNCONDITIONAL);
+    }
+  }
+
+  record ReadProperty() implements Request {}
 
   record Read(long fromEntryNumber, int maxEntries) implements Request {}
 

@@ -7,8 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,8 +40,8 @@ final class EventStreamReader {
       request.header("Last-Event-ID", lastEventId);
     }
     try {
-      HttpResponse<InputStream> response =
-          transport.sendRequest(request.build(), BodyHandlers.ofInputStream());
+      HttpAnswer<InputStream> response =
+          transport.sendGet(request.build(), BodySubscribers.ofInputStream());
       try (InputStream body = response.body()) {
         CompletableFuture.delayedExecutor(CONNECTION_LIFETIME.toNanos(), TimeUnit.NANOSECONDS)
             .execute(() -> abortBody(body));

@@ -1,5 +1,7 @@
 package io.gemlog.check.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gemlog.check.history.Outcome;
@@ -10,15 +12,19 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Sends HTTP requests to random servers, and translates the answers. Thread-safe. */
+/**
+ * Sends HTTP requests to random servers in a random version, and translates the answers.
+ * Thread-safe.
+ */
 final class HttpTransport implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
   private static final int STATUS_NOT_FOUND = 404;
@@ -30,6 +36,7 @@ final class HttpTransport implements AutoCloseable {
           .version(HttpClient.Version.HTTP_1_1)
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
+  private final Http2Client http2Client = new Http2Client(REQUEST_TIMEOUT);
   private final List<Address> servers;
 
   /** Each of {@code servers} must serve HTTP on its port plus 1. */
@@ -41,12 +48,22 @@ final class HttpTransport implements AutoCloseable {
     Address server = servers.get(random.nextInt(servers.size()));
     Address address = new Address(server.host(), server.port() + 1);
     return HttpRequest.newBuilder(URI.create("http://" + address + "/v1/stream/" + logAndQuery))
+        .version(random.nextBoolean() ? HttpClient.Version.HTTP_2 : HttpClient.Version.HTTP_1_1)
         .timeout(REQUEST_TIMEOUT);
   }
 
-  <T> HttpResponse<T> sendRequest(HttpRequest request, BodyHandler<T> handler) throws IOException {
+  <T> HttpAnswer<T> sendGet(HttpRequest request, BodySubscriber<T> subscriber) throws IOException {
+    return sendRequest(request, new byte[0], subscriber);
+  }
+
+  private <T> HttpAnswer<T> sendRequest(
+      HttpRequest request, byte[] body, BodySubscriber<T> subscriber) throws IOException {
     try {
-      return client.send(request, handler);
+      if (request.version().orElseThrow() == HttpClient.Version.HTTP_2) {
+        return http2Client.sendRequest(request, body, subscriber);
+      }
+      HttpResponse<T> response = client.send(request, _ -> subscriber);
+      return new HttpAnswer<>(response.statusCode(), response.headers(), response.body());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted during request=" + request, e);
@@ -54,9 +71,10 @@ final class HttpTransport implements AutoCloseable {
   }
 
   /** Makes one attempt to append a single entry. */
-  Outcome sendAppend(HttpRequest request) {
+  Outcome sendAppend(HttpRequest.Builder head, byte[] entry) {
+    HttpRequest request = head.POST(BodyPublishers.ofByteArray(entry)).build();
     try {
-      HttpResponse<String> response = sendRequest(request, BodyHandlers.ofString());
+      HttpAnswer<String> response = sendRequest(request, entry, BodySubscribers.ofString(UTF_8));
       return switch (response.statusCode()) {
         case 204 -> convertNoContent(request, parseOffset(response));
         case 200 -> new Outcome.Acknowledged(parseOffset(response), parseOffset(response));
@@ -72,9 +90,9 @@ final class HttpTransport implements AutoCloseable {
 
   /** Reads the end of a log that is never trimmed or deleted. */
   Outcome sendRead(HttpRequest request) {
-    HttpResponse<String> response;
+    HttpAnswer<String> response;
     try {
-      response = sendRequest(request, BodyHandlers.ofString());
+      response = sendGet(request, BodySubscribers.ofString(UTF_8));
     } catch (IOException lostConnection) {
       return new Outcome.Rejected(lostConnection.toString());
     }
@@ -110,6 +128,7 @@ final class HttpTransport implements AutoCloseable {
   @Override
   public void close() {
     client.shutdownNow();
+    http2Client.close();
   }
 
   /** Only a condition tells a producer's duplicate at which number its entry is. */
@@ -120,13 +139,13 @@ final class HttpTransport implements AutoCloseable {
         : new Outcome.Acknowledged(offset, offset);
   }
 
-  private static long parseOffset(HttpResponse<String> response) {
+  private static long parseOffset(HttpAnswer<String> response) {
     String offset = response.headers().firstValue("Stream-Next-Offset").orElseThrow();
     return Long.parseLong(offset.substring(offset.indexOf('_') + 1));
   }
 
   /** The requests are valid, so only an absent log or an outage may refuse one. */
-  private static Outcome convertError(HttpResponse<String> response) {
+  private static Outcome convertError(HttpAnswer<String> response) {
     String message = response.statusCode() + " " + response.body();
     String outcome = response.headers().firstValue("Gemlog-Outcome").orElse("");
     return switch (response.statusCode() + " " + outcome) {

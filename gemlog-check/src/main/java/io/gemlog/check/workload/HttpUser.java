@@ -1,11 +1,10 @@
 package io.gemlog.check.workload;
 
-import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+import static io.gemlog.check.history.Request.Write.UNCONDITIONAL;
 
 import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -49,10 +48,7 @@ final class HttpUser {
     boolean asProducer = random.nextBoolean();
     recordCall(
         append,
-        () ->
-            asProducer
-                ? appendAsProducer(append)
-                : transport.sendAppend(createPost(append).build()));
+        () -> asProducer ? appendAsProducer(append) : sendAppend(createPost(append), append));
   }
 
   /** Repeats the request on any server after an unknown outcome. It must be stored at most once. */
@@ -75,20 +71,21 @@ final class HttpUser {
   }
 
   private Outcome sendAsProducer(Request.Append append) {
-    return transport.sendAppend(
+    return sendAppend(
         createPost(append)
             .header("Producer-Id", "verify")
             .header("Producer-Epoch", Long.toString(producerEpoch))
-            .header("Producer-Seq", Long.toString(producerSequence))
-            .build());
+            .header("Producer-Seq", Long.toString(producerSequence)),
+        append);
+  }
+
+  private Outcome sendAppend(HttpRequest.Builder head, Request.Append append) {
+    return transport.sendAppend(head, Payloads.encodeValue(append.firstValue()));
   }
 
   private HttpRequest.Builder createPost(Request.Append append) {
     HttpRequest.Builder request =
-        transport
-            .createRequest(log, random)
-            .header("Content-Type", "application/octet-stream")
-            .POST(BodyPublishers.ofByteArray(Payloads.encodeValue(append.firstValue())));
+        transport.createRequest(log, random).header("Content-Type", "application/octet-stream");
     return append.isConditional()
         ? request.header("If-Match", "\"" + append.expectedLastEntryNumber() + "\"")
         : request;

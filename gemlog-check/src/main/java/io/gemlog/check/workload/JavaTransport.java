@@ -10,12 +10,18 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /** Translates between the history's types and those of {@link GemlogClient}. */
 final class JavaTransport {
+  private static final String PROPERTY_KEY = "verify-value";
+
   private JavaTransport() {}
 
   static CompletableFuture<Outcome> sendRequest(GemlogClient client, String log, Request request) {
@@ -24,10 +30,20 @@ final class JavaTransport {
           convertWrite(
               client.appendBatchIf(
                   log, append.expectedLastEntryNumber(), Payloads.encodeBatch(append)));
+      case Request.Append append when append.setsProperty() ->
+          convertWrite(
+              client.appendBatchIf(
+                  log,
+                  WriteCondition.NONE,
+                  Payloads.encodeBatch(append),
+                  LogProperties.of(Map.of(PROPERTY_KEY, Long.toString(append.firstValue())))));
       case Request.Append append ->
           convertWrite(client.appendBatch(log, Payloads.encodeBatch(append)));
-      case Request.Trim(long before) -> convertWrite(client.trim(log, before));
-      case Request.Delete() -> convertWrite(client.delete(log));
+      case Request.Trim trim ->
+          convertWrite(client.trimIf(log, createCondition(trim), trim.beforeEntryNumber()));
+      case Request.Delete delete -> convertWrite(client.deleteIf(log, createCondition(delete)));
+      case Request.ReadProperty() ->
+          convertResult(client.getState(log), JavaTransport::convertProperty);
       case Request.Read(long from, int maxEntries) ->
           convertResult(client.read(log, from, maxEntries), JavaTransport::convertSlice);
       case Request.ReadLast(int maxEntries) ->
@@ -52,6 +68,21 @@ final class JavaTransport {
     return result.thenApply(converter).exceptionally(JavaTransport::convertFailure);
   }
 
+  private static WriteCondition createCondition(Request.Write write) {
+    return write.isConditional()
+        ? WriteCondition.ofLastEntryNumber(write.expectedLastEntryNumber())
+        : WriteCondition.NONE;
+  }
+
+  private static Outcome convertProperty(LogState state) {
+    String value = state.properties().values().get(PROPERTY_KEY);
+    return new Outcome.Property(
+        state.exists(),
+        state.firstEntryNumber(),
+        state.lastEntryNumber(),
+        value == null ? Outcome.Property.ABSENT : Long.parseLong(value));
+  }
+
   private static Outcome convertSlice(LogSlice slice) {
     return new Outcome.Slice(
         slice.state().exists(),
@@ -65,7 +96,8 @@ final class JavaTransport {
       case CompletionException wrapper when wrapper.getCause() != null ->
           convertFailure(wrapper.getCause());
       case ConflictException conflict -> new Outcome.Conflict(conflict.getLastEntryNumber());
-      case RejectedException rejected -> new Outcome.Rejected(rejected.toString());
+      case RejectedException rejected ->
+          new Outcome.Rejected(rejected.getReason() + " " + rejected.getMessage());
       case OutcomeUnknownException unknown -> new Outcome.Unknown(unknown.toString());
       default -> new Outcome.Undocumented(failure.toString());
     };

@@ -1,6 +1,6 @@
 package io.gemlog.check.workload;
 
-import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+import static io.gemlog.check.history.Request.Write.UNCONDITIONAL;
 
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
@@ -18,14 +18,19 @@ final class LogUser {
   enum Action {
     APPEND,
     APPEND_IF,
+    APPEND_IF_WITHOUT_WAITING,
     APPEND_WITHOUT_WAITING,
     APPEND_PIPELINE,
     APPEND_OVERSIZED_BATCH,
     READ_LAST,
     READ_RANGE,
+    READ_LONG_RANGE,
+    READ_TWICE,
+    READ_PROPERTY,
     TRIM,
     DELETE,
-    SUBSCRIBE
+    SUBSCRIBE,
+    SUBSCRIBE_FAR_BEHIND
   }
 
   /** The short timeouts cause rejections and unknown outcomes, some even without a fault. */
@@ -38,6 +43,7 @@ final class LogUser {
   private static final int MAX_BATCH_SIZE = 8;
   private static final int MAX_PIPELINE_DEPTH = 8;
   private static final int MAX_READ_SIZE = 16;
+  private static final int MAX_LONG_READ_SIZE = 30_000;
   private static final int MAX_TRIM_DISTANCE = 50;
   private static final int MAX_SUBSCRIPTION_BACKLOG = 200;
 
@@ -61,25 +67,64 @@ final class LogUser {
         runRequest(client, new Request.ReadLast(0));
         runRequest(client, createAppend(lastEntryNumber, false));
       }
+      case APPEND_IF_WITHOUT_WAITING -> appendIfWithoutWaiting(client);
       case APPEND_WITHOUT_WAITING -> appendWithoutWaiting(client);
       case APPEND_PIPELINE -> appendThroughPipeline(client);
       case APPEND_OVERSIZED_BATCH ->
           runRequest(
               client, client.recorder().createAppend(OVERSIZED_ENTRY_COUNT, UNCONDITIONAL, false));
       case READ_LAST -> runRequest(client, new Request.ReadLast(random.nextInt(MAX_READ_SIZE)));
-      case READ_RANGE ->
-          runRequest(
-              client,
-              new Request.Read(pickEntryNumber(Long.MAX_VALUE), 1 + random.nextInt(MAX_READ_SIZE)));
-      case TRIM -> runRequest(client, new Request.Trim(pickEntryNumber(MAX_TRIM_DISTANCE)));
-      case DELETE -> runRequest(client, new Request.Delete());
-      case SUBSCRIBE -> {
-        if (subscriber != null) {
-          subscriber.cancelSubscription();
-        }
-        subscriber = client.openSubscription(log, pickEntryNumber(MAX_SUBSCRIPTION_BACKLOG));
+      case READ_RANGE -> runRequest(client, pickRange(MAX_READ_SIZE));
+      case READ_LONG_RANGE -> runRequest(client, pickRange(MAX_LONG_READ_SIZE));
+      case READ_TWICE -> { // The second answer can come from a server's read cache.
+        runRequest(client, new Request.ReadLast(MAX_READ_SIZE));
+        runRequest(client, new Request.ReadLast(MAX_READ_SIZE));
       }
+      case READ_PROPERTY -> runRequest(client, new Request.ReadProperty());
+      case TRIM ->
+          runRequest(client, new Request.Trim(pickEntryNumber(MAX_TRIM_DISTANCE), pickCondition()));
+      case DELETE -> runRequest(client, new Request.Delete(pickCondition()));
+      case SUBSCRIBE -> replaceSubscription(client, MAX_SUBSCRIPTION_BACKLOG);
+      case SUBSCRIBE_FAR_BEHIND -> replaceSubscription(client, MAX_LONG_READ_SIZE);
     }
+  }
+
+  private void replaceSubscription(RecordingClient client, int maxBacklog) {
+    if (subscriber != null) {
+      subscriber.cancelSubscription();
+    }
+    subscriber = client.openSubscription(log, pickEntryNumber(maxBacklog));
+  }
+
+  /**
+   * Only a call that continues an incomplete append is chained to it. The calls are therefore made
+   * in one callback on the client's event loop, during which no answer can arrive.
+   */
+  private void appendIfWithoutWaiting(RecordingClient client) {
+    Thread userThread = Thread.currentThread();
+    List<CompletableFuture<Operation>> calls = new ArrayList<>();
+    client
+        .sendRequest(log, new Request.ReadLast(0))
+        .thenAccept(
+            read -> {
+              if (!Thread.currentThread().equals(userThread)
+                  && read.outcome() instanceof Outcome.Slice(_, _, long last, _)) {
+                sendChain(client, last, calls);
+              }
+            })
+        .join();
+    calls.forEach(this::awaitOutcome);
+  }
+
+  private void sendChain(
+      RecordingClient client, long expected, List<CompletableFuture<Operation>> calls) {
+    int depth = pickPipelineDepth();
+    long nextExpected = expected;
+    do {
+      Request.Append append = createAppend(nextExpected, !calls.isEmpty());
+      calls.add(client.sendRequest(log, append));
+      nextExpected += append.entryCount();
+    } while (calls.size() < depth && !calls.getLast().isDone());
   }
 
   private void appendWithoutWaiting(RecordingClient client) {
@@ -109,6 +154,14 @@ final class LogUser {
   private Request.Append createAppend(long expectedLastEntryNumber, boolean chained) {
     int entryCount = random.nextInt(4) == 0 ? 1 + random.nextInt(MAX_BATCH_SIZE) : 1;
     return baseClient.recorder().createAppend(entryCount, expectedLastEntryNumber, chained);
+  }
+
+  private Request pickRange(int maxEntries) {
+    return new Request.Read(pickEntryNumber(Long.MAX_VALUE), 1 + random.nextInt(maxEntries));
+  }
+
+  private long pickCondition() {
+    return random.nextBoolean() ? lastEntryNumber : UNCONDITIONAL;
   }
 
   private int pickPipelineDepth() {

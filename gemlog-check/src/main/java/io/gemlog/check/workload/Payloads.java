@@ -16,8 +16,14 @@ final class Payloads {
   private static final int MAX_SMALL_BYTES = 200;
   private static final int MAX_LARGE_BYTES = 100_000;
   private static final int ENTRIES_PER_LARGE_ENTRY = 2000;
+  private static final long FIRST_BULK_VALUE = 1L << 48;
 
   private Payloads() {}
+
+  /** Returns a value as unique as {@code value}, whose entry is always a large one. */
+  static long toBulkValue(long value) {
+    return FIRST_BULK_VALUE + value;
+  }
 
   static List<byte[]> encodeBatch(Append append) {
     return LongStream.range(append.firstValue(), append.firstValue() + append.entryCount())
@@ -37,7 +43,7 @@ final class Payloads {
 
   static byte[] encodeValue(long value) {
     SplittableRandom random = new SplittableRandom(value);
-    boolean large = random.nextInt(ENTRIES_PER_LARGE_ENTRY) == 0;
+    boolean large = random.nextInt(ENTRIES_PER_LARGE_ENTRY) == 0 || value >= FIRST_BULK_VALUE;
     byte[] data =
         new byte[HEADER_BYTES + random.nextInt(large ? MAX_LARGE_BYTES : MAX_SMALL_BYTES)];
     random.nextBytes(data);

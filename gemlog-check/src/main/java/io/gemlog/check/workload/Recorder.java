@@ -33,7 +33,12 @@ public final class Recorder {
 
   Request.Append createAppend(int entryCount, long expectedLastEntryNumber, boolean chained) {
     return new Request.Append(
-        nextValue.getAndAdd(entryCount), entryCount, expectedLastEntryNumber, chained);
+        reserveValues(entryCount), entryCount, expectedLastEntryNumber, chained);
+  }
+
+  /** Returns the first of {@code valueCount} consecutive values that no other entry has. */
+  long reserveValues(int valueCount) {
+    return nextValue.getAndAdd(valueCount);
   }
 
   /** HTTP promises no order after an unknown outcome, so each call counts as a separate client. */

@@ -1,8 +1,10 @@
 package io.gemlog.check.workload;
 
-import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+import static io.gemlog.check.history.Request.Write.UNCONDITIONAL;
 import static io.gemlog.check.workload.Profile.CONTENDER;
 import static io.gemlog.check.workload.Profile.DELETER;
+import static io.gemlog.check.workload.Profile.EDITOR;
+import static io.gemlog.check.workload.Profile.HISTORY_READER;
 import static io.gemlog.check.workload.Profile.READER;
 import static io.gemlog.check.workload.Profile.SOLE_WRITER;
 import static io.gemlog.check.workload.Profile.TRIMMER;
@@ -51,6 +53,9 @@ public final class Workload implements AutoCloseable {
   private static final Duration SHORT_LOG_PAUSE = Duration.ofMillis(30);
   private static final Duration HTTP_PAUSE = Duration.ofMillis(20);
   private static final Duration LISTING_PAUSE = Duration.ofMillis(300);
+  private static final Duration HISTORY_PAUSE = Duration.ofSeconds(2);
+  private static final int HISTORY_LOG_COUNT = 4;
+  private static final Duration FLOOD_PAUSE = Duration.ofSeconds(10);
   private static final Duration OVERSIZED_BATCH_PAUSE = Duration.ofSeconds(2);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -89,6 +94,9 @@ public final class Workload implements AutoCloseable {
       if (usesHttp && logIndex % LOG_TYPES.size() == 0) {
         startHttpUsers(log);
       }
+      if (logIndex < HISTORY_LOG_COUNT) {
+        startHistoryReader(log);
+      }
       int clientIndex = logIndex / LOG_TYPES.size();
       for (Profile profile : LOG_TYPES.get(logIndex % LOG_TYPES.size())) {
         LogUser user = new LogUser(clients.get(clientIndex++ % CLIENT_COUNT), log, seeds.split());
@@ -103,7 +111,11 @@ public final class Workload implements AutoCloseable {
     AtomicInteger shortLogCount = new AtomicInteger();
     startLoop(
         SHORT_LOG_PAUSE,
-        random -> useShortLog(prefix + "short/" + shortLogCount.incrementAndGet(), random));
+        random -> {
+          int shortLogNumber = shortLogCount.incrementAndGet();
+          useShortLog(prefix + "short/" + shortLogNumber, random);
+          revisitShortLog(prefix + "short/" + (1 + random.nextInt(shortLogNumber)), random);
+        });
     startLoop(
         LISTING_PAUSE,
         random ->
@@ -114,6 +126,14 @@ public final class Workload implements AutoCloseable {
     LogUser oversizedUser = new LogUser(clients.get(2), prefix + "oversized", seeds.split());
     startLoop(
         OVERSIZED_BATCH_PAUSE, _ -> oversizedUser.performAction(Action.APPEND_OVERSIZED_BATCH));
+  }
+
+  /** Starts a client of its own that repeatedly overloads the shard of a new log. */
+  public void startFloods() {
+    RecordingClient client = addClient();
+    AtomicInteger floodCount = new AtomicInteger();
+    startLoop(
+        FLOOD_PAUSE, _ -> Flood.floodLog(client, prefix + "flood/" + floodCount.incrementAndGet()));
   }
 
   public Recorder getRecorder() {
@@ -188,6 +208,25 @@ public final class Workload implements AutoCloseable {
             LockSupport.parkNanos(HTTP_PAUSE.toNanos());
           }
         });
+  }
+
+  private void startHistoryReader(String log) {
+    LogUser user = new LogUser(clients.get(CLIENT_COUNT - 1), log, seeds.split());
+    startLoop(
+        HISTORY_PAUSE,
+        random -> {
+          user.performAction(Action.READ_LAST);
+          user.performAction(HISTORY_READER.pickAction(random));
+        });
+  }
+
+  /** Changes an idle log, whose entries are on disk, between reads that a server may cache. */
+  private void revisitShortLog(String log, RandomGenerator random) {
+    LogUser user = new LogUser(clients.getFirst(), log, random);
+    user.performAction(Action.READ_TWICE);
+    user.performAction(EDITOR.pickAction(random));
+    user.performAction(Action.READ_TWICE);
+    user.performAction(Action.READ_PROPERTY);
   }
 
   private void useShortLog(String log, RandomGenerator random) {

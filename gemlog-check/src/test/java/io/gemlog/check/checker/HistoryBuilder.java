@@ -1,6 +1,6 @@
 package io.gemlog.check.checker;
 
-import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+import static io.gemlog.check.history.Request.Write.UNCONDITIONAL;
 
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;

@@ -2,7 +2,7 @@ package io.gemlog.check.checker;
 
 import static io.gemlog.check.checker.HistoryBuilder.LOG;
 import static io.gemlog.check.checker.HistoryBuilder.createSlice;
-import static io.gemlog.check.history.Request.Append.UNCONDITIONAL;
+import static io.gemlog.check.history.Request.Write.UNCONDITIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.check.history.ObservedEntry;
@@ -187,6 +187,39 @@ final class HistoryCheckerTest {
   void detectsLostTrim() {
     history.addAppend(1, 1).addOperation(new Request.Trim(2), new Acknowledged(2, 1));
     assertThat(history.checkWithFinalValues(1)).containsExactly(Promise.REMOVAL);
+  }
+
+  @Test
+  void detectsDeleteUnderFalseCondition() {
+    history.addAppend(1, 1).addOperation(new Request.Delete(0), new Acknowledged(2, 1));
+    assertThat(history.checkWithFinalRead(createSlice(2))).containsExactly(Promise.CONDITION);
+  }
+
+  @Test
+  void detectsTrimThatConflictsUnderTrueCondition() {
+    history.addAppend(1, 1).addOperation(new Request.Trim(2, 1), new Conflict(1));
+    assertThat(history.checkWithFinalValues(1)).containsExactly(Promise.CONDITION);
+  }
+
+  @Test
+  void acceptsPropertyOfTheLastAppendThatSetIt() {
+    history.addAppend(4, 1).addAppend(8, 2).addAppend(9, 3);
+    history.addOperation(new Request.ReadProperty(), new Outcome.Property(true, 1, 3, 8));
+    assertThat(history.checkWithFinalValues(4, 8, 9)).isEmpty();
+  }
+
+  @Test
+  void detectsStaleProperty() {
+    history.addAppend(4, 1).addAppend(8, 2).addAppend(9, 3);
+    history.addOperation(new Request.ReadProperty(), new Outcome.Property(true, 1, 3, 4));
+    assertThat(history.checkWithFinalValues(4, 8, 9)).containsExactly(Promise.PROPERTIES);
+  }
+
+  @Test
+  void detectsPropertyThatSurvivesADelete() {
+    history.addAppend(4, 1).addOperation(new Request.Delete(), new Acknowledged(2, 1));
+    history.addOperation(new Request.ReadProperty(), new Outcome.Property(false, 2, 1, 4));
+    assertThat(history.checkWithFinalRead(createSlice(2))).containsExactly(Promise.PROPERTIES);
   }
 
   @Test
