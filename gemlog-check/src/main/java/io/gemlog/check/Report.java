@@ -11,12 +11,14 @@ import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
 import io.gemlog.client.RejectedException;
 import java.io.PrintWriter;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -24,7 +26,11 @@ import java.util.TreeMap;
  *
  * @param startTime the wall-clock time at which the history starts
  */
-record Report(History history, Instant startTime, List<Violation> violations) {
+record Report(
+    History history,
+    Instant startTime,
+    Map<HttpClient.Version, Long> httpAnswerCounts,
+    List<Violation> violations) {
   private static final Duration STALL_THRESHOLD = Duration.ofMillis(100);
   private static final int MAX_PRINTED_VIOLATIONS = 20;
   private static final int MAX_EVIDENCE_LENGTH = 1200;
@@ -50,7 +56,9 @@ record Report(History history, Instant startTime, List<Violation> violations) {
     if (!violations.isEmpty()) {
       output.printf("FAILED: %d violations.%n", violations.size());
     } else if (!isConclusive()) {
-      output.println("INCONCLUSIVE: no write was acknowledged, or a fault found none in flight.");
+      output.println(
+          "INCONCLUSIVE: no write was acknowledged, a fault found none in flight,"
+              + " or a version of HTTP got no response.");
     } else {
       output.printf(
           "PASSED: %,d operations, no violation of %d promises.%n",
@@ -61,6 +69,7 @@ record Report(History history, Instant startTime, List<Violation> violations) {
   private boolean isConclusive() {
     return history.operations().stream()
             .anyMatch(operation -> operation.outcome() instanceof Outcome.Acknowledged)
+        && !httpAnswerCounts.containsValue(0L)
         && history.faults().stream().allMatch(fault -> countWritesInFlight(fault) > 0);
   }
 
@@ -77,6 +86,8 @@ record Report(History history, Instant startTime, List<Violation> violations) {
         "%,d subscriptions received %,d entries.%n",
         history.subscriptions().size(),
         history.subscriptions().stream().mapToLong(trace -> trace.deliveries().size()).sum());
+    httpAnswerCounts.forEach(
+        (version, count) -> output.printf("%,d responses in %s.%n", count, version));
   }
 
   private void printFaults(PrintWriter output) {

@@ -163,7 +163,12 @@ public final class VerifyCommand implements Callable<Integer> {
     printProgress("Reading every log and checking the history");
     History history = workload.finishHistory(windows);
     Instant startTime = Instant.now().minusNanos(workload.getRecorder().getTimeNanos());
-    Report report = new Report(history, startTime, HistoryChecker.findViolations(history));
+    Report report =
+        new Report(
+            history,
+            startTime,
+            workload.getHttpAnswerCounts(),
+            HistoryChecker.findViolations(history));
     PrintWriter output = command.commandLine().getOut();
     report.printTo(output);
     if (!report.violations().isEmpty()) {

@@ -21,7 +21,6 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -118,7 +117,7 @@ final class Http2Client implements AutoCloseable {
                     .addLast(
                         Http2FrameCodecBuilder.forClient().gracefulShutdownTimeoutMillis(0).build(),
                         new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()),
-                        new CloseOnError<>());
+                        new CloseOnError());
               }
             })
         .connect(uri.getHost(), uri.getPort());
@@ -137,9 +136,9 @@ final class Http2Client implements AutoCloseable {
   }
 
   /** Discards messages. An error closes the channel, which fails its requests. */
-  private static class CloseOnError<M> extends SimpleChannelInboundHandler<M> {
+  private static class CloseOnError extends SimpleChannelInboundHandler<Object> {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, M message) {}
+    protected void channelRead0(ChannelHandlerContext context, Object message) {}
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
@@ -148,7 +147,7 @@ final class Http2Client implements AutoCloseable {
   }
 
   /** Passes the response on one stream to a body subscriber of the JDK. */
-  private static final class ResponseReader<T> extends CloseOnError<HttpObject> {
+  private static final class ResponseReader<T> extends CloseOnError {
     private final CompletableFuture<HttpResponse> head = new CompletableFuture<>();
     private final SubmissionPublisher<List<ByteBuffer>> chunks =
         new SubmissionPublisher<>(ForkJoinPool.commonPool(), Integer.MAX_VALUE);
@@ -167,7 +166,7 @@ final class Http2Client implements AutoCloseable {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
       if (message instanceof HttpResponse response) {
         head.complete(response);
       }

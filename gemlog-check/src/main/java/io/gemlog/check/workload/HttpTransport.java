@@ -13,12 +13,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -37,11 +39,18 @@ final class HttpTransport implements AutoCloseable {
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
   private final Http2Client http2Client = new Http2Client(REQUEST_TIMEOUT);
+  private final Map<HttpClient.Version, Long> answerCounts =
+      new ConcurrentSkipListMap<>(
+          Map.of(HttpClient.Version.HTTP_1_1, 0L, HttpClient.Version.HTTP_2, 0L));
   private final List<Address> servers;
 
   /** Each of {@code servers} must serve HTTP on its port plus 1. */
   HttpTransport(List<Address> servers) {
     this.servers = servers;
+  }
+
+  Map<HttpClient.Version, Long> getAnswerCounts() {
+    return new TreeMap<>(answerCounts);
   }
 
   HttpRequest.Builder createRequest(String logAndQuery, RandomGenerator random) {
@@ -59,11 +68,13 @@ final class HttpTransport implements AutoCloseable {
   private <T> HttpAnswer<T> sendRequest(
       HttpRequest request, byte[] body, BodySubscriber<T> subscriber) throws IOException {
     try {
-      if (request.version().orElseThrow() == HttpClient.Version.HTTP_2) {
-        return http2Client.sendRequest(request, body, subscriber);
-      }
-      HttpResponse<T> response = client.send(request, _ -> subscriber);
-      return new HttpAnswer<>(response.statusCode(), response.headers(), response.body());
+      HttpClient.Version version = request.version().orElseThrow();
+      HttpAnswer<T> answer =
+          version == HttpClient.Version.HTTP_2
+              ? http2Client.sendRequest(request, body, subscriber)
+              : HttpAnswer.of(client.send(request, _ -> subscriber));
+      answerCounts.merge(version, 1L, Long::sum);
+      return answer;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted during request=" + request, e);

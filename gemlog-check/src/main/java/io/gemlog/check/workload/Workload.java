@@ -16,11 +16,13 @@ import io.gemlog.check.history.Request;
 import io.gemlog.check.workload.LogUser.Action;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.protocol.Address;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +140,11 @@ public final class Workload implements AutoCloseable {
 
   public Recorder getRecorder() {
     return recorder;
+  }
+
+  /** Returns the number of responses in each version of HTTP that the workload uses. */
+  public Map<HttpClient.Version, Long> getHttpAnswerCounts() {
+    return usesHttp ? http.getAnswerCounts() : Map.of();
   }
 
   /** Returns the long-lived logs. */
