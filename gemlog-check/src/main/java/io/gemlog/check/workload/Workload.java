@@ -80,7 +80,8 @@ public final class Workload implements AutoCloseable {
   public Workload(ClientBuilder clientBuilder, List<Address> httpServers, long seed) {
     this.http = new HttpTransport(httpServers);
     this.usesHttp = !httpServers.isEmpty();
-    this.clientBuilder = clientBuilder;
+    // A flooded log exceeds the default, at which a read may legally end early.
+    this.clientBuilder = clientBuilder.maxResultBytes(Integer.MAX_VALUE);
     this.seeds = new SplittableRandom(seed);
     while (clients.size() < CLIENT_COUNT) {
       addClient();
