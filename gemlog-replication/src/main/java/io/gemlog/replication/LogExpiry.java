@@ -99,7 +99,10 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     scannedNames = List.of();
     if (nowNanos >= nextScanNanos) {
       nextScanNanos = Long.MAX_VALUE;
-      storage.listLogs("", scanCursor, SCAN_PAGE_NAMES, this);
+      // A scan reads the runs, which is wasted if no log can expire.
+      if (storage.hasLogProperties()) {
+        storage.listLogs("", scanCursor, SCAN_PAGE_NAMES, this);
+      }
     }
   }
 

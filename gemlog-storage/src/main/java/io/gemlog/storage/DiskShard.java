@@ -96,6 +96,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public boolean hasLogProperties() {
+    return getAppliedState().logs.hasProperties();
+  }
+
+  @Override
   public void prefetchLog(LogName name) {
     queries.tailPrefetcher.addLog(state.logs, name);
   }

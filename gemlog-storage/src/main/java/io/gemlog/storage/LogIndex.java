@@ -56,6 +56,10 @@ final class LogIndex {
     logCount = 0;
   }
 
+  boolean hasProperties() {
+    return !properties.isEmpty();
+  }
+
   long getTableBytes() {
     return (long) words.length * Long.BYTES;
   }

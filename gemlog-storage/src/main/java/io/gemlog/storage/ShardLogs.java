@@ -37,6 +37,10 @@ final class ShardLogs {
     return index.getState(findSlot(name));
   }
 
+  boolean hasProperties() {
+    return index.hasProperties();
+  }
+
   /** Returns the sequence of the log's last change, or 0. */
   long getLastSequence(LogName name) {
     return index.getSequence(findSlot(name));

@@ -62,6 +62,9 @@ public interface ShardStorage {
   /** Returns the committed sessions, which the caller must not modify. */
   ClientSessions getSessions();
 
+  /** Returns whether any log has properties, without reading the disk. */
+  boolean hasLogProperties();
+
   /** Hints that the log's state and last entry are about to be read, together with other logs. */
   void prefetchLog(LogName name);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -16,6 +17,7 @@ import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -166,6 +168,22 @@ class DiskStorageTest {
       assertThat(fixture.storage.isOverloaded()).isFalse();
       fixture.simulation.runFor(Duration.ofNanos(20_000));
     }
+  }
+
+  @Test
+  void reportsLogPropertiesAfterARestart() {
+    fixture.appendEntries(0, NAME, 1);
+    ShardStorage shard = fixture.storage.openShard(0);
+    assertThat(shard.hasLogProperties()).isFalse();
+    LogProperties properties = LogProperties.of(Map.of("key", "value"));
+    shard.appendRecord(
+        new ShardRecord(
+            1, 2, null, new LogChange.Append(NAME, 2, 7, EntryBatch.EMPTY, properties)));
+    shard.commitNextRecord();
+    assertThat(shard.hasLogProperties()).isTrue();
+    fixture.sync();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.storage.openShard(0).hasLogProperties()).isTrue();
   }
 
   @Test
