@@ -30,7 +30,7 @@ Each promise has a violating history in `HistoryCheckerTest`. For the power loss
 
 ## Runs
 
-Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines are those in [the manual](../docs/verification.md#results), which has the latest runs.
+Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines were 5 servers with 2 cores, three of which also ran a controller, and a client with 6. [The manual](../docs/verification.md#results) has the latest runs.
 
 | Commit | Where | Faults | Operations | Writes hit per fault | Result |
 |---|---|---|---|---|---|
@@ -47,3 +47,46 @@ Local runs used 5 servers and 3 controllers on 14 cores that other work kept bus
 | `326932c` | Separate machines | 4 power losses, 5 partitions | 468,157 | 75 to 668 stalled | Passed |
 
 Not every stall had a fault. In the last run, 72 writes stalled within 263 ms about 7 s after a server had restarted, and smaller groups stalled for up to 304 ms after other recoveries. The handoffs back to the preferred primaries are a guess at the cause; it was not measured. The first second of that run also stalled, on JVMs that had just started.
+
+## The final check
+
+The documents were listed again against the checker, after the work on speed.
+
+| Promise without a check | Added |
+|---|---|
+| HTTP/2 behaves like HTTP/1.1 | Half of the HTTP requests use it. The JDK's client has no prior knowledge mode, so this one uses Netty. |
+| A write rejected for overload has no effect | `--floods`. It is off by default, because it writes about 10 MB/s to three disks. |
+| Long reads and far subscriptions, which now use read-ahead | Ranges of up to 30,000 entries; before, 16 for reads and 200 for subscriptions |
+| Reads stay linearizable with the read cache | Idle logs change between repeated reads. Cache hits are not counted. |
+| Properties change atomically with entries | `PROPERTIES` |
+| Conditional trims and deletes; chained `appendIf` calls | `CONDITION` and `PIPELINE_PREFIX`. A chain is sent from one callback on the client's loop, since only then is each predecessor known to be incomplete. |
+
+Three errors were in the test.
+
+- **HTTP/2 was not tested at first, and the run passed.** The new client could not connect, which is a legal rejection. Only the counts showed it: half of the HTTP requests failed without any fault. A run in which a version gets no response is now inconclusive.
+- **`READ_RANGE` failed on flooded logs**, once on separate machines and 12 times locally. The first answer was examined: 2,691 consecutive entries of 3,000, with 134,165,497 bytes. That is the documented end at `maxResultBytes`. The workload now raises that limit, and the check still requires every entry.
+- **The power loss had stopped testing the write-ahead log.** It keeps `O_DIRECT` writes. With `O_DSYNC` removed from `open`, a power loss of all servers passed. The first attempt to remove `O_DIRECT` failed silently, since the JDK sets it through `fcntl`; `/proc/PID/fdinfo` showed that. With both flags really removed, one power loss gave 59 violations, 7 of them of `DURABILITY`. With only `O_DIRECT` removed, 8 power losses gave none.
+
+| Commit | Where | Faults | Operations | Result |
+|---|---|---|---|---|
+| `074430f` | Separate machines | Power losses, partitions, a pause, slow disks | 808,975 | Passed |
+| First with the new checks | Separate machines, floods | None | 992,135 | Passed, without HTTP/2 |
+| The same | Local | 20, each once | 968,921 | Passed, without HTTP/2 |
+| The same | Separate machines, floods | Power losses, one-way partitions, an empty disk, packet loss | Not recorded | Failed: `maxResultBytes` |
+| First with working HTTP/2 | Local, floods | 20, each once | Not recorded | Failed: `maxResultBytes` |
+| `46ceaa2` | Separate machines, floods | A replaced server, and 28 power losses, restarts and pauses | 845,323 | Passed |
+| `46ceaa2` | Separate machines, floods | 5 power losses of all servers | 173,804 | Passed |
+| `ad1b653` | Local, without and with floods | 20, each once | 954,513 and 1,166,767 | Passed |
+| `ad1b653` | Separate machines, floods | 44 | 2,192,587 | Passed |
+
+Floods stall their own writes for about 6 s, so the periods of stalls no longer identify single faults. The longest period of the last run, 13.4 s, followed a power loss after which one server stayed down for 12 s. The other servers alone should have recovered any shard of three members in about 2 s. A disk had been emptied 22 s before, so shards with only two members are the guess; it was not confirmed.
+
+### The failing seed
+
+Simulator seeds 900,000 to 902,999 and 910,000 to 921,999 passed shortly before `ad1b653`. At that commit, 1 of 22,000 failed: seed 1004478, in which both members of a shard lose their disks.
+
+1. A salvage seals the shard from a learner in the middle of a transfer. Readers see a log that starts at entry 669. The trims before the loss reached only 527, and two later deletes were lost with the disks.
+2. A former member returns with more, and a second salvage shows entries 527 to 821.
+3. The simulator requires that the first entry number of a sealed log never falls, and fails.
+
+No call asked for 669, so no acknowledged removal was undone after the first seal. The likely cause is that the transfer omitted entries which a lost delete had made obsolete; this was inferred from the trace and not confirmed. Neither the code nor the invariant was changed, and the seed still fails. The choices are to keep the higher first number in the merge, which hides acknowledged entries that survived, or to let the invariant accept their return.
