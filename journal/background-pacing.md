@@ -27,7 +27,7 @@ A merge pauses 2 ms per 256 KiB and during flushes, and a deletion frees 4 MiB p
 | 300,000 | 103 ms (73 and 118) | 10.6 ms |
 | 400,000 | 5,145 ms (553 and 3,654) | 1,090 ms; 12 to 29 ms in 20 of the 36 seconds |
 
-**The cost.** Above about 150,000 appends/s per server, paced merges get less time than they need, and runs accumulate. That is right for a peak, and cannot last: at 64 unmerged runs the pauses stop, and the disk carries four passes again. With 256 MiB memtables that takes about three minutes at 300,000/s. A short benchmark therefore shows more than a server sustains, and `docs/performance.md` gives both.
+**The cost.** Above about 150,000 appends/s per server, paced merges get less time than they need, and runs accumulate. That is right for a peak, and cannot last: at 64 unmerged runs the pauses stop, and the disk carries four passes again. With 256 MiB memtables that takes about three minutes at 300,000/s. A short benchmark therefore shows more than a server sustains, and `docs/performance.md` also has a run of ten minutes.
 
 ## What ten minutes with trimming found
 
@@ -35,6 +35,6 @@ A merge pauses 2 ms per 256 KiB and during flushes, and a deletion frees 4 MiB p
 
 | Finding | Cause | Change |
 |---|---|---|
-| A stall of 0.9 to 2 s, always 30 s after the start | The checkpoint for trimmed data came during a paced flush. Two waiting memtables counted as overload, although the second was nearly empty. Pacing had introduced this. | Overload counts bytes. The stall became 60 to 80 ms. |
+| A stall of 0.9 to 2 s, always 30 s after the start | The checkpoint for trimmed data came during a paced flush. Two waiting memtables counted as overload, although the second was nearly empty. Pacing had introduced this. | Overload counts bytes. The stall became 60 to 124 ms. |
 | Up to 62 runs | Rewrites of single runs had priority, and kept merges from running | A run in a full level is merged with it. The p99 went from 23 to 20 ms, which is noise, and the largest data directory from 5,400 to 8,942 MiB, because a merge frees its input only at the end. |
-| A stall of 0.3 to 0.4 s, 5 minutes after the start | Every primary then scanned its runs for logs that can expire | A shard without any log properties skips the scan |
+| A stall of 0.3 to 0.4 s, 5 minutes after the start | Every primary then scanned its runs for logs that can expire | A shard without any log properties skips the scan. The next run had no second above 50 ms there. |

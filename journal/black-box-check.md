@@ -64,7 +64,7 @@ The documents were listed again against the checker, after the work on speed.
 Three errors were in the test.
 
 - **HTTP/2 was not tested at first, and the run passed.** The new client could not connect, which is a legal rejection. Only the counts showed it: half of the HTTP requests failed without any fault. A run in which a version gets no response is now inconclusive.
-- **`READ_RANGE` failed on flooded logs**, once on separate machines and 12 times locally. The first answer was examined: 2,691 consecutive entries of 3,000, with 134,165,497 bytes. That is the documented end at `maxResultBytes`. The workload now raises that limit, and the check still requires every entry.
+- **`READ_RANGE` failed on flooded logs**, once on separate machines and 12 times locally. The first answer was examined: 2,691 consecutive entries of 3,000, with 134,165,497 bytes. That is the documented end at `maxResultBytes`. The workload now raises that limit, and the check still requires every entry. A second reader confirmed that the change only makes the check stricter.
 - **The power loss had stopped testing the write-ahead log.** It keeps `O_DIRECT` writes. With `O_DSYNC` removed from `open`, a power loss of all servers passed. The first attempt to remove `O_DIRECT` failed silently, since the JDK sets it through `fcntl`; `/proc/PID/fdinfo` showed that. With both flags really removed, one power loss gave 59 violations, 7 of them of `DURABILITY`. With only `O_DIRECT` removed, 8 power losses gave none.
 
 | Commit | Where | Faults | Operations | Result |

@@ -43,3 +43,9 @@ Figures marked *busy* come from a machine that other work slowed by up to a fact
 ## Coalescing in the client
 
 Under `gemline` a client sent nearly every request in a packet of its own, although a server's iteration over 64 connections takes 2 ms. A prototype (5b0170f) kept the iterations of the clients' loops 0.7 ms apart. At 140,000 appends/s, in three alternating pairs on a contended host, the clients used 10.7, 9.1 and 9.3 cores instead of 13.3, 10.8 and 11.2, and the save p50 was 565, 20 and 18 ms instead of 2,146, 53 and 26. A fixed interval would triple the latency of an idle cluster, so `Coalescer` takes an eighth of the response time, and starts at responses of 3.6 ms. Starting at 2 ms doubled the p50 of `append-only` at 160,000/s in one run.
+
+## What remains
+
+- The p50 at 1,000/s was 0.81 to 0.90 ms in the comparison with large sizes, against 0.73 ms in one earlier run with default sizes. BookKeeper's moved from 0.77 to 0.78 and 0.87. Whether the heap, `O_DSYNC` or the host explains it was not isolated.
+- `gemline` saturates the loop, and the second core is mostly idle. Two event loops per server, each with half of the shards, were not built: each would need its own connections, and socket calls are the top cost already.
+- A reconfiguration still deoptimizes the hot path. A warm-up of the failover code at startup, or the JDK's AOT profiles, were not tried.
