@@ -89,4 +89,8 @@ Simulator seeds 900,000 to 902,999 and 910,000 to 921,999 passed shortly before 
 2. A former member returns with more, and a second salvage shows entries 527 to 821.
 3. The simulator requires that the first entry number of a sealed log never falls, and fails.
 
-No call asked for 669, so no acknowledged removal was undone after the first seal. The likely cause is that the transfer omitted entries which a lost delete had made obsolete; this was inferred from the trace and not confirmed. Neither the code nor the invariant was changed, and the seed still fails. The choices are to keep the higher first number in the merge, which hides acknowledged entries that survived, or to let the invariant accept their return.
+No call asked for 669. A trace of the log's changes confirmed the cause: the source had compacted entries 432 to 668 away under a delete at sequence 4485, and the transfer ended before that delete.
+
+The choices were to keep the higher first number in the merge, or to let the invariant accept the return of the entries. The objection to the first, that it hides acknowledged entries which survived, was wrong: a transfer omits only what a *committed* trim or delete has removed. So the invariant stands, and `SealExtender` changed. It now reads the whole sealed shard, computes each log's state, and adds a reset wherever the sealed first or last number is higher than its own. That also covers the opposite case, in which the longer replica lacks a log's changes.
+
+The reset takes the sequence after the log's last change. A sequence above all records was rejected, because it would make a third salvage skip every later change of that log. The seed passes, as do seeds 1,004,000 to 1,006,999, and `RecoveryScenarioTest` has the case as a script.

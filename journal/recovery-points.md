@@ -41,7 +41,7 @@ That second salvage was wrong twice, in 3 of 100,000 seeds.
 
 A third error had the same form, and appeared in 2 of 2,000 seeds once expiry had changed their events. The members of the *current* seal also claimed every range, so a longer replica with a flipped bit "repaired" its last changes from a shard that never had them. After the second salvage, a log ended below an entry that readers had seen, or named entries that nobody stored. A replica at the sealed position now supplies changes beyond the tail only to members. The damage then stays, and the status reports it.
 
-One case remains. If the late replica lacks a log's changes because a lost trim made them obsolete, the merge does not restore those below its commit point. No seed has reached it.
+A fourth: either side can lack entries that a lost trim made obsolete, so a log's first or last number could fall. The merge now [raises both](black-box-check.md#the-failing-seed).
 
 ## Damage on a sole member
 

@@ -112,6 +112,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public long getLogSequence(LogName name) {
+    return getAppliedState().logs.getLastSequence(name);
+  }
+
+  @Override
   public void readEntries(
       LogName name,
       long fromEntryNumber,

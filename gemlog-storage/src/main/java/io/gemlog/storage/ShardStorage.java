@@ -71,6 +71,9 @@ public interface ShardStorage {
   /** Returns the state of a log without reading the disk. */
   LogState getLogState(LogName name);
 
+  /** Returns the sequence of a log's last committed change, or 0. */
+  long getLogSequence(LogName name);
+
   /**
    * Reads the entries from {@code fromEntryNumber} through {@code throughEntryNumber}, all of which
    * exist now. The result ends early with the entry at which its cost reaches {@code maxBytes}, or

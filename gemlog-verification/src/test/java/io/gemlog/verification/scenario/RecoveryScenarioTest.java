@@ -5,7 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.client.LogSlice;
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
@@ -34,6 +36,7 @@ final class RecoveryScenarioTest extends ShardScenario {
         SERVER_SETTINGS
             .with(StorageSettings.MEMTABLE_SIZE, "32KiB")
             .with(StorageSettings.SCRUB_INTERVAL, "2s")
+            .with(StorageSettings.RECLAIM_INTERVAL, "1s")
             .with(ReplicationSettings.TRANSFER_PAGE_SIZE, "1KiB"));
   }
 
@@ -132,6 +135,41 @@ final class RecoveryScenarioTest extends ShardScenario {
     salvageAsAdvised();
 
     assertEveryReplicaHolds(entries.toArray(String[]::new));
+  }
+
+  @Test
+  void secondSalvageKeepsEntriesRemovedThatTheFirstShowedAsTrimmed() {
+    cluster.getServers().stream()
+        .filter(server -> !getMembers().contains(server))
+        .forEach(this::powerOff);
+    removeBackup2();
+    appendLargeEntries(30);
+    append("makes the commit point durable");
+    powerOff(backup1);
+    waitForMembers(primary);
+    awaitResult(client.trim(LOG, 20));
+    runFor(ofSeconds(5));
+    var pages = messages.select(ChangesResult.class).to(backup2);
+    restart(backup2);
+    waitUntil(() -> pages.getSent().size() >= 3);
+    wipe(primary);
+    restart(primary);
+    salvageAsAdvised();
+    // The transfer omitted trimmed entries, and ended before the trim itself.
+    LogState firstSealed = awaitResult(client.readLast(LOG, 1)).state();
+    assertThat(firstSealed.firstEntryNumber()).isBetween(3L, 20L);
+    assertThat(firstSealed.lastEntryNumber()).isLessThan(entries.size());
+
+    restart(backup1);
+    salvageAsAdvised();
+    recoverCluster();
+    failOver(getMembers().getLast());
+
+    LogSlice slice = awaitResult(client.readLast(LOG, entries.size()));
+    int firstIndex = (int) firstSealed.firstEntryNumber() - 1;
+    assertThat(slice.state().firstEntryNumber()).isEqualTo(firstSealed.firstEntryNumber());
+    assertThat(decode(slice.entries()))
+        .containsSequence(entries.subList(firstIndex, entries.size()));
   }
 
   @Test
