@@ -94,3 +94,9 @@ No call asked for 669. A trace of the log's changes confirmed the cause: the sou
 The choices were to keep the higher first number in the merge, or to let the invariant accept the return of the entries. The objection to the first, that it hides acknowledged entries which survived, was wrong: a transfer omits only what a *committed* trim or delete has removed. So the invariant stands, and `SealExtender` changed. It now reads the whole sealed shard, computes each log's state, and adds a reset wherever the sealed first or last number is higher than its own. That also covers the opposite case, in which the longer replica lacks a log's changes.
 
 The reset takes the sequence after the log's last change. A sequence above all records was rejected, because it would make a third salvage skip every later change of that log. The seed passes, as do seeds 1,004,000 to 1,006,999, and `RecoveryScenarioTest` has the case as a script.
+
+A model that wrote none of it reviewed the fix, and **found it right**. No invariant changed. The scenarios only gained a shorter `reclaim-interval`; with it, the new one still fails with the old `SealExtender`, and `sealedShardDoesNotRepairChangesBeyondItsTail` without its own fix. Three remarks:
+
+- No script reaches the case in which the sealed *last* number is the higher one.
+- If only the first number is raised and the last numbers are equal, the sealed properties replace later ones of the longer replica. No reader has seen those.
+- Later commits draw other random numbers, so the seed no longer replays these events. The scenario is the regression test.

@@ -43,6 +43,17 @@ A third error had the same form, and appeared in 2 of 2,000 seeds once expiry ha
 
 A fourth: either side can lack entries that a lost trim made obsolete, so a log's first or last number could fall. The merge now [raises both](black-box-check.md#the-failing-seed).
 
+### Review of the third fix
+
+A model that wrote none of the code reviewed `ReplicaHistory.coversSequence`. **It is right, but it covered only one direction.** Each page is checked under a view at least as new as the requester's, and its scenario fails without it. Its exception for members had no test, and now has one.
+
+The opposite direction gave a wrong answer. A member that was sealed during a transfer repaired a chunk from the longer replica, and stored every change in the chunk's range, also those that it had never received. Its index ignored them, but its copies showed them, so a log's last entry number depended on the primary. `SealedRepairScenarioTest` reproduces that. A repair now restores nothing beyond a log's last change.
+
+Two limits remain, both found by reading:
+
+- If such a repair meets entries that a lost trim or delete had removed, one side may lack them. Members can then differ in those entries, or fail to read them. Repairing only from equal replicas would close this, but would leave a damaged sole member without any source.
+- The longer replica's damaged chunk also holds changes below the tail, which the members have but do not supply. After a second salvage, reads of them fail.
+
 ## Damage on a sole member
 
 Repair read only from members, so a sole member with a damaged run refused its learners for ever (4 of 3,000 seeds). It now asks the members, the targets and then every other server, because the view does not say who holds a retired replica. In 2,000 seeds, 8 repaired from a non-member. In 2 more the flipped bit struck the only copy; the status now reports that after 10 s.

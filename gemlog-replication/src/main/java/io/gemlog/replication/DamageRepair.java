@@ -7,6 +7,7 @@ import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -140,7 +141,12 @@ final class DamageRepair {
       if (!replica.getConfiguration().members().contains(peer.getMember())) {
         LOGGER.debug("The source of the repair, {}, is not a member", peer);
       }
-      replica.getStorage().repairRange(damaged, changes);
+      ShardStorage storage = replica.getStorage();
+      // After a partial transfer, the range also spans changes that this replica never received.
+      // Copies of a sealed shard would show them, and differ from this member.
+      changes.removeIf(
+          stored -> stored.sequence() > storage.getLogSequence(stored.change().name()));
+      storage.repairRange(damaged, changes);
       progressNanos = context.loop().getNanoTime();
       finish();
     }

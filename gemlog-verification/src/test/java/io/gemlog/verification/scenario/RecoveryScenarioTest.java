@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.LogState;
-import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
@@ -294,28 +293,7 @@ final class RecoveryScenarioTest extends ShardScenario {
   }
 
   private static void damageFirstRun(ClusterNode server) {
-    String run =
-        server.getDisk().listFiles().stream()
-            .filter(name -> name.startsWith("run-"))
-            .findFirst()
-            .orElseThrow();
-    server.getDisk().flipBit(run, /* bitIndex= */ 1_000);
-  }
-
-  private BlockedShard waitForBlockedShard() {
-    waitUntil(() -> !getBlockedShards().isEmpty());
-    return getBlockedShards().getFirst();
-  }
-
-  private List<BlockedShard> getBlockedShards() {
-    runFor(ofMillis(500));
-    return awaitResult(cluster.getAdmin().getStatus()).blockedShards();
-  }
-
-  private void salvageAsAdvised() {
-    runFor(ofSeconds(1));
-    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
-    awaitResult(cluster.getAdmin().salvage(0));
+    server.getDisk().flipBit(listRuns(server).getFirst(), /* bitIndex= */ 1_000);
   }
 
   private void appendLargeEntries(int entryCount) {

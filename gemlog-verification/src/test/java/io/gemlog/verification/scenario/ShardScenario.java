@@ -10,6 +10,7 @@ import io.gemlog.client.GemlogException;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
@@ -124,6 +125,26 @@ abstract class ShardScenario extends ClusterScenario {
       MessageScript.Selection<Acknowledge> acknowledgments, PendingAppend append) {
     return acknowledgments.getSent().stream()
         .anyMatch(sent -> sent.durableSequence() >= append.sequence());
+  }
+
+  static List<String> listRuns(ClusterNode server) {
+    return server.getDisk().listFiles().stream().filter(name -> name.startsWith("run-")).toList();
+  }
+
+  final BlockedShard waitForBlockedShard() {
+    waitUntil(() -> !getBlockedShards().isEmpty());
+    return getBlockedShards().getFirst();
+  }
+
+  final List<BlockedShard> getBlockedShards() {
+    runFor(ofMillis(500));
+    return awaitResult(cluster.getAdmin().getStatus()).blockedShards();
+  }
+
+  final void salvageAsAdvised() {
+    runFor(ofSeconds(1));
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
+    awaitResult(cluster.getAdmin().salvage(0));
   }
 
   final void assertEntryNumber(CompletableFuture<Acknowledgment> append, long expectedNumber) {
