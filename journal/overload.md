@@ -37,6 +37,8 @@ It took five versions:
 4. The first rejection ends the tolerance, and each one extends the limit.
 5. The first rejection waits until a write would use three quarters of its timeout. At a quarter, the return of a server at 70% of peak had up to 46,000 saves rejected, although none waited for more than 2.1 s.
 
+Version 5 moved the bound on the longest queue in `OverloadGuardTest` from 2,500 to 3,000 writes up to 7,000 to 8,000. A model that wrote neither reviewed that. The bound follows the documented change of policy, is two-sided, and stays below the timeout of 10,000. But the new test was **less strict after the first rejection**: it looked only at the final queue, so a guard that admitted some writes to a longer one passed. It now also requires that no write joins a queue above 2,500 from then on, and such a guard fails. The policy's cost is that a lasting overload first queues three times as many writes.
+
 Reads have no such limit in the client. They wait until `maxPendingRequests` or their timeout.
 
 ## Measuring it

@@ -19,10 +19,14 @@ class OverloadGuardTest {
   private long lastId;
   private int longestQueue;
 
+  /** The longest queue that a write joined after the first rejection. */
+  private int longestLimitedQueue;
+
   @Test
   void twofoldOverloadSettlesAtAQuarterOfTheTimeout() {
     runQueue(20_000, /* arrivalsPerMilli= */ 2, /* completionsPerMilli= */ 1);
     assertThat(longestQueue).isBetween(7000, 8000);
+    assertThat(longestLimitedQueue).isEqualTo(2500);
     assertThat(queuedIds.size()).isBetween(2400, 2500);
     assertThat(rejections.getFirst()).contains("expectedWaitMillis=", "timeoutMillis=10000");
   }
@@ -79,6 +83,9 @@ class OverloadGuardTest {
             guard.checkWrite(++lastId, queuedIds.size() + 1, nowNanos + TIMEOUT_NANOS);
         if (rejection == null) {
           queuedIds.add(lastId);
+          if (!rejections.isEmpty()) {
+            longestLimitedQueue = Math.max(longestLimitedQueue, queuedIds.size());
+          }
         } else {
           rejections.add(rejection);
         }
