@@ -70,7 +70,7 @@ public final class DiskStorage implements Storage {
         .loop()
         .scheduleRepeatedly(
             settings.get(StorageSettings.RECLAIM_INTERVAL), reclaimer::reclaimSpace);
-    new Scrubber(context.loop(), store, settings).schedulePass();
+    new Scrubber(context.loop(), store, settings).scheduleFirstPass();
   }
 
   @Override

@@ -5,11 +5,19 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Settings;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Verifies every run at a limited rate, to find damage that no query reads. Owned by the loop. */
+/**
+ * Verifies every run at a limited rate, to find damage that no query reads. Owned by the loop.
+ *
+ * <p>It stores no progress. The first pass starts at a random time within the interval, and each
+ * pass at a random chunk, so a server that restarts often still verifies every chunk eventually.
+ */
 final class Scrubber {
   private final EventLoop loop;
   private final Store store;
@@ -24,13 +32,16 @@ final class Scrubber {
     nanosPerByte = 1e9 / settings.get(StorageSettings.SCRUB_RATE);
   }
 
-  void schedulePass() {
-    loop.schedule(
-        intervalNanos,
-        () -> {
-          store.getCheckpoint().runs().forEach(run -> remainingChunks.addAll(run.getChunks()));
-          verifyNextChunk();
-        });
+  void scheduleFirstPass() {
+    loop.schedule((long) (intervalNanos * loop.getRandom().nextDouble()), this::startPass);
+  }
+
+  private void startPass() {
+    List<Chunk> chunks = new ArrayList<>();
+    store.getCheckpoint().runs().forEach(run -> chunks.addAll(run.getChunks()));
+    Collections.rotate(chunks, loop.getRandom().nextInt());
+    remainingChunks.addAll(chunks);
+    verifyNextChunk();
   }
 
   private void verifyNextChunk() {
@@ -43,7 +54,7 @@ final class Scrubber {
       chunk = remainingChunks.pollFirst();
     } while (chunk != null && !fileNames.contains(chunk.run().name()));
     if (chunk == null) {
-      schedulePass();
+      loop.schedule(intervalNanos, this::startPass);
     } else {
       submitChunk(chunk);
     }

@@ -29,7 +29,7 @@ public final class StorageSettings {
       Setting.ofNanos(
           "reclaim-interval", "30s", "Time between searches for trimmed and deleted data.");
   public static final Setting<Long> SCRUB_INTERVAL =
-      Setting.ofNanos("scrub-interval", "1h", "Pause before each pass that verifies all runs.");
+      Setting.ofNanos("scrub-interval", "1h", "Pause between passes that verify all runs.");
   public static final Setting<Long> SCRUB_RATE =
       declareSize("scrub-rate", "8MiB", "Bytes that a scrub pass reads per second.");
   public static final Setting<Long> DISK_RESERVE =
