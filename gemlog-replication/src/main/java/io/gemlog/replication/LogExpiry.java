@@ -54,7 +54,9 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     this.loop = loop;
     this.storage = storage;
     this.startNanos = loop.getNanoTime();
-    this.nextScanNanos = startNanos + SCAN_DELAY_NANOS;
+    // A start or a failover creates many primaries at once, whose scans would otherwise coincide.
+    this.nextScanNanos =
+        startNanos + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS);
   }
 
   static boolean canExpire(LogState state) {
