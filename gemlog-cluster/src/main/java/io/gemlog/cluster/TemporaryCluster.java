@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** A {@link LocalCluster} whose processes and files are removed on close or when the JVM exits. */
 public final class TemporaryCluster implements AutoCloseable {
@@ -72,11 +70,7 @@ public final class TemporaryCluster implements AutoCloseable {
     try {
       cluster.kill();
       killStartingNodes();
-      try (Stream<Path> paths = Files.walk(cluster.getDirectory())) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+      Directories.deleteTree(cluster.getDirectory());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

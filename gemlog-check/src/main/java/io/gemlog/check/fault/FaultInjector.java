@@ -7,6 +7,7 @@ import io.gemlog.check.fault.Fault.Effect;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.workload.Workload;
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;

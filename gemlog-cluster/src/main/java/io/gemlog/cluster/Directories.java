@@ -1,4 +1,4 @@
-package io.gemlog.check.fault;
+package io.gemlog.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,16 +7,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Copies and deletes directory trees that no process is changing. */
-final class Directories {
+public final class Directories {
   private Directories() {}
 
-  static void copyTree(Path source, Path target) throws IOException {
+  public static void copyTree(Path source, Path target) throws IOException {
     for (Path path : listTree(source)) {
       Files.copy(path, target.resolve(source.relativize(path)));
     }
   }
 
-  static void deleteTree(Path directory) throws IOException {
+  public static void deleteTree(Path directory) throws IOException {
     for (Path path : listTree(directory).reversed()) {
       Files.delete(path);
     }
