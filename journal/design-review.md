@@ -45,6 +45,18 @@ It found no wrong answer, leak or unbounded queue in normal operation. It found 
 
 Of the first 50 pairs that the duplicate detector listed outside boilerplate, one was the same logic; the others match only in shape. A search by name again found no unused method or constant.
 
+## Third pass
+
+A third model read the network runtime, the checker, the peer drivers, and the benchmarks apart from the failure scenarios. It also reviewed [the repairs of a sealed shard](recovery-points.md#review-of-the-third-fix), where it found the one wrong answer of this pass.
+
+| Finding | Change |
+|---|---|
+| The first scrub started one `scrub-interval` after the process, and every pass at the oldest run. A server that restarted often never scrubbed, or never reached its newer runs. | The first pass starts at a random time within the interval, and each pass at a random chunk. Storing the progress would be exact, but changes the disk format. |
+| The expiry scans of all primaries that started together ran in the same ticks | Each starts after 5 to 10 minutes |
+| `bench --help` took 4.6 s, since the JVM first touched a heap of 3 GiB | A command that generates no load skips that |
+| `compare` failed when ZooKeeper 3.9.5 accepted a connection before it served. It throws a `NullPointerException` while closing such a connection, and leaves it open until BookKeeper's timeout. | It waits until `srvr` reports a mode. In a loop of starts, 2 of the first 7 failed without that, and 0 of 30 with it. |
+| Three ways to delete a directory tree | `Directories` |
+
 ## Not fixed
 
 | Finding | Why it stays, and the likely fix |
@@ -52,6 +64,5 @@ Of the first 50 pairs that the duplicate detector listed outside boilerplate, on
 | `Primary.sealStorage` moves the commit point through an empty transfer | A detour, but it reuses a crash-safe path, where a direct one needs a new log entry type. |
 | `Primary.sealStorage` and others have branches that only log | The simulation counts log templates as coverage probes. |
 | Sealing needs `SealExtender` and positions above 2^62, for a case in which every member has lost its disk | It is the hardest code to follow, but the positions are in the disk format. |
-| The first scrub starts one `scrub-interval` after the process | A server that restarts more often is never scrubbed. The time of the last pass would have to be stored. |
 | `list` has one timeout for all shards | A large cluster may need `--timeout`. |
 | Comments and docs still say "answer" for "response" | Not reached. |

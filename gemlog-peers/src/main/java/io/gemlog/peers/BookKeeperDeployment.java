@@ -1,14 +1,20 @@
 package io.gemlog.peers;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.gemlog.bench.driver.Driver;
 import io.gemlog.cluster.FreePorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.List;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 
 /** Bookies that sync their journal, and one ZooKeeper server. */
 final class BookKeeperDeployment extends PeerDeployment {
+  private static final int PROBE_TIMEOUT_MILLIS = 1000;
+
   private final int zooKeeperPort;
 
   BookKeeperDeployment(Environment environment) throws IOException {
@@ -31,7 +37,7 @@ final class BookKeeperDeployment extends PeerDeployment {
             List.of(),
             "org.apache.zookeeper.server.ZooKeeperServerMain",
             writeConfiguration("zookeeper", configuration))
-        .waitUntilListening(zooKeeperPort);
+        .waitUntilReady(zooKeeperPort, this::checkZooKeeperServes);
     BookKeeperAdmin.initNewCluster(
         new ServerConfiguration().setMetadataServiceUri(getMetadataUri()));
     for (int index = 0; index < environment.getServerCount(); index++) {
@@ -39,6 +45,21 @@ final class BookKeeperDeployment extends PeerDeployment {
     }
     for (int index = 0; index < servers.size(); index++) {
       servers.get(index).waitUntilListening(getBookiePort(index));
+    }
+  }
+
+  /**
+   * ZooKeeper 3.9.5 listens before it serves. It may neither answer nor close a connection from
+   * that period, which exhausts the connection timeout of BookKeeper's client.
+   */
+  private void checkZooKeeperServes() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), zooKeeperPort)) {
+      socket.setSoTimeout(PROBE_TIMEOUT_MILLIS);
+      socket.getOutputStream().write("srvr".getBytes(US_ASCII));
+      String status = new String(socket.getInputStream().readAllBytes(), US_ASCII);
+      if (!status.contains("Mode: standalone")) {
+        throw new IOException("ZooKeeper does not serve: status=" + status);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.gemlog.peers;
 
 import io.gemlog.bench.host.CoreAssignment;
 import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -14,7 +15,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.commons.io.FileUtils;
 
 /** A peer's JVMs, started from this process's class path, with their temporary directory. */
 abstract class PeerDeployment implements Deployment {
@@ -51,19 +51,31 @@ abstract class PeerDeployment implements Deployment {
 
   private final List<Process> processes = new CopyOnWriteArrayList<>();
 
+  /** One request to a starting process. */
+  @FunctionalInterface
+  interface Probe {
+    void checkReady() throws IOException;
+  }
+
   /** A started JVM. */
   record PeerProcess(Process process, Path logFile) {
     /** Returns once the process accepts connections on {@code port}. */
     void waitUntilListening(int port) throws IOException, InterruptedException {
+      waitUntilReady(port, () -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+    }
+
+    /** Repeats {@code probe} until it succeeds. */
+    void waitUntilReady(int port, Probe probe) throws IOException, InterruptedException {
       Instant deadline = Instant.now().plus(START_TIMEOUT);
       while (process.isAlive() && Instant.now().isBefore(deadline)) {
-        try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        try {
+          probe.checkReady();
           return;
-        } catch (IOException notListening) {
+        } catch (IOException notReady) {
           Thread.sleep(50);
         }
       }
-      throw createFailure("did not listen on port=" + port);
+      throw createFailure("did not become ready on port=" + port);
     }
 
     void waitUntilSucceeded() throws IOException, InterruptedException {
@@ -145,7 +157,9 @@ abstract class PeerDeployment implements Deployment {
     processes.forEach(Process::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
     try {
-      FileUtils.deleteDirectory(directory.toFile());
+      if (Files.exists(directory)) {
+        Directories.deleteTree(directory);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
