@@ -72,7 +72,9 @@ final class NodeProcess {
     disk.setThreadInitializer(
         name -> {
           if (name.equals(Storage.LOG_WORKER_NAME)) {
-            TimeSlice.requestShortSlice();
+            ThreadScheduling.requestShortSlice();
+          } else if (Storage.BACKGROUND_WORKER_NAMES.contains(name)) {
+            ThreadScheduling.requestBackgroundPriority();
           }
         });
     NettyRuntime runtime =

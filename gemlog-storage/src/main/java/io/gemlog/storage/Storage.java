@@ -15,6 +15,14 @@ public interface Storage {
   /** The worker that writes the write-ahead log. Every save waits for it. */
   String LOG_WORKER_NAME = "wal";
 
+  String FLUSH_WORKER_NAME = "flush";
+  String MERGE_WORKER_NAME = "background";
+  String READ_WORKER_NAME = "read";
+
+  /** The workers that should not take a core from the event loop. No save waits for them. */
+  List<String> BACKGROUND_WORKER_NAMES =
+      List.of(FLUSH_WORKER_NAME, MERGE_WORKER_NAME, READ_WORKER_NAME);
+
   /** Receives events on the event loop, never from within a call on the storage. */
   interface Listener {
     /** The durable sequence of {@code shard} has risen. */

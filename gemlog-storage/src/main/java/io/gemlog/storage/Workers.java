@@ -41,9 +41,11 @@ final class Workers {
     loop = context.loop();
     pacer = new BackgroundPacer(disk::pauseWorker, this::isStopping);
     wal = disk.createWorker(Storage.LOG_WORKER_NAME, 1);
-    flush = disk.createWorker("flush", 1);
-    background = disk.createWorker("background", BACKGROUND_THREADS);
-    read = disk.createWorker("read", context.settings().get(StorageSettings.READ_THREADS));
+    flush = disk.createWorker(Storage.FLUSH_WORKER_NAME, 1);
+    background = disk.createWorker(Storage.MERGE_WORKER_NAME, BACKGROUND_THREADS);
+    read =
+        disk.createWorker(
+            Storage.READ_WORKER_NAME, context.settings().get(StorageSettings.READ_THREADS));
   }
 
   /**
