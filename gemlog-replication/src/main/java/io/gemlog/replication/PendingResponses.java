@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
@@ -10,7 +9,6 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Consumer;
 
 /**
  * The responses that a primary sends once their records commit, in sequence order, and the memory
@@ -26,13 +24,12 @@ final class PendingResponses {
       long requestId,
       boolean applied,
       long lastEntryNumber,
-      int bytes,
-      LogName name) {}
+      int bytes) {}
 
   private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
-  private final Consumer<LogName> onCommitted;
+
   private final Deque<Response> responses = new ArrayDeque<>();
   private long pendingBytes;
   private long tickCommitSequence;
@@ -43,12 +40,10 @@ final class PendingResponses {
 
   private long timedStartNanos;
 
-  /** {@code onCommitted} receives the log of each write, just before its response is sent. */
-  PendingResponses(ReplicationContext context, Replica replica, Consumer<LogName> onCommitted) {
+  PendingResponses(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     this.storage = replica.getStorage();
-    this.onCommitted = onCommitted;
   }
 
   long getPendingBytes() {
@@ -73,8 +68,7 @@ final class PendingResponses {
             write.requestId(),
             applied,
             lastEntryNumber,
-            bytes,
-            write.name()));
+            bytes));
     addPendingBytes(bytes);
   }
 
@@ -89,7 +83,7 @@ final class PendingResponses {
     int copyCount = replica.getConfiguration().members().size();
     while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {
       Response response = responses.removeFirst();
-      onCommitted.accept(response.name());
+
       addPendingBytes(-response.bytes());
       context.metrics().add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
       WriteResult result =

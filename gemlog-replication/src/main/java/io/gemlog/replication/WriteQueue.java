@@ -16,10 +16,6 @@ import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.runtime.Connection;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ShardStorage;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,20 +38,14 @@ final class WriteQueue {
     ShardRecord replicateRecord(@Nullable Receipt receipt, Change change);
   }
 
-  /** The state of a log after its last uncommitted change. */
-  private record PendingLog(long sequence, LogState state) {}
-
   private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
   private final RecordSink sink;
   private final ClientSessions pendingSessions;
-  private final Map<LogName, PendingLog> pendingLogs = new HashMap<>();
+  private final PendingLogs pendingLogs = new PendingLogs();
   private final PendingResponses responses;
   private final LogExpiry expiry;
-
-  /** The logs in {@link #pendingLogs} whose last change may have no response that removes them. */
-  private final Deque<LogName> pendingExpiries = new ArrayDeque<>();
 
   private long nextSessionExpiryNanos;
 
@@ -65,7 +55,7 @@ final class WriteQueue {
     this.replica = replica;
     this.storage = replica.getStorage();
     this.sink = sink;
-    this.responses = new PendingResponses(context, replica, this::removeLogIfCommitted);
+    this.responses = new PendingResponses(context, replica);
     this.expiry = new LogExpiry(context.loop(), storage);
     this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
   }
@@ -147,7 +137,7 @@ final class WriteQueue {
         connection.send(new Refusal(write.requestId(), RefusalCode.INVALID, 0, message));
         return;
       }
-      pendingLogs.put(name, new PendingLog(storage.getLastSequence() + 1, state));
+      pendingLogs.putState(name, storage.getLastSequence() + 1, state);
     }
     expiry.recordAccess(name, state);
     Receipt receipt =
@@ -168,15 +158,14 @@ final class WriteQueue {
 
   /** Returns the state of a log at the pending tail, after deleting the log if it has expired. */
   private LogState deleteIfExpired(LogName name) {
-    PendingLog pendingLog = pendingLogs.get(name);
-    LogState state = pendingLog == null ? storage.getLogState(name) : pendingLog.state();
+    LogState pendingState = pendingLogs.findState(name);
+    LogState state = pendingState == null ? storage.getLogState(name) : pendingState;
     if (expiry.isExpired(name, state)
         && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
       LOGGER.debug("Deleting the expired log={}", name);
       state = deletion.applyTo(state);
       long sequence = sink.replicateRecord(null, deletion).sequence();
-      pendingLogs.put(name, new PendingLog(sequence, state));
-      pendingExpiries.add(name);
+      pendingLogs.putState(name, sequence, state);
     }
     return state;
   }
@@ -191,15 +180,8 @@ final class WriteQueue {
   }
 
   void expireLogs(long nowNanos) {
-    pendingExpiries.removeIf(this::removeLogIfCommitted);
-    expiry.runTimers(nowNanos, this::deleteIfExpired);
-  }
 
-  private boolean removeLogIfCommitted(LogName name) {
-    long commitSequence = storage.getCommitSequence();
-    return pendingLogs.computeIfPresent(
-            name, (_, log) -> log.sequence() <= commitSequence ? null : log)
-        == null;
+    expiry.runTimers(nowNanos, this::deleteIfExpired);
   }
 
   private boolean hasPredecessorApplied(long clientId, Write write) {
@@ -215,6 +197,7 @@ final class WriteQueue {
   }
 
   void sendCommittedResponses() {
+    pendingLogs.dropCommitted(storage.getCommitSequence());
     responses.sendCommittedResponses();
   }
 

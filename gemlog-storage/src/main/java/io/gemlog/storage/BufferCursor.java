@@ -68,7 +68,7 @@ final class BufferCursor implements ChangeCursor {
 
   @Override
   public @Nullable EncodedChange seek(Predicate<StoreKey> isBefore) {
-    position = ChangeCursor.findBoundary(position, count, i -> isBefore.test(readKey(sortKeys[i])));
+    position = BinarySearch.findBoundary(position, count, i -> isBefore.test(readKey(sortKeys[i])));
     return getCurrent();
   }
 

@@ -1,6 +1,5 @@
 package io.gemlog.storage;
 
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +18,5 @@ interface ChangeCursor {
 
   default @Nullable EncodedChange seekFirst() throws DamagedChunkException {
     return seek(_ -> false);
-  }
-
-  /** Returns the first index in {@code [from, to)} for which {@code isBefore} is false, or to. */
-  static int findBoundary(int from, int to, IntPredicate isBefore) {
-    while (from < to) {
-      int middle = (from + to) >>> 1;
-      if (isBefore.test(middle)) {
-        from = middle + 1;
-      } else {
-        to = middle;
-      }
-    }
-    return from;
   }
 }

@@ -30,7 +30,7 @@ public final class ClientSessions {
   /** Returns the highest request id of {@code clientId} that the shard has processed, or 0. */
   public long getLastRequestId(long clientId) {
     Session session = sessions.get(clientId);
-    return session == null ? 0 : session.getRequestId(session.count - 1);
+    return session == null ? 0 : session.lastRequestId;
   }
 
   public @Nullable Outcome findOutcome(long clientId, long requestId) {
@@ -72,10 +72,13 @@ public final class ClientSessions {
     return decoded;
   }
 
-  /** At least one outcome, in a ring that is sorted by request id. */
+  /**
+   * At least one outcome, in a ring that is sorted by request id. Outcomes that the client no
+   * longer needs stay until the ring is full or is read, so a write loads nothing from it.
+   */
   private static final class Session {
-    /** A longer ring shrinks once it is mostly empty. */
-    private static final int MAX_IDLE_RING_LENGTH = 256;
+    /** A ring shrinks once it is this many times too long. */
+    private static final int MAX_OVERSIZE_FACTOR = 8;
 
     /** Pairs of a request id and its last entry number, which is complemented for a conflict. */
     private long[] ring = new long[4];
@@ -84,14 +87,27 @@ public final class ClientSessions {
     private int count;
     private long createdMillis;
 
+    private long lastRequestId;
+    private long oldestRetainedId;
+
     void addReceipt(Receipt receipt) {
-      while (count > 0 && getRequestId(0) < receipt.oldestRetainedId()) {
-        head = getOffset(1);
-        count--;
-      }
+
       long last = receipt.lastEntryNumber();
       addOutcome(receipt.requestId(), receipt.applied() ? last : ~last);
+      oldestRetainedId =
+          Math.max(oldestRetainedId, Math.min(receipt.oldestRetainedId(), lastRequestId));
       createdMillis = Math.max(createdMillis, receipt.createdMillis());
+    }
+
+    private void dropReleasedOutcomes() {
+      int releasedCount = findIndex(oldestRetainedId);
+      head = getOffset(releasedCount);
+      count -= releasedCount;
+    }
+
+    /** Returns the index of the first outcome at or above {@code requestId}. */
+    private int findIndex(long requestId) {
+      return BinarySearch.findBoundary(0, count, index -> getRequestId(index) < requestId);
     }
 
     long getRequestId(int index) {
@@ -99,7 +115,8 @@ public final class ClientSessions {
     }
 
     @Nullable Outcome findOutcome(long requestId) {
-      int index = ChangeCursor.findBoundary(0, count, i -> getRequestId(i) < requestId);
+      dropReleasedOutcomes();
+      int index = findIndex(requestId);
       if (index == count || getRequestId(index) != requestId) {
         return null;
       }
@@ -108,6 +125,7 @@ public final class ClientSessions {
     }
 
     void writeTo(ByteWriter writer) {
+      dropReleasedOutcomes();
       writer.writeVarLong(count).writeLong(createdMillis);
       for (int index = 0; index < count; index++) {
         writer.writeVarLong(getRequestId(index)).writeLong(ring[getOffset(index) + 1]);
@@ -126,10 +144,13 @@ public final class ClientSessions {
 
     private void addOutcome(long requestId, long outcome) {
       if (2 * count == ring.length) {
-        resizeRing(2 * ring.length);
-      } else if (ring.length > MAX_IDLE_RING_LENGTH && 16 * count < ring.length) {
-        resizeRing(ring.length / 2);
+        dropReleasedOutcomes();
+        int fittingLength = Integer.highestOneBit(6 * count);
+        if (fittingLength > ring.length || ring.length > MAX_OVERSIZE_FACTOR * fittingLength) {
+          resizeRing(fittingLength);
+        }
       }
+      lastRequestId = requestId;
       int offset = getOffset(count++);
       ring[offset] = requestId;
       ring[offset + 1] = outcome;

@@ -10,7 +10,7 @@ record EntryRequest(LogName name, long fromEntryNumber, long throughEntryNumber,
   List<Entry> selectPage(List<Entry> entries) {
     int maxCount = (int) Math.min(entries.size(), throughEntryNumber - fromEntryNumber + 1);
     int count =
-        ChangeCursor.findBoundary(
+        BinarySearch.findBoundary(
             1, maxCount, size -> Entry.getCostBytes(entries.subList(0, size)) < maxBytes);
     return entries.subList(0, count);
   }

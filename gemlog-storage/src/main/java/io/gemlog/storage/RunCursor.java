@@ -140,7 +140,7 @@ final class RunCursor implements ChangeCursor {
   }
 
   private static int findBoundary(List<Summary> summaries, int from, Predicate<StoreKey> isBefore) {
-    return ChangeCursor.findBoundary(
+    return BinarySearch.findBoundary(
         from, summaries.size(), index -> isBefore.test(summaries.get(index).lastKey()));
   }
 
