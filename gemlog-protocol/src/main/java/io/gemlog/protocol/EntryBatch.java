@@ -2,7 +2,6 @@ package io.gemlog.protocol;
 
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -47,14 +46,17 @@ public record EntryBatch(int count, byte[] encoded) {
     reader.checkEnd();
   }
 
-  /** Decodes the payloads as entries numbered from {@code firstEntryNumber}. */
+  /** Returns the payloads as entries numbered from {@code firstEntryNumber}. */
   public List<Entry> toEntries(long firstEntryNumber, long timestampMillis) {
     ByteReader reader = new ByteReader(encoded);
-    List<Entry> entries = new ArrayList<>(Math.min(count, encoded.length));
+    EncodedEntries.Builder entries =
+        new EncodedEntries.Builder(encoded.length + Entry.OVERHEAD_BYTES);
     for (int index = 0; index < count; index++) {
-      entries.add(new Entry(firstEntryNumber + index, timestampMillis, reader.readBytes()));
+      int length = reader.readVarInt();
+      entries.addEntry(
+          firstEntryNumber + index, timestampMillis, encoded, reader.skipBytes(length), length);
     }
-    return entries;
+    return entries.build();
   }
 
   public void writeTo(ByteWriter writer) {

@@ -226,6 +226,10 @@ final class ClientSession implements ConnectionHandler {
     connection.send(new Delivery(requestId, entries));
   }
 
+  ConfirmedQueries getConfirmedQueries() {
+    return server.confirmedQueries();
+  }
+
   QueryScheduler getQueries() {
     return queries;
   }

@@ -78,6 +78,7 @@ public final class DataServer implements Node {
         subscriptions,
         new Quota(node.settings(), Quota.MAX_PENDING_READS),
         new RunningReads(node.loop(), new Quota(node.settings(), Quota.MAX_RUNNING_READS)),
+        new ConfirmedQueries(node.loop()),
         metrics,
         this::getStatistics,
         () -> replicator);

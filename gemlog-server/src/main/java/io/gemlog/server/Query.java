@@ -32,8 +32,8 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   abstract ClientMessage createResponse(T result);
 
-  /** Runs for all queries of a confirmation before the first of them reads {@code storage}. */
-  void prefetchStorage(ShardStorage storage) {}
+  /** Runs for all queries of a batch before the first of them reads the storage. */
+  void prefetchStorage() {}
 
   final void submitQuery() {
     if (session.getQueries().admitQuery()) {
@@ -46,8 +46,15 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   @Override
   public final void onConfirmed() {
-    prefetchStorage(primary.getStorage());
-    session.getQueries().addTask(this::executeQuery);
+    session.getConfirmedQueries().addQuery(this);
+  }
+
+  final void startQuery() {
+    if (session.getQueries().tryStartTask()) {
+      executeQuery();
+    } else {
+      session.getQueries().addTask(this::executeQuery);
+    }
   }
 
   @Override
@@ -93,8 +100,8 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
     }
 
     @Override
-    void prefetchStorage(ShardStorage storage) {
-      storage.prefetchLog(request.name());
+    void prefetchStorage() {
+      primary.getStorage().prefetchLog(request.name());
     }
 
     @Override

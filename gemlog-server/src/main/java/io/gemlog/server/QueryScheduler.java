@@ -84,6 +84,18 @@ final class QueryScheduler {
     }
   }
 
+  /** Returns whether a task may run at once, without {@link #addTask}, and counts it if so. */
+  boolean tryStartTask() {
+    return !closed && waitingTasks.isEmpty() && tryAcquireSlot();
+  }
+
+  private boolean tryAcquireSlot() {
+    boolean acquired =
+        runningCount < MAX_RUNNING_TASKS && isWritable() && runningReads.tryStart(this);
+    runningCount += acquired ? 1 : 0;
+    return acquired;
+  }
+
   void finishTask() {
     runningCount--;
     runningReads.finishRead();
@@ -93,11 +105,7 @@ final class QueryScheduler {
   }
 
   void runWaitingTasks() {
-    while (!waitingTasks.isEmpty()
-        && runningCount < MAX_RUNNING_TASKS
-        && isWritable()
-        && runningReads.tryStart(this)) {
-      runningCount++;
+    while (!waitingTasks.isEmpty() && tryAcquireSlot()) {
       waitingTasks.removeFirst().run();
     }
     // No event reports a backlog that the socket accepts in one write.

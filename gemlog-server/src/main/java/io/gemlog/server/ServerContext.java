@@ -27,6 +27,7 @@ record ServerContext(
     Subscriptions subscriptions,
     Quota readQuota,
     RunningReads runningReads,
+    ConfirmedQueries confirmedQueries,
     ServerMetrics metrics,
     Supplier<ServerStatistics> statistics,
     Supplier<@Nullable Replicator> replicator) {

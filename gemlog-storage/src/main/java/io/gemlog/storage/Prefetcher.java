@@ -13,8 +13,8 @@ import java.util.List;
  * state. Owned by the loop. See journal/hot-path.md.
  */
 final class Prefetcher {
-  /** More logs than this would evict each other from the cache. */
-  private static final int MAX_LOG_COUNT = 256;
+  /** The largest batch of a caller. */
+  private static final int MAX_LOG_COUNT = 64;
 
   private static final int CACHE_LINE_BYTES = 64;
 

@@ -104,7 +104,7 @@ final class ShardLogs {
   /** Assumes that the changes before {@code change} have as many entries as it has. */
   private static long estimateStepCount(EncodedChange change, EntryRequest request) {
     long entryCount = change.key().lastEntryNumber() - request.fromEntryNumber();
-    return entryCount / Math.max(1, change.entryCount());
+    return Math.max(0, entryCount) / Math.max(1, change.entryCount());
   }
 
   /** Leaves a malformed change to the worker's read, which reports it. */
