@@ -9,9 +9,14 @@ import java.util.List;
 
 /** A member that follows the primary's stream, and takes over when the primary fails. */
 final class Backup implements ReplicaRole {
+  private static final long NOT_WAITING = Long.MAX_VALUE;
+
   private final ReplicationContext context;
   private final Replica replica;
   private final Follower follower;
+
+  /** When this backup first wanted to take over in the current outage, or {@link #NOT_WAITING}. */
+  private long waitStartNanos = NOT_WAITING;
 
   Backup(ReplicationContext context, Replica replica) {
     this.context = context;
@@ -24,14 +29,28 @@ final class Backup implements ReplicaRole {
   public void evaluateMembership() {
     ShardConfiguration configuration = replica.getConfiguration();
     Member primary = configuration.getPrimary();
-    if (replica.getUndecidedProposal() == null
-        && context.peers().getStatus(primary).isAtLeast(PeerStatus.SUSPECTED)) {
+    if (!context.peers().getStatus(primary).isAtLeast(PeerStatus.SUSPECTED)) {
+      waitStartNanos = NOT_WAITING;
+    } else if (replica.getUndecidedProposal() == null) {
       List<Member> survivors = Survivors.selectSurvivors(context, configuration);
-      if (!survivors.contains(primary)) {
+      if (!survivors.contains(primary) && !waitsForSuccessor(configuration)) {
         replica.proposeMembers(
             survivors, Survivors.describeFailures(context, configuration, survivors));
       }
     }
+  }
+
+  /**
+   * Gives the preferred successor time to propose first. Otherwise the server that notices a
+   * failure first would take over all of the failed server's shards, and with them its whole load.
+   */
+  private boolean waitsForSuccessor(ShardConfiguration configuration) {
+    Member successor = Survivors.selectSuccessor(configuration);
+    long nowNanos = context.loop().getNanoTime();
+    waitStartNanos = Math.min(waitStartNanos, nowNanos);
+    return !successor.equals(context.self())
+        && context.peers().getStatus(successor) == PeerStatus.HEALTHY
+        && nowNanos - waitStartNanos < context.settings().getHeartbeatIntervalNanos() / 2;
   }
 
   @Override

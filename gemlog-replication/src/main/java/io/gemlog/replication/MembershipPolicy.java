@@ -160,12 +160,12 @@ final class MembershipPolicy {
   }
 
   void handOffToBackup() {
-    List<Member> backups = replica.getConfiguration().getBackups();
-    if (!backups.isEmpty()
+    ShardConfiguration configuration = replica.getConfiguration();
+    if (!configuration.getBackups().isEmpty()
         && areBackupsHealthy()
         && !replicaSet.hasLearners()
         && replica.getStorage().getCommitSequence() >= epochStartSequence) {
-      proposePrimary(backups.get(replica.getShard() % backups.size()), "handoff before a shutdown");
+      proposePrimary(Survivors.selectSuccessor(configuration), "handoff before a shutdown");
     }
   }
 

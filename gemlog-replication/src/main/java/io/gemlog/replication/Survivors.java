@@ -43,6 +43,14 @@ final class Survivors {
     return survivors;
   }
 
+  /** Returns the backup that should follow the primary. The shards of a primary spread evenly. */
+  static Member selectSuccessor(ShardConfiguration configuration) {
+    List<Member> backups = configuration.getBackups();
+    // Fibonacci hashing, since placement makes the shards of one primary an arithmetic sequence.
+    long fraction = Integer.toUnsignedLong(configuration.shard() * 0x9e3779b9);
+    return backups.get((int) (fraction * backups.size() >>> Integer.SIZE));
+  }
+
   /** Describes why the members of {@code configuration} outside {@code survivors} are dropped. */
   static String describeFailures(
       ReplicationContext context, ShardConfiguration configuration, List<Member> survivors) {
