@@ -23,6 +23,11 @@ public sealed interface WriteOperation {
     return true;
   }
 
+  /** Returns roughly the size of the operation's entries and properties. */
+  default int estimateBytes() {
+    return 0;
+  }
+
   void writeTo(ByteWriter writer);
 
   static WriteOperation readFrom(ByteReader reader) {
@@ -46,6 +51,11 @@ public sealed interface WriteOperation {
       entries.validate();
       Limits.checkLimit(
           "property update bytes", propertyUpdates.estimateBytes(), Limits.MAX_PROPERTIES_BYTES);
+    }
+
+    @Override
+    public int estimateBytes() {
+      return entries.encoded().length + propertyUpdates.estimateBytes();
     }
 
     @Override
@@ -118,6 +128,11 @@ public sealed interface WriteOperation {
     public void validate() {
       Limits.checkLimit("firstEntryNumber", firstEntryNumber, MAX_FIRST_ENTRY_NUMBER);
       entries.validate();
+    }
+
+    @Override
+    public int estimateBytes() {
+      return entries.encoded().length;
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class Primary implements ReplicaRole {
   private final ReplicaSet replicaSet;
   private final MembershipPolicy policy;
   private final ReadQueue reads;
+  private final HeldWrites heldWrites;
 
   /** Null until the first record of the epoch has committed, and with it every inherited record. */
   private @Nullable WriteQueue writes;
@@ -77,6 +78,7 @@ public final class Primary implements ReplicaRole {
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
+    this.heldWrites = new HeldWrites(context);
     startReadLeaseWait();
     advanceCommit();
   }
@@ -132,6 +134,11 @@ public final class Primary implements ReplicaRole {
     } else {
       connection.send(refusal);
     }
+  }
+
+  /** Keeps a valid {@code write} until this primary, which is not yet serving, can process it. */
+  void holdWrite(long clientId, Write write, Connection connection) {
+    heldWrites.addWrite(clientId, write, connection);
   }
 
   private @Nullable Refusal findRefusal(long requestId) {
@@ -244,6 +251,7 @@ public final class Primary implements ReplicaRole {
     }
     if (writes == null) {
       writes = new WriteQueue(context, replica, this::replicateRecord);
+      heldWrites.submitWrites(this);
       runStartListeners();
     }
     writes.sendCommittedResponses();
@@ -257,6 +265,7 @@ public final class Primary implements ReplicaRole {
   @Override
   public void onTick(long nowNanos) {
     replicaSet.onTick();
+    heldWrites.onTick();
     runStartListeners();
     if (writes != null) {
       writes.reportStall();
@@ -307,6 +316,7 @@ public final class Primary implements ReplicaRole {
       writes.interruptWrites();
       writes = null;
     }
+    heldWrites.refuseWrites();
     reads.abortReads();
     runStartListeners();
     context.listener().onPrimaryStopped(replica.getShard());

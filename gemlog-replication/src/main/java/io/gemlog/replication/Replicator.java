@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
+import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
@@ -112,6 +113,19 @@ public final class Replicator {
     return replica != null && replica.getRole() instanceof Primary primary && primary.isServing()
         ? primary
         : null;
+  }
+
+  /**
+   * Takes a valid write that {@link #findPrimary} cannot route, and returns true, if this server is
+   * about to serve the shard.
+   */
+  public boolean tryHoldWrite(int shard, long clientId, Write write, Connection connection) {
+    Replica replica = replicasByShard.get(shard);
+    if (replica != null && replica.getRole() instanceof Primary primary) {
+      primary.holdWrite(clientId, write, connection);
+      return true;
+    }
+    return false;
   }
 
   /**

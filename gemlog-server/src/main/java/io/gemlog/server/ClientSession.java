@@ -93,9 +93,13 @@ final class ClientSession implements ConnectionHandler {
       refuseRequest(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
       return;
     }
-    Primary primary = findPrimary(write.requestId(), getShard(write.name()));
+    int shard = getShard(write.name());
+    Replicator replicator = server.replicator().get();
+    Primary primary = replicator == null ? null : replicator.findPrimary(shard);
     if (primary != null) {
       primary.submitWrite(clientId, write, connection);
+    } else if (replicator == null || !replicator.tryHoldWrite(shard, clientId, write, connection)) {
+      redirectRequest(write.requestId());
     }
   }
 
