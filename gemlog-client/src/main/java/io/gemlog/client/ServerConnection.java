@@ -62,6 +62,8 @@ final class ServerConnection implements ConnectionHandler {
     void onLoss(ServerConnection connection);
   }
 
+  final WriteScheduler writeScheduler;
+
   private final ConnectionPool pool;
   private final Address address;
   private final Backoff backoff;
@@ -92,6 +94,7 @@ final class ServerConnection implements ConnectionHandler {
   ServerConnection(ConnectionPool pool, Address address) {
     this.pool = pool;
     this.address = address;
+    this.writeScheduler = new WriteScheduler(pool.loop, this);
     this.backoff = new Backoff(pool.loop);
     this.openAlarm = new Alarm(pool.loop, this::requestOpen);
   }
@@ -168,6 +171,11 @@ final class ServerConnection implements ConnectionHandler {
 
   String describeWaitReason() {
     return failure == null ? address + " did not answer" : address + " failed: " + failure;
+  }
+
+  /** Returns the number of bytes that the socket has not yet accepted. */
+  long getQueuedBytes() {
+    return socket == null ? 0 : socket.getQueuedBytes();
   }
 
   /** Sends a message if the connection is ready. */
@@ -259,6 +267,11 @@ final class ServerConnection implements ConnectionHandler {
   }
 
   @Override
+  public void onDrained() {
+    writeScheduler.sendWrites();
+  }
+
+  @Override
   public void onClose(boolean refused, String reason) {
     if (refused && !relayed) {
       backoff.raiseDelay(REFUSED_DELAY_NANOS);
@@ -286,7 +299,7 @@ final class ServerConnection implements ConnectionHandler {
       close();
       pool.listener.onLoss(this);
     } else if (followed
-        || (requestCount > 0 && silentTicks >= REQUEST_PING_TICKS)
+        || ((requestCount > 0 || queuedBytes > 0) && silentTicks >= REQUEST_PING_TICKS)
         || (subscriptionCount > 0 && silentTicks >= SUBSCRIPTION_PING_TICKS)) {
       unansweredTicks = 0;
       send(new Ping());
@@ -330,6 +343,7 @@ final class ServerConnection implements ConnectionHandler {
     if (socket != null) {
       socket.close();
     }
+    writeScheduler.clear();
     socket = null;
     relayed = false;
     ready = false;

@@ -7,7 +7,6 @@ import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
-import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -28,12 +27,15 @@ final class WriteQueue extends RequestQueue {
 
   private final RequestList<WriteRequest> writes = new RequestList<>();
   private final OverloadGuard guard;
-  private final DeferredTask sendTask;
 
   /** Writes that completed without a success, and whose outcome a queued successor depends on. */
   private final SortedSet<Long> failedPredecessorIds = new TreeSet<>();
 
   private @Nullable WriteRequest nextToSend;
+
+  /** The queue's turn in the primary's {@link WriteScheduler}, or null if it awaits none. */
+  private WriteScheduler.@Nullable Turn turn;
+
   private int writeCount;
   private int attemptCount;
   private int window = MAX_WINDOW;
@@ -44,7 +46,6 @@ final class WriteQueue extends RequestQueue {
   WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
     this.guard = new OverloadGuard(loop::getNanoTime);
-    this.sendTask = new DeferredTask(loop, this::sendWaitingRequests);
   }
 
   void addWrite(WriteRequest write) {
@@ -82,16 +83,39 @@ final class WriteQueue extends RequestQueue {
 
   @Override
   void sendWaitingRequests() {
-    ServerConnection primary = getPrimary();
-    if (nextToSend == null || draining || isBackingOff() || !primary.requestOpen()) {
-      return;
+    if (turn == null && canSend()) {
+      turn = getPrimary().writeScheduler.addTurn(this, requireNonNull(nextToSend).id);
     }
+  }
+
+  private boolean canSend() {
+    return nextToSend != null
+        && attemptCount < window
+        && !draining
+        && !isBackingOff()
+        && getPrimary().requestOpen();
+  }
+
+  /** Sends up to {@code maxCount} writes, and asks for another turn if more are waiting. */
+  @SuppressWarnings("ReferenceEquality") // A void turn may equal the current one.
+  void takeTurn(WriteScheduler.Turn dueTurn, int maxCount) {
+    if (dueTurn == turn) {
+      turn = null;
+      if (canSend()) {
+        sendWrites(Math.min(window, attemptCount + maxCount));
+        sendWaitingRequests();
+      }
+    }
+  }
+
+  private void sendWrites(int attemptLimit) {
+    ServerConnection primary = getPrimary();
     long oldestRetainedId = requireNonNull(writes.getFirst()).id;
     if (!failedPredecessorIds.isEmpty()) {
       oldestRetainedId = Math.min(oldestRetainedId, failedPredecessorIds.first());
     }
     long clockMillis = primary.estimateClockMillis();
-    while (nextToSend != null && attemptCount < window) {
+    while (nextToSend != null && attemptCount < attemptLimit && primary.writeScheduler.hasCapacity()) {
       WriteRequest write = nextToSend;
       nextToSend = writes.getNext(write);
       attemptCount++;
@@ -136,6 +160,7 @@ final class WriteQueue extends RequestQueue {
       if (--attemptCount == 0 && draining) {
         draining = false;
         nextToSend = writes.getFirst();
+        turn = null;
         scheduleRetry();
       }
     }
@@ -144,6 +169,7 @@ final class WriteQueue extends RequestQueue {
   @Override
   void abandonAttempts() {
     draining = false;
+    turn = null;
     window = MAX_WINDOW;
     for (WriteRequest write = writes.getFirst();
         write != null && attemptCount > 0;
@@ -170,9 +196,8 @@ final class WriteQueue extends RequestQueue {
     if (predecessor != null && --predecessor.successorCount == 0 && !predecessor.applied) {
       failedPredecessorIds.remove(predecessor.id);
     }
-    if (nextToSend != null) {
-      // Deferred, so that a write that is about to be aborted as well is not sent first.
-      sendTask.request();
+    if (getPrimary().isReady()) {
+      sendWaitingRequests();
     }
   }
 

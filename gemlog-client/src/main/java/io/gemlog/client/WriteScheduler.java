@@ -1,0 +1,61 @@
+package io.gemlog.client;
+
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import java.util.PriorityQueue;
+
+/**
+ * Sends the waiting writes of all shards to one server: oldest first, and no faster than the socket
+ * accepts them. A write that must be repeated thus goes ahead of the newer ones, which keeps the
+ * longest save short while a server works off a backlog. Owned by the loop. See
+ * journal/failover-at-peak-load.md.
+ */
+final class WriteScheduler {
+  /** With this much unsent, writes stay in their queues, where older ones can still pass them. */
+  static final long MAX_QUEUED_BYTES = 256 << 10;
+
+  /** Consecutive writes to one shard spare the servers cache misses. */
+  private static final int MAX_WRITES_PER_TURN = 16;
+
+  /** A queue's position in the order. It is void unless the queue still refers to it. */
+  record Turn(long firstId, WriteQueue queue) implements Comparable<Turn> {
+    @Override
+    public int compareTo(Turn other) {
+      return Long.compare(firstId, other.firstId);
+    }
+  }
+
+  private final ServerConnection connection;
+  private final PriorityQueue<Turn> turns = new PriorityQueue<>();
+  private final DeferredTask sendTask;
+
+  WriteScheduler(EventLoop loop, ServerConnection connection) {
+    this.connection = connection;
+    this.sendTask = new DeferredTask(loop, this::sendWrites);
+  }
+
+  /** Gives {@code queue} a turn for the write {@code firstId}, in this iteration if possible. */
+  Turn addTurn(WriteQueue queue, long firstId) {
+    Turn turn = new Turn(firstId, queue);
+    turns.add(turn);
+    sendTask.request();
+    return turn;
+  }
+
+  /** Continues after the socket has accepted a backlog. */
+  void sendWrites() {
+    while (!turns.isEmpty() && hasCapacity()) {
+      Turn turn = turns.remove();
+      turn.queue().takeTurn(turn, MAX_WRITES_PER_TURN);
+    }
+  }
+
+  boolean hasCapacity() {
+    return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  /** Forgets all turns. The queues must abandon their attempts, and ask again. */
+  void clear() {
+    turns.clear();
+  }
+}
