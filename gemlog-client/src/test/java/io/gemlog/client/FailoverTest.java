@@ -192,6 +192,43 @@ class FailoverTest {
   }
 
   @Test
+  void repeatsTheOldestWritesOfAllShardsFirst() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    GemlogClient client = cluster.createConnectedClient();
+    cluster.machines.getFirst().getProcess().pause();
+    List<CompletableFuture<Acknowledgment>> appends = new ArrayList<>();
+    for (int index = 0; index < 4_000; index++) {
+      appends.add(client.append("log/" + index % 10, DATA));
+    }
+    cluster.runForMillis(100);
+    cluster.changePrimary(1);
+    appends.forEach(cluster::awaitResult);
+    List<Write> writes = cluster.servers.get(1).getReceived(Write.class);
+    long firstId = writes.getFirst().requestId();
+    assertThat(writes).hasSameSizeAs(appends);
+    for (int index = 0; index < writes.size(); index++) {
+      assertThat(writes.get(index).requestId() - firstId).isBetween(index - 200L, index + 200L);
+    }
+  }
+
+  @Test
+  void keepsWritesUntilAFullSocketDrains() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    GemlogClient client = cluster.createConnectedClient();
+    cluster.machines.getFirst().getProcess().pause();
+    var large = client.append("log", new byte[600 << 10]);
+    cluster.runForMillis(10);
+    var unsent = client.withTimeout(Duration.ofMillis(50)).append("other", DATA);
+    var waiting = client.append("log", DATA);
+    assertThat(cluster.awaitFailure(unsent, RejectedException.class).getReason())
+        .isEqualTo(Reason.TIMEOUT);
+    cluster.machines.getFirst().getProcess().resume();
+    cluster.runForMillis(20);
+    assertThat(large).isCompletedWithValue(new Acknowledgment(1, 1, 3));
+    assertThat(waiting).isCompletedWithValue(new Acknowledgment(2, 2, 3));
+  }
+
+  @Test
   void anIdleClientPingsOnlyTwoServers() {
     ScriptedCluster cluster = new ScriptedCluster(1);
     cluster.createConnectedClient();
