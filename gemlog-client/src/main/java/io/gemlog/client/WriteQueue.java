@@ -115,7 +115,9 @@ final class WriteQueue extends RequestQueue {
       oldestRetainedId = Math.min(oldestRetainedId, failedPredecessorIds.first());
     }
     long clockMillis = primary.estimateClockMillis();
-    while (nextToSend != null && attemptCount < attemptLimit && primary.writeScheduler.hasCapacity()) {
+    while (nextToSend != null
+        && attemptCount < attemptLimit
+        && primary.writeScheduler.hasCapacity()) {
       WriteRequest write = nextToSend;
       nextToSend = writes.getNext(write);
       attemptCount++;

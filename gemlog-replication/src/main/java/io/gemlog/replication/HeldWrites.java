@@ -17,7 +17,7 @@ final class HeldWrites {
   private static final int MAX_HELD_TICKS = 5;
 
   /** Roughly the heap that a held write needs besides its name, properties and entries. */
-  private static final int OVERHEAD_BYTES = 256;
+  private static final long OVERHEAD_BYTES = 256;
 
   private record HeldWrite(long clientId, Write write, Connection connection) {}
 

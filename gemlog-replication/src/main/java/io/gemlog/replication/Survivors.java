@@ -48,7 +48,7 @@ final class Survivors {
     List<Member> backups = configuration.getBackups();
     // Fibonacci hashing, since placement makes the shards of one primary an arithmetic sequence.
     long fraction = Integer.toUnsignedLong(configuration.shard() * 0x9e3779b9);
-    return backups.get((int) (fraction * backups.size() >>> Integer.SIZE));
+    return backups.get((int) ((fraction * backups.size()) >>> Integer.SIZE));
   }
 
   /** Describes why the members of {@code configuration} outside {@code survivors} are dropped. */

@@ -61,7 +61,8 @@ final class FailoverScenarioTest extends ClusterScenario {
     primary.getMachine().getProcess().pause();
     runFor(ofMillis(600));
     assertThat(orphanedShards)
-        .extracting(number -> cluster.getMonitor().getView().getShard(number).getPrimary().serverId())
+        .extracting(
+            number -> cluster.getMonitor().getView().getShard(number).getPrimary().serverId())
         .containsOnly(otherBackup.getId());
   }
 
@@ -95,7 +96,8 @@ final class FailoverScenarioTest extends ClusterScenario {
     runFor(ofMillis(5));
     assertThat(appends).allMatch(CompletableFuture::isDone);
     assertAppliedInOrder(appends);
-    assertThat(awaitResult(client.append("log", encode("last"))).lastEntryNumber()).isEqualTo(1_002);
+    assertThat(awaitResult(client.append("log", encode("last"))).lastEntryNumber())
+        .isEqualTo(1_002);
   }
 
   /** One unclean restart cannot prove that its disk is complete, and a learner is no witness. */
