@@ -139,6 +139,8 @@ final class FailureRun implements AutoCloseable {
     if (phases.size() > 2) {
       putPhaseFigures(2, Figure.LONGEST_LATER_SAVE, Figure.LATER_P99);
     }
+    putLongestLatency(Figure.LONGEST_READ, Latency.READ);
+    putLongestLatency(Figure.LONGEST_DELIVERY, Latency.DELIVERY);
     putFigure(Figure.APPEND_RATE, phases.get(1).getRate(Latency.APPEND));
     putFigure(
         Figure.FAILED_SAVES,
@@ -201,6 +203,15 @@ final class FailureRun implements AutoCloseable {
     Duration longest = metrics.getLongestSave(phaseStartNanos.get(phase) - overlapNanos, endNanos);
     putFigure(longestSave, longest.toNanos() / 1e6);
     putFigure(p99, phases.get(phase).getPercentileMillis(Latency.APPEND, 99));
+  }
+
+  /** Covers the phases after the baseline. */
+  private void putLongestLatency(Figure figure, Latency latency) {
+    for (Interval phase : phases.subList(1, phases.size())) {
+      if (phase.getCount(latency) > 0) {
+        figures.merge(figure, phase.getPercentileMillis(latency, 100), Math::max);
+      }
+    }
   }
 
   private double sumCounter(Counter counter) {

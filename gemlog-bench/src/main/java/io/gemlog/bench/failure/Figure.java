@@ -8,6 +8,8 @@ enum Figure {
   BASELINE_P99("baselineP99Millis"),
   FAULT_P99("faultP99Millis"),
   LATER_P99("laterP99Millis"),
+  LONGEST_READ("longestReadMillis"),
+  LONGEST_DELIVERY("longestDeliveryMillis"),
   REMOVAL_TIME("removalMillis"),
   THREE_COPIES_TIME("threeCopiesMillis"),
   COPY_RATE("copyMibPerSecond"),
