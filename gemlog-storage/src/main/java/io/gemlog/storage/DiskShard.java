@@ -147,7 +147,7 @@ final class DiskShard implements ShardStorage {
 
   @Override
   public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
-    submitQuery(view -> view.readChanges(range, maxBytes), callback);
+    queries.pageReader.readPage(getAppliedState().logs, this::isDropped, range, maxBytes, callback);
   }
 
   @Override

@@ -56,6 +56,7 @@ public final class DiskStorage implements Storage {
     store = new Store(directory, workers, damage, recovery.checkpoint());
     queries =
         new QueryExecutor(
+            context.loop(),
             store,
             new ReadCache(settings.get(StorageSettings.READ_CACHE_SIZE)),
             new ReadAhead(context.loop(), settings.get(StorageSettings.READ_AHEAD_SIZE)));

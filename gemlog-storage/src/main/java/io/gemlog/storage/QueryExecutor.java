@@ -2,7 +2,9 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +18,14 @@ final class QueryExecutor {
   }
 
   final Prefetcher tailPrefetcher = new Prefetcher();
+  final PageReader pageReader;
   private final Store store;
   private final ReadCache cache;
   private final ReadAhead readAhead;
   private int pendingCount;
 
-  QueryExecutor(Store store, ReadCache cache, ReadAhead readAhead) {
+  QueryExecutor(EventLoop loop, Store store, ReadCache cache, ReadAhead readAhead) {
+    this.pageReader = new PageReader(loop, store, this);
     this.store = store;
     this.cache = cache;
     this.readAhead = readAhead;
@@ -70,6 +74,15 @@ final class QueryExecutor {
       BooleanSupplier isDropped,
       Query<T> query,
       ShardStorage.Callback<T> callback) {
+    submitQuery(store.workers.read, logs, isDropped, query, callback);
+  }
+
+  <T> void submitQuery(
+      Executor worker,
+      ShardLogs logs,
+      BooleanSupplier isDropped,
+      Query<T> query,
+      ShardStorage.Callback<T> callback) {
     if (store.workers.isStopping()) {
       callback.onUnavailable("the storage is closed");
       return;
@@ -87,7 +100,7 @@ final class QueryExecutor {
             store.getCheckpoint().runs(),
             store.damage.getRepairedChunks());
     store.workers.submitTask(
-        store.workers.read,
+        worker,
         "reading a shard",
         () -> runQuery(query, view, callback),
         completion -> {

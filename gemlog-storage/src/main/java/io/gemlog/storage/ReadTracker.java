@@ -15,6 +15,12 @@ final class ReadTracker {
 
   private final Deque<Generation> ended = new ArrayDeque<>();
   private Generation current = new Generation();
+  private long releaseCount;
+
+  /** While this is unchanged, a new read may use whatever an earlier one could. */
+  long getReleaseCount() {
+    return releaseCount;
+  }
 
   Generation beginRead() {
     current.readCount++;
@@ -28,6 +34,7 @@ final class ReadTracker {
 
   /** Runs {@code release} once all reads that are now in progress have ended. */
   void runAfterReads(Runnable release) {
+    releaseCount++;
     current.release = release;
     ended.addLast(current);
     current = new Generation();

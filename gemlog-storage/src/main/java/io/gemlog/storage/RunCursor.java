@@ -22,6 +22,7 @@ final class RunCursor implements ChangeCursor {
   private final Predicate<Summary> filter;
 
   private boolean scanning;
+  private int scanReadAheadBytes;
   private @Nullable EntryRequest request;
   private int chunkIndex = -1;
   private List<Summary> blocks = List.of();
@@ -56,10 +57,7 @@ final class RunCursor implements ChangeCursor {
   static RunCursor openScan(
       Run run, Run.Section section, Set<Chunk.Id> repairedChunks, @Nullable RunCursor finished) {
     RunCursor cursor = new RunCursor(run, section, repairedChunks, _ -> true);
-    cursor.scanning = true;
-    if (finished != null) {
-      cursor.buffer = finished.buffer;
-    }
+    cursor.startScan(MAX_READ_AHEAD_BYTES, finished == null ? null : finished.buffer);
     return cursor;
   }
 
@@ -73,6 +71,17 @@ final class RunCursor implements ChangeCursor {
   /** Makes each read of the file cover as many of the blocks of {@code entries} as it may. */
   void readAheadFor(EntryRequest entries) {
     request = entries;
+  }
+
+  /** Makes all reads bypass the page cache, and read up to {@code readAheadBytes} each. */
+  void startScan(int readAheadBytes, byte @Nullable [] spareBuffer) {
+    scanReadAheadBytes = readAheadBytes;
+    scanning = true;
+    buffer = spareBuffer == null ? buffer : spareBuffer;
+  }
+
+  byte[] getBuffer() {
+    return buffer;
   }
 
   @Override
@@ -152,7 +161,7 @@ final class RunCursor implements ChangeCursor {
   /** Without a scan or a request, the reads grow for as long as the accesses are sequential. */
   private long getReadAheadBytes(Extent block) {
     if (scanning) {
-      return MAX_READ_AHEAD_BYTES;
+      return scanReadAheadBytes;
     }
     if (request != null) {
       int last =

@@ -100,6 +100,7 @@ public interface ShardStorage {
   /**
    * Reads the first changes of {@code range}, which ends at or below the commit sequence, until
    * they reach {@code maxBytes}. Changes that a committed reset has made obsolete may be missing.
+   * Once the callback has returned, the next call for any shard may reuse the page's memory.
    */
   void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback);
 

@@ -3,9 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.ChangeKey;
-import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
-import io.gemlog.protocol.shard.StoredChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -84,38 +82,20 @@ record ShardView(
         && change.containsEntry(request.fromEntryNumber());
   }
 
-  ChangePage readChanges(ChangeRange range, int maxBytes) throws DamagedChunkException {
+  ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
     ChangeKey afterKey = range.afterKey();
-    ChangeKey throughKey = range.throughKey();
-    ChangeCursor cursor =
-        openCursorFrom(
+    List<ChangeCursor> cursors =
+        openCursorsFrom(
             afterKey == null ? null : afterKey.name(),
             range.afterSequence(),
             range.throughSequence());
-    List<StoredChange> changes = new ArrayList<>();
-    long sizeBytes = 0;
-    EncodedChange change =
-        cursor.seek(key -> afterKey != null && key.toChangeKey().compareTo(afterKey) <= 0);
-    for (; change != null; change = cursor.next()) {
-      if (throughKey != null && change.key().toChangeKey().compareTo(throughKey) > 0) {
-        break;
-      }
-      long sequence = change.key().sequence();
-      if (sequence > range.afterSequence() && sequence <= range.throughSequence()) {
-        if (sizeBytes >= maxBytes && !changes.isEmpty()) {
-          return new ChangePage(changes, false);
-        }
-        changes.add(new StoredChange(sequence, change.decodeChange()));
-        sizeBytes += change.length();
-      }
-    }
-    return new ChangePage(changes, true);
+    return new ChangeScan(cursors, range, scanBuffers);
   }
 
   /** Returns the first {@code maxNames} names with {@code prefix}, including deleted logs. */
   List<LogName> listNames(String prefix, @Nullable LogName afterName, int maxNames)
       throws DamagedChunkException {
-    ChangeCursor cursor = openCursorFrom(afterName, 0, Long.MAX_VALUE);
+    ChangeCursor cursor = new MergingCursor(openCursorsFrom(afterName, 0, Long.MAX_VALUE));
     List<LogName> names = new ArrayList<>();
     for (LogName name = afterName; names.size() < maxNames; ) {
       LogName previous = name;
@@ -132,13 +112,12 @@ record ShardView(
     return names;
   }
 
-  private ChangeCursor openCursorFrom(
+  private List<ChangeCursor> openCursorsFrom(
       @Nullable LogName firstName, long afterSequence, long throughSequence) {
     long minHash = firstName == null ? 0 : firstName.getHash();
     LongPredicate hashFilter = hash -> Long.compareUnsigned(hash, minHash) >= 0;
-    return new MergingCursor(
-        openCursors(
-            afterSequence, throughSequence, buffer -> BufferCursor.openSorted(buffer, hashFilter)));
+    return openCursors(
+        afterSequence, throughSequence, buffer -> BufferCursor.openSorted(buffer, hashFilter));
   }
 
   /** Returns cursors, newest first, that yield at least the changes which match the arguments. */

@@ -18,10 +18,11 @@ public interface Storage {
   String FLUSH_WORKER_NAME = "flush";
   String MERGE_WORKER_NAME = "background";
   String READ_WORKER_NAME = "read";
+  String TRANSFER_WORKER_NAME = "transfer";
 
   /** The workers that should not take a core from the event loop. No save waits for them. */
   List<String> BACKGROUND_WORKER_NAMES =
-      List.of(FLUSH_WORKER_NAME, MERGE_WORKER_NAME, READ_WORKER_NAME);
+      List.of(FLUSH_WORKER_NAME, MERGE_WORKER_NAME, READ_WORKER_NAME, TRANSFER_WORKER_NAME);
 
   /** Receives events on the event loop, never from within a call on the storage. */
   interface Listener {

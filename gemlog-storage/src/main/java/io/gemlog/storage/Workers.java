@@ -24,10 +24,16 @@ final class Workers {
   /** One each for a compaction, an index merge, a segment and a deletion or scrub. */
   private static final int BACKGROUND_THREADS = 4;
 
+  private static final int TRANSFER_THREADS = 2;
+
   final Executor wal;
   final Executor flush;
   final Executor background;
   final Executor read;
+
+  /** Reads for other replicas, which the reads of clients must not queue behind. */
+  final Executor transfer;
+
   final BackgroundPacer pacer;
 
   private final EventLoop loop;
@@ -46,6 +52,7 @@ final class Workers {
     read =
         disk.createWorker(
             Storage.READ_WORKER_NAME, context.settings().get(StorageSettings.READ_THREADS));
+    transfer = disk.createWorker(Storage.TRANSFER_WORKER_NAME, TRANSFER_THREADS);
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Drives one shard and its model with the same operations, and compares them. */
 final class ShardChecker {
@@ -37,6 +38,9 @@ final class ShardChecker {
 
   /** The records through here have been committed, and so are never truncated. */
   private long decidedSequence;
+
+  /** What follows the latest page, which a later read continues across flushes and merges. */
+  private @Nullable ChangeRange nextPageRange;
 
   ShardChecker(StorageFixture fixture, int number) {
     this.fixture = fixture;
@@ -200,10 +204,22 @@ final class ShardChecker {
     LogName afterName = ShardModel.NAMES.get(random.nextInt(ShardModel.NAMES.size()));
     ChangeKey afterKey = random.nextBoolean() ? null : new ChangeKey(afterName, through / 2);
     ChangeRange range = new ChangeRange(random.nextLong(through + 1), through, afterKey, null);
+    startPageRead(nextPageRange != null && random.nextInt(4) > 0 ? nextPageRange : range);
+  }
+
+  private void startPageRead(ChangeRange range) {
+    if (range.throughSequence() > getShard().getCommitSequence()) {
+      return;
+    }
     expectSuccessOrDamage(
         StorageFixture.<ChangePage>startQuery(
                 callback -> getShard().readChanges(range, random.nextInt(20_000), callback))
-            .thenAccept(page -> verifyPage(range, page)));
+            .thenAccept(
+                page -> {
+                  verifyPage(range, page);
+                  nextPageRange =
+                      page.last() ? null : range.resumeAfter(page.changes().getLast().getKey());
+                }));
   }
 
   private void verifyPage(ChangeRange range, ChangePage page) {

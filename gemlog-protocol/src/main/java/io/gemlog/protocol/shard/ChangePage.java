@@ -11,11 +11,18 @@ import java.util.List;
  */
 public record ChangePage(List<StoredChange> changes, boolean last) {
   public long estimateBytes() {
-    return changes.stream().mapToLong(stored -> stored.change().estimateBytes()).sum();
+    return changes instanceof EncodedChanges encoded
+        ? encoded.getSizeBytes()
+        : changes.stream().mapToLong(stored -> stored.change().estimateBytes()).sum();
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeList(changes, StoredChange::writeTo).writeBoolean(last);
+    if (changes instanceof EncodedChanges encoded) {
+      encoded.writeTo(writer);
+    } else {
+      writer.writeList(changes, StoredChange::writeTo);
+    }
+    writer.writeBoolean(last);
   }
 
   public static ChangePage readFrom(ByteReader reader) {
