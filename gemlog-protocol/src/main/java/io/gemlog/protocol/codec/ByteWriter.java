@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A growable output buffer. Fixed-width integers are little-endian; variable-length are LEB128. */
@@ -19,10 +20,17 @@ public final class ByteWriter {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private final IntFunction<byte[]> allocator;
   private byte[] array;
   private int size;
 
   public ByteWriter(int initialCapacity) {
+    this(initialCapacity, byte[]::new);
+  }
+
+  /** {@code allocator} returns an array of at least the given length, with any contents. */
+  public ByteWriter(int initialCapacity, IntFunction<byte[]> allocator) {
+    this.allocator = allocator;
     array = new byte[initialCapacity];
   }
 
@@ -140,7 +148,13 @@ public final class ByteWriter {
 
   private void ensureCapacity(int additionalBytes) {
     if (additionalBytes > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(size + additionalBytes, array.length * 2));
+      growArray(Math.max(size + additionalBytes, array.length * 2));
     }
+  }
+
+  private void growArray(int capacity) {
+    byte[] larger = allocator.apply(capacity);
+    System.arraycopy(array, 0, larger, 0, size);
+    array = larger;
   }
 }

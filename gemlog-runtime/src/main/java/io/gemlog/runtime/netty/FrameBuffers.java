@@ -14,41 +14,31 @@ final class FrameBuffers {
 
   private static final int INITIAL_WRITER_BYTES = 512;
   private static final int MAX_POOLED_BYTES = 8 << 20;
-  private static final int MAX_SPARE_BYTES = 2 << 20;
-  static final byte[] EMPTY = new byte[0];
 
+  /**
+   * A longer array is kept for the next large message. In the pool it would go to any connection,
+   * and that message would grow another writer.
+   */
+  private static final int MAX_POOLED_WRITER_BYTES = 3 * NettyConnection.TARGET_FRAME_BYTES;
+
+  /** For frames that span reads. A released one is still decoded until the next read. */
+  final SpareArrays inputArrays = new SpareArrays();
+
+  private final SpareArrays outputArrays = new SpareArrays();
   private final byte[] decodeArray = new byte[MAX_READ_BYTES];
   private final Deque<ByteWriter> writers = new ArrayDeque<>();
   private int pooledBytes;
-  private byte[] spareArray = EMPTY;
 
   /** Returns the array in which a frame that arrived in one read is decoded. */
   byte[] getDecodeArray() {
     return decodeArray;
   }
 
-  /** Returns the array of an earlier frame that spanned reads, if it suits, or an empty one. */
-  byte[] acquireArray(int payloadBytes) {
-    byte[] array = spareArray;
-    if (payloadBytes > array.length || payloadBytes < array.length / 4) {
-      return EMPTY;
-    }
-    spareArray = EMPTY;
-    return array;
-  }
-
-  /** Keeps the largest array, since a large allocation usually touches new pages. */
-  void releaseArray(byte[] array) {
-    if (array.length > spareArray.length && array.length <= MAX_SPARE_BYTES) {
-      spareArray = array;
-    }
-  }
-
   /** Returns a writer that holds the header of an open frame. */
   ByteWriter acquireFrame() {
     ByteWriter writer = writers.pollLast();
     if (writer == null) {
-      writer = new ByteWriter(INITIAL_WRITER_BYTES);
+      writer = new ByteWriter(INITIAL_WRITER_BYTES, this::allocateOutputArray);
     } else {
       pooledBytes -= writer.getArray().length;
     }
@@ -58,9 +48,17 @@ final class FrameBuffers {
 
   void releaseFrame(ByteWriter writer) {
     int capacity = writer.getArray().length;
-    if (pooledBytes + capacity <= MAX_POOLED_BYTES) {
+    if (capacity > MAX_POOLED_WRITER_BYTES) {
+      outputArrays.releaseArray(writer.getArray());
+    } else if (pooledBytes + capacity <= MAX_POOLED_BYTES) {
       pooledBytes += capacity;
       writers.addLast(writer);
     }
+  }
+
+  private byte[] allocateOutputArray(int length) {
+    byte[] spare =
+        length > MAX_POOLED_WRITER_BYTES ? outputArrays.acquireArray(length) : SpareArrays.EMPTY;
+    return spare.length > 0 ? spare : new byte[length];
   }
 }

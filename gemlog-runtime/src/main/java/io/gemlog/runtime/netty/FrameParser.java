@@ -1,6 +1,6 @@
 package io.gemlog.runtime.netty;
 
-import static io.gemlog.runtime.netty.FrameBuffers.EMPTY;
+import static io.gemlog.runtime.netty.SpareArrays.EMPTY;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
@@ -65,7 +65,7 @@ final class FrameParser {
 
   void discardFrame() {
     headerBytes = 0;
-    buffers.releaseArray(partialPayload);
+    buffers.inputArrays.releaseArray(partialPayload);
     partialPayload = EMPTY;
     partialPayloadBytes = 0;
   }
@@ -83,7 +83,7 @@ final class FrameParser {
     int count = Math.min(input.readableBytes(), length - partialPayloadBytes);
     int newSize = partialPayloadBytes + count;
     if (partialPayload.length == 0) {
-      partialPayload = buffers.acquireArray(length);
+      partialPayload = buffers.inputArrays.acquireArray(length);
     }
     if (newSize > partialPayload.length) {
       partialPayload = Arrays.copyOf(partialPayload, Math.min(length, newSize * GROWTH_FACTOR));
