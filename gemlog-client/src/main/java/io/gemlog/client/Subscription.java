@@ -19,23 +19,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One subscriber's cursor in a log. The server's credit and the buffered entries together stay
- * within the buffer size, so a subscriber without demand stops its own deliveries and no others.
- * Any thread may call the methods of {@link Flow.Subscription}; the loop owns the rest.
+ * within a window, so a subscriber without demand stops its own deliveries and no others. Any
+ * thread may call the methods of {@link Flow.Subscription}; the loop owns the rest.
  */
 final class Subscription extends Query implements Flow.Subscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
+
+  /** A wider window lets a slow subscriber put more in front of the connection's other answers. */
+  private static final int MAX_WIDENED_BYTES = 4 << 20;
+
+  /** The window widens until half of it holds what the log gains in this time. */
+  private static final long HALF_WINDOW_MILLIS = 1000;
 
   private final Inbox inbox;
   private final EventLoop loop;
   private final LogName name;
   private final WriteCondition condition;
-  private final int capacityBytes;
   private final Flow.Subscriber<? super Entry> subscriber;
   private final AtomicLong demand = new AtomicLong();
   private final Queue<Entry> buffer = new ArrayDeque<>(1);
   private volatile boolean cancelled;
   private long nextEntryNumber;
   private long bufferedBytes;
+  private int windowBytes;
+
+  // The timestamps of the latest entry: now, and at the previous grant.
+  private long timestampMillis;
+  private long grantTimestampMillis;
 
   /** The credit that the server will have left once it has received our grants. */
   private long creditBytes;
@@ -52,7 +62,7 @@ final class Subscription extends Query implements Flow.Subscription {
     super(NO_DEADLINE);
     this.inbox = engine.inbox;
     this.loop = engine.loop;
-    this.capacityBytes = engine.options.subscriptionBufferBytes();
+    this.windowBytes = engine.options.subscriptionBufferBytes();
     this.name = name;
     this.condition = condition;
     this.nextEntryNumber = fromEntryNumber;
@@ -119,7 +129,7 @@ final class Subscription extends Query implements Flow.Subscription {
 
   @Override
   Message createAttempt() {
-    creditBytes = Math.max(0, capacityBytes - bufferedBytes);
+    creditBytes = Math.max(0, windowBytes - bufferedBytes);
     return new Subscribe(id, name, nextEntryNumber, (int) creditBytes, condition);
   }
 
@@ -137,6 +147,7 @@ final class Subscription extends Query implements Flow.Subscription {
         return;
       }
       nextEntryNumber++;
+      timestampMillis = entry.timestampMillis();
       buffer.add(entry);
       bufferedBytes += entry.getCostBytes();
       creditBytes -= entry.getCostBytes();
@@ -158,11 +169,26 @@ final class Subscription extends Query implements Flow.Subscription {
     } catch (Throwable thrown) {
       fail(thrown);
     }
-    long freeBytes = capacityBytes - bufferedBytes - creditBytes;
-    if (connection != null && freeBytes > capacityBytes / 2) {
+    if (connection != null && bufferedBytes + creditBytes < windowBytes - windowBytes / 2) {
+      widenWindowIfBusy();
+      long freeBytes = windowBytes - bufferedBytes - creditBytes;
       creditBytes += freeBytes;
       connection.send(new GrantCredit(id, (int) freeBytes));
     }
+  }
+
+  /**
+   * A subscription gets one window per round trip, so it would fall behind a busy log whenever the
+   * server is slow. With unlimited demand, a wider window costs no memory. See
+   * journal/subscriber-lag.md.
+   */
+  private void widenWindowIfBusy() {
+    if (demand.get() == Long.MAX_VALUE
+        && windowBytes <= MAX_WIDENED_BYTES / 2
+        && timestampMillis - grantTimestampMillis < HALF_WINDOW_MILLIS) {
+      windowBytes *= 2;
+    }
+    grantTimestampMillis = timestampMillis;
   }
 
   void handleConflict(String message, long lastEntryNumber) {

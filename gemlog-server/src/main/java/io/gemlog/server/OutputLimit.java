@@ -24,6 +24,10 @@ final class OutputLimit {
     this.loop = loop;
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
   boolean admitsOutput(long queuedBytes) {
     if (queuedBytes < MIN_BYTES) {
       return true;

@@ -32,6 +32,8 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   abstract ClientMessage createResponse(T result);
 
+  abstract long measureResult(T result);
+
   /** Runs for all queries of a batch before the first of them reads the storage. */
   void prefetchStorage() {}
 
@@ -50,10 +52,10 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
   }
 
   final void startQuery() {
-    if (session.getQueries().tryStartTask()) {
+    if (session.getQueries().tryStartQuery()) {
       executeQuery();
     } else {
-      session.getQueries().addTask(this::executeQuery);
+      session.getQueries().addQuery(this::executeQuery);
     }
   }
 
@@ -68,25 +70,25 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
       readStorage(primary.getStorage());
     } else {
       session.redirectRequest(requestId);
-      finishQuery();
+      finishQuery(0);
     }
   }
 
   @Override
   public final void onResult(T result) {
     session.send(createResponse(result));
-    finishQuery();
+    finishQuery(measureResult(result));
   }
 
   @Override
   public final void onUnavailable(String reason) {
     session.refuseRequest(requestId, RefusalCode.UNAVAILABLE, reason);
-    finishQuery();
+    finishQuery(0);
   }
 
-  private void finishQuery() {
+  private void finishQuery(long resultBytes) {
     session.getQueries().releaseQuery();
-    session.getQueries().finishTask();
+    session.getQueries().finishQuery(resultBytes);
   }
 
   /** Reads the state of a log and a range of its entries. */
@@ -134,6 +136,11 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
           request.includeProperties() ? state : state.withoutProperties(),
           entries);
     }
+
+    @Override
+    long measureResult(List<Entry> entries) {
+      return Entry.getCostBytes(entries);
+    }
   }
 
   /** Lists one page of a shard's logs. */
@@ -161,6 +168,11 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
     @Override
     ClientMessage createResponse(List<LogName> names) {
       return new ListResult(request.requestId(), names, names.size() < maxNames);
+    }
+
+    @Override
+    long measureResult(List<LogName> names) {
+      return names.stream().mapToLong(name -> name.getBytes().length).sum();
     }
   }
 }

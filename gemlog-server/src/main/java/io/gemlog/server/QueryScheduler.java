@@ -9,7 +9,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Paces the storage reads of one connection, so that a client that asks for much, or reads slowly,
- * costs a bounded amount of memory and of the disk's time.
+ * costs a bounded amount of memory and of the disk's time. Queries and lagging subscriptions have a
+ * queue each, and get equal bytes while both wait. In one queue, a subscription would get one page
+ * per pass through all queries. See journal/subscriber-lag.md.
  */
 final class QueryScheduler {
   /** The most that one response carries, apart from its last entry. */
@@ -17,17 +19,26 @@ final class QueryScheduler {
 
   private static final int MAX_ADMITTED_QUERIES = 1 << 16;
   private static final int MAX_RUNNING_TASKS = 8;
+
+  /** What a response counts besides its entries. */
+  static final int RESPONSE_COST_BYTES = 256;
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop loop;
   private final Connection connection;
   private final Quota serverQuota;
   private final RunningReads runningReads;
-  private final Deque<Runnable> waitingTasks = new ArrayDeque<>();
+  private final Deque<Runnable> waitingQueries = new ArrayDeque<>();
+  private final Deque<Runnable> waitingDeliveries = new ArrayDeque<>();
   private final DeferredTask resumeTask;
   private final OutputLimit outputLimit;
   private int admittedCount;
   private int runningCount;
+
+  /** The bytes that waiting queries get before the next delivery. */
+  private long deliveryLeadBytes;
+
   private boolean polling;
   private boolean closed;
 
@@ -73,20 +84,41 @@ final class QueryScheduler {
     runWaitingTasks();
   }
 
-  /**
-   * Runs {@code task} later, in order. It must call {@link #finishTask} once it has sent its
-   * response.
-   */
-  void addTask(Runnable task) {
+  /** Returns the size of a subscription's next page, which is smaller on a slow link. */
+  int getMaxDeliveryBytes() {
+    return (int) Math.min(outputLimit.getLimitBytes(), MAX_RESPONSE_BYTES);
+  }
+
+  /** Runs {@code task} later, in order. It must call {@link #finishQuery} after its response. */
+  void addQuery(Runnable task) {
+    addTask(waitingQueries, task);
+  }
+
+  /** Runs {@code task} later, in order. It must call {@link #finishDelivery} after its response. */
+  void addDelivery(Runnable task) {
+    addTask(waitingDeliveries, task);
+  }
+
+  void finishQuery(long entryBytes) {
+    deliveryLeadBytes = Math.max(0, deliveryLeadBytes - entryBytes - RESPONSE_COST_BYTES);
+    finishTask();
+  }
+
+  void finishDelivery(long entryBytes) {
+    deliveryLeadBytes += entryBytes + RESPONSE_COST_BYTES;
+    finishTask();
+  }
+
+  private void addTask(Deque<Runnable> queue, Runnable task) {
     if (!closed) {
-      waitingTasks.add(task);
+      queue.add(task);
       resumeTask.request();
     }
   }
 
-  /** Returns whether a task may run at once, without {@link #addTask}, and counts it if so. */
-  boolean tryStartTask() {
-    return !closed && waitingTasks.isEmpty() && tryAcquireSlot();
+  /** Returns whether a query may run at once, without {@link #addQuery}, and counts it if so. */
+  boolean tryStartQuery() {
+    return !closed && !hasWaitingTasks() && tryAcquireSlot();
   }
 
   private boolean tryAcquireSlot() {
@@ -96,20 +128,32 @@ final class QueryScheduler {
     return acquired;
   }
 
-  void finishTask() {
+  private void finishTask() {
     runningCount--;
     runningReads.finishRead();
-    if (!waitingTasks.isEmpty()) {
+    if (hasWaitingTasks()) {
       resumeTask.request();
     }
   }
 
+  private boolean hasWaitingTasks() {
+    return !waitingQueries.isEmpty() || !waitingDeliveries.isEmpty();
+  }
+
+  private Runnable takeNextTask() {
+    if (waitingQueries.isEmpty()) {
+      deliveryLeadBytes = 0;
+    }
+    boolean queryIsNext = deliveryLeadBytes > 0 || waitingDeliveries.isEmpty();
+    return (queryIsNext ? waitingQueries : waitingDeliveries).removeFirst();
+  }
+
   void runWaitingTasks() {
-    while (!waitingTasks.isEmpty() && tryAcquireSlot()) {
-      waitingTasks.removeFirst().run();
+    while (hasWaitingTasks() && tryAcquireSlot()) {
+      takeNextTask().run();
     }
     // No event reports a backlog that the socket accepts in one write.
-    if (!waitingTasks.isEmpty() && !isWritable() && !polling) {
+    if (hasWaitingTasks() && !isWritable() && !polling) {
       polling = true;
       loop.schedule(
           POLL_INTERVAL_NANOS,
@@ -124,6 +168,7 @@ final class QueryScheduler {
     closed = true;
     serverQuota.release(admittedCount);
     admittedCount = 0;
-    waitingTasks.clear();
+    waitingQueries.clear();
+    waitingDeliveries.clear();
   }
 }

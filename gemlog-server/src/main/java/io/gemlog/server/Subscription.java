@@ -118,13 +118,13 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
         && !waitingForCredit
         && nextEntryNumber <= storage.getLogState(name).lastEntryNumber()) {
       reading = true;
-      session.getQueries().addTask(this::readStorage);
+      session.getQueries().addDelivery(this::readStorage);
     }
   }
 
   private void readStorage() {
     if (ended) {
-      finishRead();
+      finishRead(0);
       return;
     }
     LogState state = storage.getLogState(name);
@@ -135,17 +135,18 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       endWithRefusal(
           new Refusal(requestId, RefusalCode.TRIMMED, state.firstEntryNumber(), message));
     } else {
-      int maxBytes = (int) Math.min(creditBytes, QueryScheduler.MAX_RESPONSE_BYTES);
+      int maxBytes = (int) Math.min(creditBytes, session.getQueries().getMaxDeliveryBytes());
       storage.readEntries(name, nextEntryNumber, state.lastEntryNumber(), maxBytes, this);
     }
   }
 
   @Override
   public void onResult(List<Entry> entries) {
+    long costBytes = Entry.getCostBytes(entries);
     if (!ended) {
-      deliverEntries(entries, Entry.getCostBytes(entries));
+      deliverEntries(entries, costBytes);
     }
-    finishRead();
+    finishRead(costBytes);
   }
 
   @Override
@@ -158,12 +159,12 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       session.send(refusal);
       session.removeSubscription(requestId);
     }
-    finishRead();
+    finishRead(0);
   }
 
-  private void finishRead() {
+  private void finishRead(long costBytes) {
     reading = false;
-    session.getQueries().finishTask();
+    session.getQueries().finishDelivery(costBytes);
     readIfBehind();
   }
 
