@@ -5,13 +5,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one shard's queue of writes rejects new ones. Owned by the loop. See
+ * Decides when one shard's queue of writes, or of reads, rejects new ones. Owned by the loop. See
  * journal/overload.md.
  *
- * <p>A queue is saturated during an interval if it completes only writes that it held at the start.
- * Its rate is then the servers' capacity, which gives the wait of a new write. The limit applies
- * after a second of saturation, once writes have really waited for that long. Short bursts and
- * outages thus keep the whole timeout.
+ * <p>A queue is saturated during an interval if it completes only requests that it held at the
+ * start. Its rate is then the servers' capacity, which gives the wait of a new request. The limit
+ * applies after a second of saturation, once requests have really waited for that long. Short
+ * bursts and outages thus keep the whole timeout.
  */
 final class OverloadGuard {
   /** A shorter queue needs no guard, and its rate is too uncertain. */
@@ -24,10 +24,10 @@ final class OverloadGuard {
   /** The limit outlasts the saturation, which it may have ended itself, by this long. */
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Rejections begin when a write would wait for this share of its timeout. */
+  /** Rejections begin when a request would wait for this share of its timeout. */
   private static final double FIRST_REJECTION_SHARE = 0.75;
 
-  /** From then on, a write may wait for this share. */
+  /** From then on, a request may wait for this share. */
   private static final double LATER_REJECTION_SHARE = 0.25;
 
   private static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -85,8 +85,10 @@ final class OverloadGuard {
     completedCount = 0;
   }
 
-  /** Notes a new write, the last of {@code queuedCount}, and returns why to reject it, or null. */
-  @Nullable String checkWrite(long id, int queuedCount, long deadlineNanos) {
+  /**
+   * Notes a new request, the last of {@code queuedCount}, and returns why to reject it, or null.
+   */
+  @Nullable String checkRequest(long id, int queuedCount, long deadlineNanos) {
     newestId = id;
     if (queuedCount <= Math.max(MIN_QUEUED_COUNT, toleratedCount)
         || nanoClock.getAsLong() >= limitEndNanos) {
@@ -98,7 +100,7 @@ final class OverloadGuard {
     if (waitNanos <= Math.max((long) (share * timeoutNanos), MIN_WAIT_NANOS)) {
       return null;
     }
-    // The caller has no fixed window, and writes that time out must not end the limit.
+    // The caller has no fixed window, and requests that time out must not end the limit.
     toleratedCount = 0;
     limitEndNanos = nanoClock.getAsLong() + LIMIT_NANOS;
     return "the shard is overloaded: expectedWaitMillis="

@@ -7,6 +7,9 @@ import io.gemlog.protocol.message.Message;
 
 /** A request that changes nothing, and so may be repeated freely, each time under a new id. */
 abstract sealed class Query extends Request permits FutureQuery, Listing.ShardQuery, Subscription {
+  /** Rises with each query of its queue, and unlike the id stays the same in every attempt. */
+  long arrivalNumber;
+
   Query(long deadlineNanos) {
     super(deadlineNanos);
   }

@@ -13,13 +13,31 @@ import java.util.function.Consumer;
 final class QueryQueue extends RequestQueue {
   private final RequestList<Query> sent = new RequestList<>();
   private final RequestList<Query> waiting = new RequestList<>();
+  private final OverloadGuard guard;
+  private long lastArrivalNumber;
+  private int queryCount;
 
   QueryQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
+    this.guard = new OverloadGuard(loop::getNanoTime);
   }
 
   void addQuery(Query query) {
-    query.queue = this;
+    query.arrivalNumber = ++lastArrivalNumber;
+    String rejection =
+        query.hasDeadline()
+            ? guard.checkRequest(query.arrivalNumber, queryCount + 1, query.deadlineNanos)
+            : null;
+    if (rejection == null) {
+      query.queue = this;
+      queryCount++;
+      startAttempt(query);
+    } else {
+      query.abort(RejectedException.Reason.BUFFER_FULL, rejection);
+    }
+  }
+
+  private void startAttempt(Query query) {
     ServerConnection primary = getPrimary();
     if (primary.requestOpen()) {
       sent.addLast(query);
@@ -31,8 +49,8 @@ final class QueryQueue extends RequestQueue {
   }
 
   void repeatQuery(Query query) {
-    removeRequest(query);
-    addQuery(query);
+    unlinkQuery(query);
+    startAttempt(query);
   }
 
   @Override
@@ -47,7 +65,11 @@ final class QueryQueue extends RequestQueue {
     if (waiting.isEmpty()) {
       recordSuccess();
     }
-    ((Query) request).handleResult(result);
+    Query query = (Query) request;
+    query.handleResult(result);
+    if (query.queue == null && query.hasDeadline()) {
+      guard.recordCompletion(query.arrivalNumber, queryCount + 1);
+    }
   }
 
   @Override
@@ -73,12 +95,17 @@ final class QueryQueue extends RequestQueue {
   }
 
   private void postponeQuery(Query query) {
-    removeRequest(query);
+    unlinkQuery(query);
     waiting.addLast(query);
   }
 
   @Override
   void removeRequest(Request request) {
+    queryCount--;
+    unlinkQuery(request);
+  }
+
+  private void unlinkQuery(Request request) {
     if (request instanceof Subscription && request.connection != null) {
       request.connection.send(new Unsubscribe(request.id));
     }

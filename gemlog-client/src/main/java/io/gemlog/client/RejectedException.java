@@ -11,8 +11,8 @@ public final class RejectedException extends GemlogException {
     /** An argument is malformed or exceeds a limit. */
     INVALID,
     /**
-     * The client holds too many incomplete requests, bytes or subscriptions, or more writes than an
-     * overloaded shard can complete soon.
+     * The client holds too many incomplete requests, bytes or subscriptions, or more requests than
+     * an overloaded shard can complete soon.
      */
     BUFFER_FULL,
     /** The timeout passed. The message names what the request last waited for. */

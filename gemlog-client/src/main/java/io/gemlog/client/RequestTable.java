@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.ListResult;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -53,6 +54,8 @@ final class RequestTable {
       return result.requestId();
     } else if (answer instanceof ListResult result) {
       return result.requestId();
+    } else if (answer instanceof GrantCredit grant) {
+      return grant.requestId();
     }
     return answer instanceof Refusal refusal ? refusal.requestId() : 0;
   }

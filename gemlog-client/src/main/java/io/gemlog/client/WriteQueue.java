@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
@@ -27,6 +28,7 @@ final class WriteQueue extends RequestQueue {
 
   private final RequestList<WriteRequest> writes = new RequestList<>();
   private final OverloadGuard guard;
+  private final SendWindow sendWindow;
 
   /** Writes that completed without a success, and whose outcome a queued successor depends on. */
   private final SortedSet<Long> failedPredecessorIds = new TreeSet<>();
@@ -46,6 +48,7 @@ final class WriteQueue extends RequestQueue {
   WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
     this.guard = new OverloadGuard(loop::getNanoTime);
+    this.sendWindow = new SendWindow(loop);
   }
 
   void addWrite(WriteRequest write) {
@@ -67,7 +70,7 @@ final class WriteQueue extends RequestQueue {
     if (nextToSend == null) {
       nextToSend = write;
     }
-    String rejection = guard.checkWrite(write.id, writeCount, write.deadlineNanos);
+    String rejection = guard.checkRequest(write.id, writeCount, write.deadlineNanos);
     if (rejection == null) {
       sendWaitingRequests();
     } else {
@@ -91,6 +94,7 @@ final class WriteQueue extends RequestQueue {
   private boolean canSend() {
     return nextToSend != null
         && attemptCount < window
+        && sendWindow.hasRoom()
         && !draining
         && !isBackingOff()
         && getPrimary().requestOpen();
@@ -117,10 +121,12 @@ final class WriteQueue extends RequestQueue {
     long clockMillis = primary.estimateClockMillis();
     while (nextToSend != null
         && attemptCount < attemptLimit
+        && sendWindow.hasRoom()
         && primary.writeScheduler.hasCapacity()) {
       WriteRequest write = nextToSend;
       nextToSend = writes.getNext(write);
       attemptCount++;
+      sendWindow.addSentBytes(write.getSizeBytes());
       // The refusals of two attempts on one connection are indistinguishable.
       write.inDoubt |= primary.equals(write.abandonedConnection);
       primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
@@ -133,7 +139,12 @@ final class WriteQueue extends RequestQueue {
       recordSuccess();
       guard.recordCompletion(request.id, writeCount);
       window = Math.min(window + 1, MAX_WINDOW);
+      if (nextToSend != null) {
+        sendWindow.growWindow(request.getSizeBytes());
+      }
       ((WriteRequest) request).complete(writeResult);
+    } else if (result instanceof GrantCredit grant) {
+      sendWindow.limitWindow(grant.creditBytes());
     }
   }
 
@@ -159,6 +170,7 @@ final class WriteQueue extends RequestQueue {
   private void endAttempt(WriteRequest write) {
     if (write.connection != null) {
       write.connection.endAttempt(write);
+      sendWindow.addSentBytes(-write.getSizeBytes());
       if (--attemptCount == 0 && draining) {
         draining = false;
         nextToSend = writes.getFirst();
@@ -173,6 +185,9 @@ final class WriteQueue extends RequestQueue {
     draining = false;
     turn = null;
     window = MAX_WINDOW;
+    if (writeCount > 0) {
+      sendWindow.openWindow();
+    }
     for (WriteRequest write = writes.getFirst();
         write != null && attemptCount > 0;
         write = writes.getNext(write)) {
@@ -190,7 +205,9 @@ final class WriteQueue extends RequestQueue {
       nextToSend = writes.getNext(write);
     }
     writes.remove(write);
-    writeCount--;
+    if (--writeCount == 0) {
+      sendWindow.resetWindow();
+    }
 
     table.removeRequest(write);
     retainIfFailed(write);

@@ -80,7 +80,7 @@ class OverloadGuardTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
       for (int index = 0; index < arrivalsPerMilli; index++) {
         String rejection =
-            guard.checkWrite(++lastId, queuedIds.size() + 1, nowNanos + TIMEOUT_NANOS);
+            guard.checkRequest(++lastId, queuedIds.size() + 1, nowNanos + TIMEOUT_NANOS);
         if (rejection == null) {
           queuedIds.add(lastId);
           if (!rejections.isEmpty()) {

@@ -8,8 +8,12 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.Message;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +41,30 @@ class ReadTest {
     assertThat(cluster.awaitResult(client.read("log", 2000, 10)).entries()).isEmpty();
     assertThat(cluster.awaitResult(client.getLastEntryNumber("log"))).isEqualTo(1000);
     assertThat(cluster.awaitResult(client.getLastEntryNumber("other"))).isZero();
+  }
+
+  @Test
+  void rejectsReadsAtOnceUnderLastingOverload() {
+    ScriptedServer primary = cluster.servers.getFirst();
+    Deque<Message> answers = new ArrayDeque<>();
+    primary.script =
+        (message, normal) ->
+            message instanceof Read && answers.add(normal.get()) ? null : normal.get();
+    GemlogClient reader = client.withTimeout(Duration.ofSeconds(10));
+    cluster.runForMillis(10);
+    List<CompletableFuture<Long>> reads = new ArrayList<>();
+    // The server completes one of the two reads that arrive in each step.
+    for (int step = 0; step < 2000; step++) {
+      reads.add(reader.getLastEntryNumber("log"));
+      reads.add(reader.getLastEntryNumber("log"));
+      cluster.runForMillis(10);
+      cluster.machines.getFirst().getProcess().execute(() -> primary.sendToAll(answers.remove()));
+    }
+
+    assertThat(reads)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSizeGreaterThan(1000)
+        .allMatch(read -> read.exceptionNow().getMessage().contains("the shard is overloaded"));
   }
 
   @Test

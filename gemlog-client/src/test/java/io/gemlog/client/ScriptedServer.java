@@ -86,6 +86,10 @@ final class ScriptedServer {
     }
   }
 
+  void sendToAll(Message message) {
+    sessions.forEach(session -> session.connection.send(message));
+  }
+
   void deliverEntries() {
     sessions.forEach(Session::deliverEntries);
   }

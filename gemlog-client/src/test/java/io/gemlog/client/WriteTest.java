@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -48,6 +50,43 @@ class WriteTest {
     assertThat(cluster.awaitResult(client.trim("log", 2))).isEqualTo(new Acknowledgment(3, 2, 3));
     cluster.awaitResult(client.delete("log"));
     assertThat(cluster.awaitResult(client.getState("log")).exists()).isFalse();
+  }
+
+  @Test
+  void primaryLimitsTheUnansweredWritesOfOneShardForAWhile() {
+    scriptWrites((write, normal) -> write.name().toString().equals("hot") ? null : normal.get());
+    for (int index = 0; index < 100; index++) {
+      client.append("hot", new byte[100_000]);
+    }
+    cluster.awaitResult(client.append("other", DATA));
+    assertThat(countWrites("hot")).isEqualTo(SendWindow.INITIAL_BYTES / 100_000 + 1);
+
+    answerHotWrites(/* creditBytes= */ 150_000);
+    assertThat(answerHotWrites(0)).isEqualTo(2);
+    assertThat(answerHotWrites(0)).isEqualTo(2);
+    cluster.runForMillis(500);
+    assertThat(List.of(answerHotWrites(0), answerHotWrites(0), answerHotWrites(0)))
+        .containsExactly(2, 13, 26);
+  }
+
+  private long countWrites(String log) {
+    return primary.getReceived(Write.class).stream()
+        .filter(write -> write.name().toString().equals(log))
+        .count();
+  }
+
+  /** Answers the unanswered writes, after a limit unless that is 0, and returns their count. */
+  private int answerHotWrites(int creditBytes) {
+    List<Write> writes = primary.getReceived(Write.class);
+    primary.received.clear();
+    List<Message> answers = new ArrayList<>();
+    if (creditBytes > 0) {
+      answers.add(new GrantCredit(writes.getFirst().requestId(), creditBytes));
+    }
+    writes.forEach(write -> answers.add(new WriteResult(write.requestId(), true, 1, 3)));
+    cluster.machines.getFirst().getProcess().execute(() -> answers.forEach(primary::sendToAll));
+    cluster.runForMillis(10);
+    return writes.size();
   }
 
   @Test

@@ -56,6 +56,10 @@ final class Follower {
   void onMessage(Peer sender, ShardMessage message) {
     switch (message) {
       case Replicate replicate when isCurrentStream(sender, replicate.streamId()) -> {
+        context
+            .admission()
+            .hotShards
+            .recordFollowedWrite(replicate.shard(), replicate.record().estimateBytes());
         receiveRecord(replicate.record());
         commitThrough(replicate.commitSequence());
       }

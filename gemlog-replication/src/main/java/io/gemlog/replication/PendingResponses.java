@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
@@ -9,6 +10,8 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The responses that a primary sends once their records commit, in sequence order, and the memory
@@ -31,6 +34,8 @@ final class PendingResponses {
   private final ShardStorage storage;
 
   private final Deque<Response> responses = new ArrayDeque<>();
+  private final HotShardDetector.RecentBytes recentBytes = new HotShardDetector.RecentBytes();
+  private boolean limitedInTick;
   private long pendingBytes;
   private long tickCommitSequence;
   private int stalledTicks;
@@ -70,6 +75,20 @@ final class PendingResponses {
             lastEntryNumber,
             bytes));
     addPendingBytes(bytes);
+    context.admission().hotShards.recordWrite(replica.getShard(), recentBytes, bytes);
+    if (!limitedInTick && context.admission().needsShardWindow(recentBytes)) {
+      limitClients();
+    }
+  }
+
+  /** Divides the window of a hot shard among the connections that have pending writes. */
+  private void limitClients() {
+    limitedInTick = true;
+    Map<Connection, Long> requestIds = new LinkedHashMap<>();
+    responses.forEach(response -> requestIds.put(response.connection(), response.requestId()));
+    int creditBytes = context.settings().hotShardWindowBytes() / requestIds.size();
+    requestIds.forEach(
+        (connection, requestId) -> connection.send(new GrantCredit(requestId, creditBytes)));
   }
 
   void sendCommittedResponses() {
@@ -93,8 +112,10 @@ final class PendingResponses {
     }
   }
 
-  /** Tells the admission control if nothing has committed for a while. Call it at each tick. */
-  void reportStall() {
+  /** Tells the admission control if nothing has committed for a while. */
+  void onTick() {
+    recentBytes.onTick();
+    limitedInTick = false;
     long commitSequence = storage.getCommitSequence();
     stalledTicks = pendingBytes > 0 && commitSequence == tickCommitSequence ? stalledTicks + 1 : 0;
     tickCommitSequence = commitSequence;

@@ -171,6 +171,7 @@ public final class Primary implements ReplicaRole {
   /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
   public void confirmRead(ReadCallback read) {
     context.metrics().add(Metric.READS_TOTAL, 1);
+    context.admission().hotShards.recordRequest(replica.getShard());
     reads.addRead(read);
   }
 
@@ -268,7 +269,7 @@ public final class Primary implements ReplicaRole {
     heldWrites.onTick();
     runStartListeners();
     if (writes != null) {
-      writes.reportStall();
+      writes.onTick();
     }
     if (writes != null && !isSealed()) {
       writes.expireSessions(nowNanos);

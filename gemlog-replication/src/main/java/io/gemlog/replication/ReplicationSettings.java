@@ -20,6 +20,7 @@ public record ReplicationSettings(
     int minReplicas,
     long maxPendingBytes,
     long writeWindowBytes,
+    int hotShardWindowBytes,
     long transferBytesPerSecond,
     int transferPageBytes) {
 
@@ -91,6 +92,11 @@ public record ReplicationSettings(
           "write-window",
           "2MiB",
           "Uncommitted writes above which busy clients wait. Keep it above write throughput times commit latency.");
+  public static final Setting<Long> HOT_SHARD_WINDOW =
+      Setting.ofBytes(
+          "hot-shard-window",
+          "256KiB",
+          "Unanswered writes to a shard that has over half of a server's writes, while others have requests too. Each counts 256 bytes extra. A larger value favors the hot shard.");
   public static final Setting<Long> TRANSFER_RATE =
       Setting.ofBytes(
           "transfer-rate",
@@ -118,6 +124,7 @@ public record ReplicationSettings(
           MIN_REPLICAS,
           MAX_PENDING_BYTES,
           WRITE_WINDOW,
+          HOT_SHARD_WINDOW,
           TRANSFER_RATE,
           TRANSFER_PAGE_SIZE);
 
@@ -135,6 +142,7 @@ public record ReplicationSettings(
         settings.get(MIN_REPLICAS),
         settings.get(MAX_PENDING_BYTES),
         settings.get(WRITE_WINDOW),
+        Math.clamp(settings.get(HOT_SHARD_WINDOW), 1, Integer.MAX_VALUE),
         Math.max(1, settings.get(TRANSFER_RATE)),
         Math.clamp(settings.get(TRANSFER_PAGE_SIZE), 1, Limits.MAX_ENTRY_BYTES));
   }

@@ -7,9 +7,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds uncommitted writes at two levels. Above the window, or while flushes are behind, busy
- * clients are made to wait, which keeps the queues to the disk and the backups short. Above the
- * memory limits, per server and per shard, writes are refused. See journal/overload.md.
+ * Bounds uncommitted writes at three levels. The clients of a hot shard are asked to send less at
+ * once. Above the window, or while flushes are behind, busy clients are made to wait, which keeps
+ * the queues to the disk and the backups short. Above the memory limits, per server and per shard,
+ * writes are refused. See journal/overload.md.
  */
 final class WriteAdmission {
   private static final int SHARD_FRACTION = 4;
@@ -23,6 +24,7 @@ final class WriteAdmission {
   private static final int LATE_PEER_TICKS = 3;
   private static final int FAILOVER_TICKS = 20;
 
+  final HotShardDetector hotShards;
   private final Storage storage;
   private final ServerMetrics metrics;
   private final long maxBytes;
@@ -38,6 +40,7 @@ final class WriteAdmission {
     this.metrics = metrics;
     this.maxBytes = settings.maxPendingBytes();
     this.windowBytes = settings.writeWindowBytes();
+    this.hotShards = new HotShardDetector(settings.hotShardWindowBytes());
   }
 
   long getMaxShardBytes() {
@@ -56,6 +59,11 @@ final class WriteAdmission {
         : null;
   }
 
+  /** Returns whether the clients of the shard that took {@code recentBytes} must be limited. */
+  boolean needsShardWindow(HotShardDetector.RecentBytes recentBytes) {
+    return wideTicks == 0 && hotShards.isHot(recentBytes);
+  }
+
   /** Stalled shards do not count, since clients must keep reaching the others. */
   boolean isBacklogged() {
     return (pendingBytes - stalledBytes) / (wideTicks > 0 ? WIDE_WINDOW_FACTOR : 1) > windowBytes
@@ -68,6 +76,7 @@ final class WriteAdmission {
       metrics.add(
           Metric.BACKLOGGED_MILLISECONDS_TOTAL, TimeUnit.NANOSECONDS.toMillis(intervalNanos));
     }
+    hotShards.onTick();
     stalledBytes = 0;
     wideTicks = Math.max(0, wideTicks - 1);
   }

@@ -192,8 +192,8 @@ final class WriteQueue {
     return outcome != null && outcome.applied();
   }
 
-  void reportStall() {
-    responses.reportStall();
+  void onTick() {
+    responses.onTick();
   }
 
   void sendCommittedResponses() {

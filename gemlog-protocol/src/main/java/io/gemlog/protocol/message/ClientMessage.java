@@ -213,7 +213,11 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Adds to the credit of a subscription. */
+  /**
+   * From a client, adds to the credit of a subscription. From a primary, it names a pending write,
+   * and asks the client to keep at most {@code creditBytes} of writes to that shard unanswered, for
+   * the next 500 ms. A client may ignore that.
+   */
   record GrantCredit(long requestId, int creditBytes) implements ClientMessage {
 
     @Override

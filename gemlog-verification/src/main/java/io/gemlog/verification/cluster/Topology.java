@@ -64,6 +64,7 @@ public record Topology(
         .with(ReplicationSettings.MIN_REPLICAS, choices.drawElement(List.of(1, 1, 1, 1, 2, 3)))
         .with(ReplicationSettings.MAX_PENDING_BYTES, drawBytes(choices, 32 << 10, 64 << 20))
         .with(ReplicationSettings.WRITE_WINDOW, drawBytes(choices, 256, 2 << 20))
+        .with(ReplicationSettings.HOT_SHARD_WINDOW, "256B")
         .with(ReplicationSettings.TRANSFER_RATE, drawBytes(choices, 256 << 10, 160 << 20))
         .with(ReplicationSettings.TRANSFER_PAGE_SIZE, drawBytes(choices, 256, 128 << 10));
   }

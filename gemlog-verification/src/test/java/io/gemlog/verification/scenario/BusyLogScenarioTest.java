@@ -1,0 +1,128 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.Delay;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One log takes far more writes than all others. */
+final class BusyLogScenarioTest extends ClusterScenario {
+  private static final int SHARD_COUNT = 12;
+  private static final String BUSY_LOG = "busy";
+  private static final int ENTRY_BYTES = 10_000;
+
+  private final GemlogClient client = createCaller(cluster.getServerAddresses()).client();
+  private final ClusterNode primary = findPrimary(BUSY_LOG);
+  private final String otherLog =
+      IntStream.range(0, 100)
+          .mapToObj(index -> "other/" + index)
+          .filter(log -> !findPrimary(log).equals(primary))
+          .findFirst()
+          .orElseThrow();
+
+  BusyLogScenarioTest() {
+    super(/* serverCount= */ 3, SHARD_COUNT, SERVER_SETTINGS, Settings.DEFAULTS);
+    awaitResult(client.append(BUSY_LOG, new byte[0]));
+    runFor(ofSeconds(2));
+  }
+
+  @Test
+  void floodIsLimitedWhileItsPrimaryIsTheBackupOfAnotherActiveShard() {
+    awaitResult(client.append(otherLog, new byte[1]));
+    var writes = messages.select(Write.class);
+    List<CompletableFuture<?>> flood = startFlood();
+
+    for (int index = 300; index < flood.size(); index += 100) {
+      awaitResult(flood.get(index));
+      long answeredCount = flood.stream().filter(CompletableFuture::isDone).count();
+      assertThat(writes.getSent().size() - answeredCount)
+          .isLessThanOrEqualTo((256 << 10) / ENTRY_BYTES);
+    }
+  }
+
+  @Test
+  void floodAloneIsNotLimited() {
+    var limits = messages.select(GrantCredit.class);
+    startFlood().forEach(this::awaitResult);
+
+    assertThat(limits.wasSent()).isFalse();
+  }
+
+  /** The window of a hot shard would carry half of these writes. */
+  @Test
+  void busyLogIsNotStarvedByALongRoundTrip() {
+    cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(99, 100)));
+    List<CompletableFuture<?>> appends = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      appends.add(client.append(index % 50 == 0 ? otherLog : BUSY_LOG, new byte[ENTRY_BYTES]));
+      runFor(ofMillis(3));
+    }
+    runFor(ofMillis(500));
+
+    assertThat(appends).allMatch(CompletableFuture::isDone);
+  }
+
+  /** A window of the default buffer size would carry a third of the log's 1 MB/s. */
+  @Test
+  void subscriberKeepsUpAlthoughItsCreditArrivesLate() {
+    Caller reader = createCaller(cluster.getServerAddresses());
+    LastEntrySubscriber subscriber = new LastEntrySubscriber();
+    reader.client().subscribe(BUSY_LOG, 1).subscribe(subscriber);
+    runFor(ofSeconds(1));
+    network.setExtraDelay(reader.machine(), primary.getMachine(), ofMillis(600));
+    long lastEntryNumber = 0;
+    for (int index = 0; index < 1000; index++) {
+      lastEntryNumber =
+          awaitResult(client.append(BUSY_LOG, new byte[ENTRY_BYTES])).lastEntryNumber();
+      runFor(ofMillis(8));
+    }
+
+    assertThat(subscriber.lastEntryNumber).isEqualTo(lastEntryNumber);
+  }
+
+  private List<CompletableFuture<?>> startFlood() {
+    return IntStream.range(0, 1000)
+        .<CompletableFuture<?>>mapToObj(_ -> client.append(BUSY_LOG, new byte[ENTRY_BYTES]))
+        .toList();
+  }
+
+  private ClusterNode findPrimary(String log) {
+    int shard = LogName.of(log).getShard(SHARD_COUNT);
+    return cluster.getServer(
+        cluster.getMonitor().getView().getShard(shard).getPrimary().serverId());
+  }
+
+  private static final class LastEntrySubscriber implements Flow.Subscriber<Entry> {
+    long lastEntryNumber;
+
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      subscription.request(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onNext(Entry entry) {
+      lastEntryNumber = entry.number();
+    }
+
+    @Override
+    public void onError(Throwable failure) {}
+
+    @Override
+    public void onComplete() {}
+  }
+}
