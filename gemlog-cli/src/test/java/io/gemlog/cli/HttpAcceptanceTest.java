@@ -62,6 +62,24 @@ final class HttpAcceptanceTest {
   }
 
   @Test
+  void encodedBodyIsRefused() {
+    String[] gzip = {"Content-Type", "text/plain", "Content-Encoding", "gzip"};
+    assertError(api.send("PUT", path, "a", gzip), 400, "Content-Encoding=gzip");
+    api.send("PUT", path, "", TEXT);
+    assertError(api.send("POST", path, "a", gzip), 400, "Content-Encoding=gzip");
+    assertThat(client.getLastEntryNumber(log).join()).isZero();
+  }
+
+  @Test
+  void invalidJsonIsDescribedWithoutTheOptionsOfTheParser() {
+    api.send("PUT", path, "", JSON);
+    assertError(api.send("POST", path, "\uFEFF{}", JSON), 400, "byte order mark");
+    assertError(api.send("POST", path, "NaN", JSON), 400, "Non-standard token 'NaN'\"");
+    assertError(api.send("POST", path, "/**/1", JSON), 400, "comment?\"");
+    assertError(api.send("POST", path, "[".repeat(2000), JSON), 400, "maximum allowed (1000)");
+  }
+
+  @Test
   void logIsTheSameThroughEveryClient() {
     CLUSTER.runCommand("append", log, "a").assertSuccess();
     client.append(log, "b".getBytes(UTF_8)).join();

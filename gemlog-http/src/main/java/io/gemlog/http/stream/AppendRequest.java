@@ -46,7 +46,7 @@ final class AppendRequest extends WriteRequest {
     this.expectedLastEntryNumber = StreamHeaders.parseIfMatch(exchange);
     this.producer = Producer.parseHeaders(exchange);
     this.writerSequence = exchange.findHeader(StreamHeaders.SEQUENCE);
-    byte[] body = exchange.getBody();
+    byte[] body = getBody();
     String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
     if (body.length == 0 && closing) {
       this.contentType = null;

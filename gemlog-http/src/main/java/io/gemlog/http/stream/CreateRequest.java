@@ -68,7 +68,7 @@ final class CreateRequest extends WriteRequest {
     contentType.addProperties(values);
     values.values().removeIf(String::isEmpty);
     this.properties = LogProperties.of(values);
-    this.entries = contentType.splitBody(exchange.getBody());
+    this.entries = contentType.splitBody(getBody());
   }
 
   /** Creates an empty log with {@code properties}, or fails with a conflict if it exists. */

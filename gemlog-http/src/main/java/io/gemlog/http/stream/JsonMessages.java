@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Validates and splits JSON without re-encoding it, so an entry holds the bytes that were sent. */
 final class JsonMessages {
@@ -20,6 +21,12 @@ final class JsonMessages {
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .build();
+
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  /** Jackson's advice about its own options, which a client cannot change. */
+  private static final Pattern PARSER_HINT =
+      Pattern.compile(": enable `.*|, from `[^`]*`| \\(not recognized as one since.*");
 
   private JsonMessages() {}
 
@@ -40,7 +47,7 @@ final class JsonMessages {
       }
       checkEnd(parser);
     } catch (JsonProcessingException e) {
-      throw HttpError.ofInvalid("the body is not valid JSON: " + e.getOriginalMessage());
+      throw HttpError.ofInvalid("the body is not valid JSON: " + describeError(e, body));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -57,6 +64,12 @@ final class JsonMessages {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  private static String describeError(JsonProcessingException error, byte[] body) {
+    return Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
+        ? "it starts with a byte order mark"
+        : PARSER_HINT.matcher(error.getOriginalMessage()).replaceAll("");
   }
 
   private static byte[] copyValue(JsonParser parser, byte[] body) throws IOException {

@@ -6,6 +6,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogState;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,6 +33,17 @@ abstract sealed class WriteRequest
   abstract void handleState(LogState state);
 
   abstract void handleAcknowledgment(Acknowledgment acknowledgment);
+
+  /**
+   * Returns the body. An encoded one is refused, since readers would get it without its encoding.
+   */
+  final byte[] getBody() {
+    String encoding = exchange.findHeader(HttpHeaderNames.CONTENT_ENCODING);
+    if (encoding != null && !encoding.isEmpty() && !encoding.equalsIgnoreCase("identity")) {
+      throw StreamErrors.createUnsupported("Content-Encoding=" + encoding);
+    }
+    return exchange.getBody();
+  }
 
   final void awaitAttempt(CompletableFuture<Acknowledgment> attempt) {
     exchange.await(attempt, this::handleAcknowledgment, this::handleFailure);
