@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class FrameParser {
   private static final int GROWTH_FACTOR = 4;
 
+  /** The bytes "HTTP" as a length field. */
+  private static final long HTTP_RESPONSE_START = 0x5054_5448L;
+
   private final FrameBuffers buffers;
   private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
   private long header;
@@ -74,7 +77,9 @@ final class FrameParser {
     long length = header & 0xffff_ffffL;
     if (length > maxFrameBytes) {
       throw new MalformedDataException(
-          "frame bytes=" + length + " exceeds the limit of " + maxFrameBytes);
+          length == HTTP_RESPONSE_START
+              ? "this is the port of an HTTP server"
+              : "frame bytes=" + length + " exceeds the limit of " + maxFrameBytes);
     }
     return (int) length;
   }

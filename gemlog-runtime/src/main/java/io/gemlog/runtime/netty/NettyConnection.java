@@ -18,7 +18,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,9 +154,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     Channel connected = requireNonNull(channel);
     if (cause != null) {
-      // Netty also reports timeouts and other errors as a ConnectException.
-      String reason = Sockets.describeError(cause);
-      abort(cause instanceof ConnectException && reason.contains("refused"), reason);
+      abort(Sockets.isRefusal(cause), Sockets.describeError(cause));
     } else if (connected.isActive() && connected.localAddress().equals(connected.remoteAddress())) {
       // The kernel chose the unused target port as the source port, and connected it to itself.
       abort(true, "Connection refused");

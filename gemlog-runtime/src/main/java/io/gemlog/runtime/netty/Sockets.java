@@ -17,6 +17,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Sockets {
   static final String TLS_ERROR_PREFIX = "TLS failed: ";
 
+  private static final String EPOLL_ECONNREFUSED = "failed with error(-111)";
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int DATAGRAM_SOCKET_BUFFER_BYTES = 2 << 20;
 
@@ -134,6 +136,14 @@ final class Sockets {
     return message == null
         ? cause.getClass().getSimpleName()
         : message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+  }
+
+  /** Returns whether a connection failed because nothing listens at its address. */
+  static boolean isRefusal(Throwable cause) {
+    // Other errors are a ConnectException too. Its text is translated, but epoll adds the errno.
+    String message = String.valueOf(cause.getMessage());
+    return cause instanceof ConnectException
+        && (message.contains("refused") || message.contains(EPOLL_ECONNREFUSED));
   }
 
   /** Returns whether a handshake failed because of the configuration of either side. */

@@ -204,6 +204,7 @@ final class NetworkTest {
     corrupt[corrupt.length - 1]++;
     assertRefusal(corrupt, "does not match expectedChecksum");
     assertRefusal("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII), "exceeds the limit of 16777216");
+    assertRefusal("HTTP/1.1 400 Bad Request\r\n".getBytes(US_ASCII), "port of an HTTP server");
     assertRefusal(encodeFrame(new byte[] {0}), "unknown message tag=0");
     assertRefusal(encodeFrame(new byte[] {4}), "truncated input");
     client.runOnLoop(() -> healthy.send(new Ping()));
