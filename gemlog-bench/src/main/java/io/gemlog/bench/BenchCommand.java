@@ -51,7 +51,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     sortOptions = false,
     description = {
-      "Runs an open-loop benchmark and checks every answer.",
+      "Run an open-loop benchmark and check every answer.",
       "Unless a cluster is given or the default one is running, it starts a temporary cluster."
     })
 public final class BenchCommand implements Callable<Integer> {

@@ -94,6 +94,13 @@ public final class VerifyCommand implements Callable<Integer> {
     checkRange("--logs", logCount, 1, MAX_LOG_COUNT);
     if (durationSeconds != null) {
       checkRange("--duration", durationSeconds, 1, 3600);
+      for (String option : List.of("--faults", "--rounds", "--servers")) {
+        if (command.commandLine().getParseResult().hasMatchedOption(option)) {
+          throw new ParameterException(
+              command.commandLine(),
+              option + " applies only to a temporary cluster, and --duration injects no faults");
+        }
+      }
       return verifyExistingCluster(Duration.ofSeconds(durationSeconds));
     }
     if (command.commandLine().getParseResult().hasMatchedOption("--bootstrap")

@@ -6,8 +6,10 @@ import io.gemlog.client.admin.AdminException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -83,6 +85,8 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
           + switch (failure) {
             case NoSuchFileException _ -> "no such file or directory";
             case AccessDeniedException _ -> "permission denied";
+            case FileAlreadyExistsException _ -> "a file of that name exists";
+            case NotDirectoryException _ -> "not a directory";
             default -> failure.getClass().getSimpleName();
           };
     }

@@ -9,6 +9,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -76,6 +77,11 @@ public final class GemlogCommand {
           "an argument is not valid %s; use a UTF-8 locale, or pass the data on standard input"
               .formatted(System.getProperty("native.encoding")));
       return ExitCode.USAGE;
+    }
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      Stream<String> names =
+          Arrays.stream(arguments).skip(1).takeWhile(name -> !name.startsWith("-"));
+      return runCommand(streams, Stream.concat(names, Stream.of("--help")).toArray(String[]::new));
     }
     CommandLine commandLine = new CommandLine(new GemlogCommand(streams));
     // Building only the subcommand that runs saves loading and inspecting the others.

@@ -2,10 +2,10 @@ package io.gemlog.cli;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 
+import io.gemlog.runtime.PropertiesText;
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.Settings;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Merges a node's flags, environment and configuration file, and validates the result. */
 final class SettingsLoader {
   private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final Pattern QUOTED_OR_COMMENTED = Pattern.compile("^[\"'#]|\\s[#;]");
 
@@ -64,13 +62,10 @@ final class SettingsLoader {
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException("configuration file " + file + " is not UTF-8", e);
     }
-    Properties properties = new Properties();
-    // Text that is pasted from a web page often has no-break spaces.
-    properties.load(new StringReader(text.replace(BYTE_ORDER_MARK, "").replace('\u00A0', ' ')));
     Map<String, String> values = new TreeMap<>();
-    for (String key : properties.stringPropertyNames()) {
-      String name = key.toLowerCase(Locale.ROOT).replace('_', '-');
-      String value = properties.getProperty(key);
+    for (Map.Entry<String, String> property : PropertiesText.parseValues(text).entrySet()) {
+      String name = property.getKey().toLowerCase(Locale.ROOT).replace('_', '-');
+      String value = property.getValue();
       // Taken literally, such a data-directory would be formatted as a new disk.
       checkArgument(
           !QUOTED_OR_COMMENTED.matcher(value).find(),

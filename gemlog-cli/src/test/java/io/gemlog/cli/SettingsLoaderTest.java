@@ -16,7 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class SettingsLoaderTest {
   private static final Setting<Integer> QUEUE_SIZE = Setting.ofCount("queue-size", null, "");
   private static final Setting<String> ZONE = Setting.ofText("zone", "default", "");
-  private static final SettingsLoader LOADER = new SettingsLoader(List.of(QUEUE_SIZE, ZONE));
+  private static final Setting<Boolean> VERBOSE = Setting.ofBoolean("verbose", "");
+  private static final SettingsLoader LOADER =
+      new SettingsLoader(List.of(QUEUE_SIZE, ZONE, VERBOSE));
 
   @TempDir Path directory;
 
@@ -33,13 +35,15 @@ final class SettingsLoaderTest {
 
   @Test
   void fileMayHaveByteOrderMarkCrlfBlankLinesAndAnyCase() throws IOException {
-    Path file = writeFile("\uFEFFQueue_Size = 5 \r\n\r\n# comment\r\n  ZONE:\u00A0Zürich\r\n");
+    Path file =
+        writeFile("\uFEFFQueue_Size = 5 \r\n\r\n# comment\r\n  ZONE:\u00A0Zürich\r\nverbose=True");
     Map<String, String> environment = Map.of("GEMLOG_CONFIG", file.toString(), "GEMLOG_ZONE", "");
 
     Settings settings = LOADER.loadSettings(Map.of(), environment, null);
 
     assertThat(settings.get(QUEUE_SIZE)).isEqualTo(5);
     assertThat(settings.get(ZONE)).isEqualTo("Zürich");
+    assertThat(settings.get(VERBOSE)).isTrue();
   }
 
   @Test

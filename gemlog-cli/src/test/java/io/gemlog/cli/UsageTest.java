@@ -15,7 +15,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The behavior of the commands that needs no cluster. */
 final class UsageTest {
   @ParameterizedTest
-  @ValueSource(strings = {"--help", "append -h", "server --help", "admin declare-lost --help"})
+  @ValueSource(
+      strings = {
+        "--help",
+        "append -h",
+        "server --help",
+        "admin declare-lost --help",
+        "help",
+        "help admin drain",
+        "help append log --"
+      })
   void helpGoesToStandardOutput(String arguments) {
     assertThat(runCommand(arguments.split(" ")).assertSuccess()).startsWith("Usage: gemlog");
   }
@@ -33,10 +42,13 @@ final class UsageTest {
     "read log --timeout=0, --timeout",
     "read log --timeout=NaN, --timeout",
     "read log --bootstrap=nonsense, HOST:PORT",
+    "read log --bootstrap=http://127.0.0.1:1, HOST:PORT",
     "trim log 0, N=0",
     "admin drain controller-1, not a data server",
     "admin bootstrap --servers=0, --servers=0",
     "server --id=0, cluster-id is required",
+    "server --scrub-interval=0s, scrub-interval=\"0s\" is invalid: expected a value above 0",
+    "server --transfer-rate=0B, transfer-rate=\"0B\" is invalid: expected a value above 0",
     "controller --id=x, id=\"x\" is invalid",
   })
   void invalidUsageExitsWithStatus2(String arguments, String expectedMessage) {

@@ -22,6 +22,12 @@ final class VerifyCommandTest {
   }
 
   @Test
+  void existingClusterTakesNoFaults() {
+    runCommand("verify", "--directory=unused", "--duration=1", "--faults=KILL_PRIMARY")
+        .assertFailure(2, "--faults");
+  }
+
+  @Test
   void existingClusterNeedsADuration() {
     runCommand("verify", "--directory=unused").assertFailure(2, "--duration");
   }

@@ -1,6 +1,5 @@
 package io.gemlog.controller;
 
-import static io.gemlog.protocol.Checks.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.raft.RaftGroup;
@@ -74,7 +73,6 @@ public final class Controller implements Node {
     this.context = context;
     Settings settings = context.settings();
     long electionTimeoutNanos = settings.get(ControllerSettings.ELECTION_TIMEOUT);
-    checkArgument(electionTimeoutNanos > 0, "setting election-timeout must be positive");
     clusterId = settings.get(NodeSettings.CLUSTER_ID);
     publisher =
         new ViewPublisher(context.loop(), this::getView, settings.get(NodeSettings.CONTROLLERS));

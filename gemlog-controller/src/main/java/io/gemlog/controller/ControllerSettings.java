@@ -5,7 +5,7 @@ import io.gemlog.runtime.Setting;
 /** The settings that only controllers have. */
 public final class ControllerSettings {
   public static final Setting<Long> ELECTION_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "election-timeout",
           "300ms",
           "Silence of the leader after which the other controllers elect a new one.");

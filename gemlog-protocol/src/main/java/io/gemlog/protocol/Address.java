@@ -14,7 +14,10 @@ public record Address(String host, int port) {
     int colon = text.lastIndexOf(':');
     String port = text.substring(colon + 1).strip();
     checkArgument(
-        colon > 0 && port.matches("[0-9]{1,5}") && Integer.parseInt(port) <= 0xffff,
+        colon > 0
+            && !text.contains("/")
+            && port.matches("[0-9]{1,5}")
+            && Integer.parseInt(port) <= 0xffff,
         "address=\"%s\" is not HOST:PORT",
         text);
     return new Address(text.substring(0, colon).strip(), Integer.parseInt(port));

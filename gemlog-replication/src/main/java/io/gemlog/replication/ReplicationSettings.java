@@ -31,9 +31,10 @@ public record ReplicationSettings(
       Setting.ofText(
           "host", "", "Name of the machine, for placement. Empty means the host of the address.");
   public static final Setting<Long> FAILURE_TIMEOUT =
-      Setting.ofNanos("failure-timeout", "400ms", "Silence after which a member is removed.");
+      Setting.ofPositiveNanos(
+          "failure-timeout", "400ms", "Silence after which a member is removed.");
   public static final Setting<Long> SOLE_FAILURE_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "sole-failure-timeout",
           "1500ms",
           "The same, if one member would remain or most peers are silent.");
@@ -98,7 +99,7 @@ public record ReplicationSettings(
           "256KiB",
           "Unanswered writes to a shard that has over half of a server's writes, while others have requests too. Each counts 256 bytes extra. A larger value favors the hot shard.");
   public static final Setting<Long> TRANSFER_RATE =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
           "transfer-rate",
           "160MiB",
           "Most bytes per second that a server copies to catch up, or supplies to others.");

@@ -59,6 +59,19 @@ public record Setting<T>(
     return new Setting<>(name, defaultValue, description, text -> parseQuantity(text, SIZE_UNITS));
   }
 
+  /** Declares a duration at which 0 would stall the node or keep a core busy. */
+  public static Setting<Long> ofPositiveNanos(
+      String name, String defaultValue, String description) {
+    return new Setting<>(name, defaultValue, description, text -> checkPositive(parseNanos(text)));
+  }
+
+  /** Declares a size at which 0 would stall the node. */
+  public static Setting<Long> ofPositiveBytes(
+      String name, String defaultValue, String description) {
+    return new Setting<>(
+        name, defaultValue, description, text -> checkPositive(parseQuantity(text, SIZE_UNITS)));
+  }
+
   public String getEnvironmentVariable() {
     return "GEMLOG_" + name.toUpperCase(Locale.ROOT).replace('-', '_');
   }
@@ -68,9 +81,14 @@ public record Setting<T>(
     return parseQuantity(text, DURATION_UNITS);
   }
 
+  private static long checkPositive(long value) {
+    checkArgument(value > 0, "expected a value above 0");
+    return value;
+  }
+
   private static boolean parseBoolean(String text) {
-    checkArgument(text.equals("true") || text.equals("false"), "expected true or false");
-    return text.equals("true");
+    checkArgument(text.matches("(?i)true|false"), "expected true or false");
+    return Boolean.parseBoolean(text);
   }
 
   private static int parseCount(String text) {

@@ -26,10 +26,10 @@ public final class StorageSettings {
   public static final Setting<Long> MAX_RUN_SIZE =
       Setting.ofBytes("max-run-size", "8GiB", "Largest run that a merge may write.");
   public static final Setting<Long> RECLAIM_INTERVAL =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "reclaim-interval", "30s", "Time between searches for trimmed and deleted data.");
   public static final Setting<Long> SCRUB_INTERVAL =
-      Setting.ofNanos("scrub-interval", "1h", "Pause between passes that verify all runs.");
+      Setting.ofPositiveNanos("scrub-interval", "1h", "Pause between passes that verify all runs.");
   public static final Setting<Long> SCRUB_RATE =
       declareSize("scrub-rate", "8MiB", "Bytes that a scrub pass reads per second.");
   public static final Setting<Long> DISK_RESERVE =

@@ -4,17 +4,15 @@ import static io.gemlog.protocol.Checks.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.runtime.PropertiesText;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The keys of a workload, layered: defaults, the workload it extends, its own, overrides. */
@@ -96,11 +94,7 @@ final class WorkloadFile {
           bytes.length <= MAX_FILE_BYTES,
           "workload file exceeds the limit of %s bytes",
           MAX_FILE_BYTES);
-      Properties properties = new Properties();
-      properties.load(new StringReader(new String(bytes, UTF_8).replaceFirst("^\uFEFF", "")));
-      Map<String, String> values = new TreeMap<>();
-      properties.forEach((key, value) -> values.put(key.toString(), value.toString().strip()));
-      return values;
+      return PropertiesText.parseValues(new String(bytes, UTF_8));
     }
   }
 
@@ -110,8 +104,8 @@ final class WorkloadFile {
 
   boolean getBoolean(String key) {
     String text = getText(key);
-    checkArgument(text.matches("true|false"), "%s=%s is neither true nor false", key, text);
-    return text.equals("true");
+    checkArgument(text.matches("(?i)true|false"), "%s=%s is neither true nor false", key, text);
+    return Boolean.parseBoolean(text);
   }
 
   double getDouble(String key, double min, double max) {

@@ -35,7 +35,7 @@ public final class HttpSettings {
           "60s",
           "An SSE response ends after at most this long, and the client reconnects.");
   public static final Setting<Long> OPERATION_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "http-operation-timeout",
           "10s",
           "How long the HTTP API retries a read or write in the cluster.");
@@ -65,7 +65,7 @@ public final class HttpSettings {
           "Event loops of the HTTP API, at most one per core. A further one starts when each has"
               + " 1,024 connections.");
   static final Setting<Long> BUFFER_SIZE =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
           "http-buffer-size",
           "32MiB",
           "Memory for HTTP request bodies and unsent responses, over all connections.");

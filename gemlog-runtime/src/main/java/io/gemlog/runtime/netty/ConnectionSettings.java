@@ -9,7 +9,7 @@ public final class ConnectionSettings {
       Setting.ofCount(
           "max-client-connections", "20000", "Clients beyond this many connections are refused.");
   public static final Setting<Long> MAX_CLIENT_BUFFER_BYTES =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
           "max-client-buffer-bytes",
           "256MiB",
           "Unsent output and incomplete input of all clients, at most a quarter of the heap."
