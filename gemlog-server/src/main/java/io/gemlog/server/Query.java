@@ -14,6 +14,7 @@ import io.gemlog.replication.Primary;
 import io.gemlog.replication.ReadCallback;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A linearizable request: it is confirmed, waits for its turn, reads the storage and answers. */
 abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
@@ -29,6 +30,11 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
   /** Reads {@code storage}, with this query as the callback. */
   abstract void readStorage(ShardStorage storage);
+
+  /** Returns the result if it needs no worker of {@code storage}, or null. */
+  @Nullable T findInMemory(ShardStorage storage) {
+    return null;
+  }
 
   abstract ClientMessage createResponse(T result);
 
@@ -54,9 +60,22 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
   final void startQuery() {
     if (session.getQueries().tryStartQuery()) {
       executeQuery();
-    } else {
+    } else if (!tryAnswerFromMemory()) {
       session.getQueries().addQuery(this::executeQuery);
     }
+  }
+
+  /** Passes the connection's queries that wait for the disk. */
+  private boolean tryAnswerFromMemory() {
+    T result =
+        primary.isServing() && session.getQueries().isWritable()
+            ? findInMemory(primary.getStorage())
+            : null;
+    if (result != null) {
+      session.send(createResponse(result));
+      session.getQueries().releaseQuery();
+    }
+    return result != null;
   }
 
   @Override
@@ -95,6 +114,8 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
   static final class ReadQuery extends Query<List<Entry>> {
     private final Read request;
     private LogState state = LogState.NEVER_WRITTEN;
+    private long fromEntryNumber;
+    private long throughEntryNumber;
 
     ReadQuery(ClientSession session, Primary primary, Read request) {
       super(session, primary, request.requestId());
@@ -108,25 +129,39 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
 
     @Override
     void readStorage(ShardStorage storage) {
-      state = storage.getLogState(request.name());
-      if (primary.expireIfDue(request.name(), state, /* resetTtl= */ request.maxEntries() > 0)) {
+      if (selectRange(storage)) {
+        storage.readEntries(
+            request.name(), fromEntryNumber, throughEntryNumber, getMaxBytes(), this);
+      } else {
         onUnavailable(
             "log=" + request.name() + " has expired, and its deletion is not yet committed");
-        return;
       }
+    }
+
+    @Override
+    @Nullable List<Entry> findInMemory(ShardStorage storage) {
+      return selectRange(storage)
+          ? storage.findEntriesInMemory(
+              request.name(), fromEntryNumber, throughEntryNumber, getMaxBytes())
+          : null;
+    }
+
+    /** Takes the log's state and the range, which may be empty. Returns false if it has expired. */
+    private boolean selectRange(ShardStorage storage) {
+      state = storage.getLogState(request.name());
       long last = state.lastEntryNumber();
       long requestedFrom =
           request.fromEntryNumber() == 0
               ? last - request.maxEntries() + 1
               : request.fromEntryNumber();
-      long from = Math.max(requestedFrom, state.firstEntryNumber());
-      long count = Math.min(request.maxEntries(), last - from + 1);
-      if (count <= 0) {
-        onResult(List.of());
-      } else {
-        int maxBytes = Math.clamp(request.maxBytes(), 1, QueryScheduler.MAX_RESPONSE_BYTES);
-        storage.readEntries(request.name(), from, from + count - 1, maxBytes, this);
-      }
+      fromEntryNumber = Math.max(requestedFrom, state.firstEntryNumber());
+      long count = Math.min(request.maxEntries(), last - fromEntryNumber + 1);
+      throughEntryNumber = fromEntryNumber + count - 1;
+      return !primary.expireIfDue(request.name(), state, /* resetTtl= */ request.maxEntries() > 0);
+    }
+
+    private int getMaxBytes() {
+      return Math.clamp(request.maxBytes(), 1, QueryScheduler.MAX_RESPONSE_BYTES);
     }
 
     @Override

@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Paces the storage reads of one connection, so that a client that asks for much, or reads slowly,
  * costs a bounded amount of memory and of the disk's time. Queries and lagging subscriptions have a
- * queue each, and get equal bytes while both wait. In one queue, a subscription would get one page
- * per pass through all queries. See journal/subscriber-lag.md.
+ * queue each. They take turns, or get equal bytes while the link is slow. In one queue, a
+ * subscription would get one page per pass through all queries. See journal/subscriber-lag.md.
  */
 final class QueryScheduler {
   /** The most that one response carries, apart from its last entry. */
@@ -105,7 +105,8 @@ final class QueryScheduler {
   }
 
   void finishDelivery(long entryBytes) {
-    deliveryLeadBytes += entryBytes + RESPONSE_COST_BYTES;
+    boolean slowLink = outputLimit.getLimitBytes() < OutputLimit.MAX_BYTES;
+    deliveryLeadBytes += (slowLink ? entryBytes : 0) + RESPONSE_COST_BYTES;
     finishTask();
   }
 

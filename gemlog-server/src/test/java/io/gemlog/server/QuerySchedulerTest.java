@@ -16,13 +16,30 @@ class QuerySchedulerTest {
   private final QueryScheduler scheduler =
       new QueryScheduler(
           process,
-          new DrainedConnection(),
+          new FakeConnection(),
           new Quota(Settings.DEFAULTS, Quota.MAX_PENDING_READS),
           new RunningReads(process, new Quota(Settings.DEFAULTS, Quota.MAX_RUNNING_READS)));
   private final StringBuilder order = new StringBuilder();
+  private long queuedBytes;
 
   @Test
-  void waitingQueriesAndDeliveriesGetEqualBytes() {
+  void waitingQueriesAndDeliveriesTakeTurns() {
+    runTasks();
+
+    assertThat(order).hasToString("DqDqDqDqDqDqqqqqqq");
+  }
+
+  @Test
+  void waitingQueriesAndDeliveriesGetEqualBytesOnASlowLink() {
+    queuedBytes = OutputLimit.MIN_BYTES;
+    process.runNow(scheduler::isWritable);
+    simulation.runFor(Duration.ofNanos(OutputLimit.BACKLOG_INTERVAL_NANOS));
+    runTasks();
+
+    assertThat(order).hasToString("DqqqqDqqqqDqqqqDDD");
+  }
+
+  private void runTasks() {
     process.runNow(
         () -> {
           for (int index = 0; index < 12; index++) {
@@ -33,8 +50,6 @@ class QuerySchedulerTest {
           }
         });
     simulation.runFor(Duration.ofMillis(1));
-
-    assertThat(order).hasToString("DqqqqDqqqqDqqqqDDD");
   }
 
   private void runQuery() {
@@ -47,13 +62,13 @@ class QuerySchedulerTest {
     scheduler.finishDelivery(4000 - QueryScheduler.RESPONSE_COST_BYTES);
   }
 
-  private record DrainedConnection() implements Connection {
+  private final class FakeConnection implements Connection {
     @Override
     public void send(Message message) {}
 
     @Override
     public long getQueuedBytes() {
-      return 0;
+      return queuedBytes;
     }
 
     @Override

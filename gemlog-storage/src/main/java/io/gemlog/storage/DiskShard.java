@@ -123,14 +123,24 @@ final class DiskShard implements ShardStorage {
       long throughEntryNumber,
       int maxBytes,
       Callback<List<Entry>> callback) {
-    EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
-    List<Entry> tail =
-        fromEntryNumber > throughEntryNumber ? List.of() : getAppliedState().logs.readTail(request);
-    if (tail != null) {
-      callback.onResult(tail);
+    List<Entry> entries = findEntriesInMemory(name, fromEntryNumber, throughEntryNumber, maxBytes);
+    if (entries != null) {
+      callback.onResult(entries);
     } else {
+      EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
       queries.readEntries(getAppliedState().logs, this::isDropped, request, callback);
     }
+  }
+
+  @Override
+  public @Nullable List<Entry> findEntriesInMemory(
+      LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
+    if (fromEntryNumber > throughEntryNumber) {
+      return List.of();
+    }
+    EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
+    List<Entry> tail = getAppliedState().logs.readTail(request);
+    return tail != null ? tail : queries.cache.findEntries(getReplicaId(), request);
   }
 
   @Override

@@ -19,8 +19,8 @@ final class QueryExecutor {
 
   final Prefetcher tailPrefetcher = new Prefetcher();
   final PageReader pageReader;
+  final ReadCache cache;
   private final Store store;
-  private final ReadCache cache;
   private final ReadAhead readAhead;
   private int pendingCount;
 
@@ -31,17 +31,12 @@ final class QueryExecutor {
     this.readAhead = readAhead;
   }
 
-  /** Answers {@code request} from the cache or the read-ahead, or else on a worker. */
+  /** Answers {@code request} from the read-ahead, or else on a worker, and caches the result. */
   void readEntries(
       ShardLogs logs,
       BooleanSupplier isDropped,
       EntryRequest request,
       ShardStorage.Callback<List<Entry>> callback) {
-    List<Entry> cached = cache.findEntries(logs.replicaId, request);
-    if (cached != null) {
-      callback.onResult(cached);
-      return;
-    }
     if (readAhead.tryRead(logs, request, callback)) {
       return;
     }

@@ -86,6 +86,10 @@ public interface ShardStorage {
       int maxBytes,
       Callback<List<Entry>> callback);
 
+  /** Returns what {@link #readEntries} would, if memory holds it, or null. */
+  @Nullable List<Entry> findEntriesInMemory(
+      LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes);
+
   /**
    * Lists, in order, the first {@code maxNames} existing logs with {@code prefix} after {@code
    * afterName}.

@@ -94,6 +94,18 @@ final class BusyLogScenarioTest extends ClusterScenario {
     assertThat(subscriber.lastEntryNumber).isEqualTo(lastEntryNumber);
   }
 
+  @Test
+  void tailReadPassesReadsThatWaitForTheDisk() {
+    startFlood().forEach(this::awaitResult);
+    cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(49, 50)));
+    var historyReads =
+        IntStream.rangeClosed(1, 40).mapToObj(number -> client.read(BUSY_LOG, number, 1)).toList();
+    awaitResult(client.readLast(BUSY_LOG, 1));
+
+    assertThat(historyReads).noneMatch(CompletableFuture::isDone);
+    historyReads.forEach(this::awaitResult);
+  }
+
   private List<CompletableFuture<?>> startFlood() {
     return IntStream.range(0, 1000)
         .<CompletableFuture<?>>mapToObj(_ -> client.append(BUSY_LOG, new byte[ENTRY_BYTES]))
