@@ -95,7 +95,9 @@ The choices were to keep the higher first number in the merge, or to let the inv
 
 The reset takes the sequence after the log's last change. A sequence above all records was rejected, because it would make a third salvage skip every later change of that log. The seed passes, as do seeds 1,004,000 to 1,006,999, and `RecoveryScenarioTest` has the case as a script.
 
-A model that wrote none of it reviewed the fix, and **found it right**. No invariant changed. The scenarios only gained a shorter `reclaim-interval`; with it, the new one still fails with the old `SealExtender`, and `sealedShardDoesNotRepairChangesBeyondItsTail` without its own fix. Three remarks:
+A model that wrote none of it reviewed the fix. It first judged it right, and then found, while reading other storage code, that **it could lose an entry**. The reset shares its sequence with the next record, which may belong to another log, and `MergingCursor` recognized a duplicate by its sequence alone. If that record was the first change of the next log in key order, copies and compactions skipped it. The cursor now compares the names too, and `secondSalvageKeepsTheFirstEntryOfTheNextLog` fails without that. The 3,000 seeds had not reached it.
+
+No invariant changed. The scenarios only gained a shorter `reclaim-interval`; with it, the new one still fails with the old `SealExtender`, and `sealedShardDoesNotRepairChangesBeyondItsTail` without its own fix. Three remarks:
 
 - No script reaches the case in which the sealed *last* number is the higher one.
 - If only the first number is raised and the last numbers are equal, the sealed properties replace later ones of the longer replica. No reader has seen those.

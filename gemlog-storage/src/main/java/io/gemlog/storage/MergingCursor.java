@@ -44,11 +44,16 @@ final class MergingCursor implements ChangeCursor {
 
   @Override
   public @Nullable EncodedChange next() throws DamagedChunkException {
-    long sequence = Objects.requireNonNull(lowest).change.key().sequence();
-    while (lowest != null && lowest.change.key().sequence() == sequence) {
+    StoreKey key = Objects.requireNonNull(lowest).change.key();
+    while (lowest != null && isSameChange(lowest.change.key(), key)) {
       replaceLowest(lowest.cursor.next(), lowest.cursor);
     }
     return lowest == null ? null : lowest.change;
+  }
+
+  /** Two logs can share a sequence: that of a reset which a second salvage has added. */
+  private static boolean isSameChange(StoreKey left, StoreKey right) {
+    return left.sequence() == right.sequence() && left.name().equals(right.name());
   }
 
   private void replaceLowest(@Nullable EncodedChange change, ChangeCursor cursor) {

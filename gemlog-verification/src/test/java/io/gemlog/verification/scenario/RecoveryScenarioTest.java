@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ControlMessage.Propose;
@@ -23,6 +24,7 @@ import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Bugs in floors, salvage and repair that the model and the simulation found. */
@@ -138,22 +140,7 @@ final class RecoveryScenarioTest extends ShardScenario {
 
   @Test
   void secondSalvageKeepsEntriesRemovedThatTheFirstShowedAsTrimmed() {
-    cluster.getServers().stream()
-        .filter(server -> !getMembers().contains(server))
-        .forEach(this::powerOff);
-    removeBackup2();
-    appendLargeEntries(30);
-    append("makes the commit point durable");
-    powerOff(backup1);
-    waitForMembers(primary);
-    awaitResult(client.trim(LOG, 20));
-    runFor(ofSeconds(5));
-    var pages = messages.select(ChangesResult.class).to(backup2);
-    restart(backup2);
-    waitUntil(() -> pages.getSent().size() >= 3);
-    wipe(primary);
-    restart(primary);
-    salvageAsAdvised();
+    sealAfterALostTrim(() -> append("makes the commit point durable"));
     // The transfer omitted trimmed entries, and ended before the trim itself.
     LogState firstSealed = awaitResult(client.readLast(LOG, 1)).state();
     assertThat(firstSealed.firstEntryNumber()).isBetween(3L, 20L);
@@ -169,6 +156,29 @@ final class RecoveryScenarioTest extends ShardScenario {
     assertThat(slice.state().firstEntryNumber()).isEqualTo(firstSealed.firstEntryNumber());
     assertThat(decode(slice.entries()))
         .containsSequence(entries.subList(firstIndex, entries.size()));
+  }
+
+  /** The reset that raises a log has the sequence of the next record, here that of another log. */
+  @Test
+  void secondSalvageKeepsTheFirstEntryOfTheNextLog() {
+    String nextLog =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "next/" + index)
+            .filter(name -> LogName.of(name).compareTo(LogName.of(LOG)) > 0)
+            .findFirst()
+            .orElseThrow();
+    sealAfterALostTrim(
+        () ->
+            List.of("b", "c", "makes the commit point durable")
+                .forEach(data -> awaitResult(client.append(nextLog, encode(data)))));
+
+    restart(backup1);
+    salvageAsAdvised();
+    recoverCluster();
+    failOver(getMembers().getLast());
+
+    assertThat(wasLogged("Raising log")).isTrue();
+    assertThat(decode(awaitResult(client.read(nextLog, 1, 2)).entries())).containsExactly("b", "c");
   }
 
   @Test
@@ -290,6 +300,26 @@ final class RecoveryScenarioTest extends ShardScenario {
             operator, operator.getNetwork(), List.of(backup2.getAddress()), ofSeconds(10));
 
     assertThatThrownBy(() -> awaitResult(admin.getStatus())).hasMessageContaining("force-recovery");
+  }
+
+  /** Seals the shard from a partial transfer that omits trimmed entries. Backup1 stays down. */
+  private void sealAfterALostTrim(Runnable lastAppendsOfBackup1) {
+    cluster.getServers().stream()
+        .filter(server -> !getMembers().contains(server))
+        .forEach(this::powerOff);
+    removeBackup2();
+    appendLargeEntries(30);
+    lastAppendsOfBackup1.run();
+    powerOff(backup1);
+    waitForMembers(primary);
+    awaitResult(client.trim(LOG, 20));
+    runFor(ofSeconds(5));
+    var pages = messages.select(ChangesResult.class).to(backup2);
+    restart(backup2);
+    waitUntil(() -> pages.getSent().size() >= 3);
+    wipe(primary);
+    restart(primary);
+    salvageAsAdvised();
   }
 
   private static void damageFirstRun(ClusterNode server) {
