@@ -47,15 +47,18 @@ Of the first 50 pairs that the duplicate detector listed outside boilerplate, on
 
 ## Third pass
 
-A third model read the network runtime, the checker, the peer drivers, and the benchmarks apart from the failure scenarios. It also reviewed [the repairs of a sealed shard](recovery-points.md#review-of-the-third-fix), where it found the one wrong answer of this pass.
+A third model read the network runtime, the checker, the peer drivers, and the benchmarks apart from the failure scenarios. It also read the product's changes since the second pass, up to `ed7f804`. It found two wrong answers, both in sealed shards: in [a repair](recovery-points.md#review-of-the-third-fix) and after [a second salvage](black-box-check.md#the-failing-seed). It found no leak, hang or unbounded queue in the runtime. The first 30 pairs of the duplicate detector match only in shape.
 
 | Finding | Change |
 |---|---|
 | The first scrub started one `scrub-interval` after the process, and every pass at the oldest run. A server that restarted often never scrubbed, or never reached its newer runs. | The first pass starts at a random time within the interval, and each pass at a random chunk. Storing the progress would be exact, but changes the disk format. |
 | The expiry scans of all primaries that started together ran in the same ticks | Each starts after 5 to 10 minutes |
-| `bench --help` took 4.6 s, since the JVM first touched a heap of 3 GiB | A command that generates no load skips that |
+| `bench --help` took 4.6 s, since the JVM first touched a heap of 3 GiB. Without touching, committing it still took 2.2 s. | Help gets the small JVM of the short commands: 0.6 s |
+| A refused connection and a broken pipe were recognized by their English text. In a German locale neither was, so a crash would have been detected only by its timeout. | The runtime reads epoll's errno, and the launcher asks for untranslated messages |
 | `compare` failed when ZooKeeper 3.9.5 accepted a connection before it served. It throws a `NullPointerException` while closing such a connection, and leaves it open until BookKeeper's timeout. | It waits until `srvr` reports a mode. In a loop of starts, 2 of the first 7 failed without that, and 0 of 30 with it. |
-| Three ways to delete a directory tree | `Directories` |
+| Three ways to delete a directory tree, and two to parse a properties file | `Directories`, `PropertiesText` |
+| Each duration and size was set to 0 in turn, as users do to disable something. Three kept a core busy, and others stopped the node from serving. | Those are refused |
+| `verify --duration` ignored `--faults` and passed. HTTP stored a body with `Content-Encoding: gzip` as it was. | Both are refused |
 
 ## Not fixed
 
@@ -64,5 +67,7 @@ A third model read the network runtime, the checker, the peer drivers, and the b
 | `Primary.sealStorage` moves the commit point through an empty transfer | A detour, but it reuses a crash-safe path, where a direct one needs a new log entry type. |
 | `Primary.sealStorage` and others have branches that only log | The simulation counts log templates as coverage probes. |
 | Sealing needs `SealExtender` and positions above 2^62, for a case in which every member has lost its disk | It is the hardest code to follow, but the positions are in the disk format. |
+| The systemd unit has never run under systemd | `systemd --user` refuses to start on a machine that systemd did not boot. `systemd-analyze verify` accepts the unit. Its command, run by hand without privileges or environment, serves and exits with the statuses that the unit expects. |
+| In the checker, one delete with an unknown outcome explains any later first entry number of its log | It weakens `REMOVAL` only on logs that are deleted. The number could be bounded by the log's end at that time. |
 | `list` has one timeout for all shards | A large cluster may need `--timeout`. |
 | Comments and docs still say "answer" for "response" | Not reached. |
