@@ -19,7 +19,16 @@ import java.util.function.BooleanSupplier;
  * still served promptly. Owned by the loop. See journal/overload.md.
  */
 final class InputScheduler {
+  /** The limit of an iteration with few connections. */
   static final int MAX_REQUESTS_PER_ITERATION = 1024;
+
+  /**
+   * Each connection costs system calls that only a batch repays. With a fixed limit, one pause of
+   * the collector made many moderate clients take turns, at a lower rate than they arrived.
+   */
+  static final int REQUESTS_PER_CONNECTION = 64;
+
+  private static final int MAX_COUNTED_CONNECTIONS = 96;
 
   /**
    * A connection is paused only after this many requests in an iteration, or writes in a backlog.
@@ -97,7 +106,8 @@ final class InputScheduler {
     for (Input input : activeInputs) {
       requestCount += input.requestCount;
     }
-    boolean overloaded = requestCount > MAX_REQUESTS_PER_ITERATION || !pausedInputs.isEmpty();
+    boolean overloaded =
+        requestCount > getRequestLimit(activeInputs.size()) || !pausedInputs.isEmpty();
     boolean backlogged = isBacklogged.getAsBoolean();
     backlogId += backlogged ? 0 : 1;
     for (Input input : activeInputs) {
@@ -126,6 +136,11 @@ final class InputScheduler {
     }
   }
 
+  private static int getRequestLimit(int connectionCount) {
+    return MAX_REQUESTS_PER_ITERATION
+        + REQUESTS_PER_CONNECTION * Math.min(connectionCount, MAX_COUNTED_CONNECTIONS);
+  }
+
   private void onNextIteration() {
     iterationScheduled = false;
     iterationTask.request();
@@ -133,7 +148,8 @@ final class InputScheduler {
 
   private void startTurn() {
     iterationsSinceTurn = 0;
-    for (int budget = MAX_REQUESTS_PER_ITERATION / 2; budget > 0 && !pausedInputs.isEmpty(); ) {
+    for (int budget = getRequestLimit(pausedInputs.size()) / 2;
+        budget > 0 && !pausedInputs.isEmpty(); ) {
       Input input = pausedInputs.remove();
       budget -= input.turnSize;
       input.turnSize = 0;

@@ -11,6 +11,7 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,16 @@ class InputSchedulerTest {
   @Test
   void pausesNothingWithinTheLimit() {
     runIteration(MAX_REQUESTS_PER_ITERATION / 2, MAX_REQUESTS_PER_ITERATION / 2);
+
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void pausesNothingWhenManyConnectionsSendAModerateBatch() {
+    int[] requestCounts = new int[64];
+    Arrays.fill(requestCounts, InputScheduler.REQUESTS_PER_CONNECTION);
+
+    runIteration(requestCounts);
 
     assertThat(events).isEmpty();
   }
