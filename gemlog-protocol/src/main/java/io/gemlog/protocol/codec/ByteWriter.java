@@ -148,7 +148,8 @@ public final class ByteWriter {
 
   private void ensureCapacity(int additionalBytes) {
     if (additionalBytes > array.length - size) {
-      growArray(Math.max(size + additionalBytes, array.length * 2));
+      // Without the eighth, the field after a long value would double the array again.
+      growArray(Math.max(size + additionalBytes + additionalBytes / 8, array.length * 2));
     }
   }
 
