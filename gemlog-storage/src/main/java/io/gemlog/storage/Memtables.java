@@ -12,9 +12,6 @@ import java.util.concurrent.Executor;
 final class Memtables {
   private static final int MIN_SLAB_BYTES = 16 << 10;
 
-  /** With its header, a slab fills one G1 region, which no collection copies. */
-  static final int MAX_SLAB_BYTES = (1 << 20) - 64;
-
   private final long memtableBytes;
   private final long cacheLimitBytes;
   private final int slabBytes;
@@ -28,7 +25,7 @@ final class Memtables {
   Memtables(Settings settings) {
     memtableBytes = settings.get(StorageSettings.MEMTABLE_SIZE);
     cacheLimitBytes = settings.get(StorageSettings.TAIL_CACHE_SIZE);
-    slabBytes = Math.clamp(memtableBytes / 8, MIN_SLAB_BYTES, MAX_SLAB_BYTES);
+    slabBytes = Slabs.selectSlabBytes(memtableBytes, MIN_SLAB_BYTES);
     active = new Memtable(slabBytes, freeSlabs);
   }
 

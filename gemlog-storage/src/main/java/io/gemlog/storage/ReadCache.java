@@ -32,7 +32,7 @@ final class ReadCache {
   private long pageNumber;
 
   ReadCache(long capacityBytes) {
-    pageBytes = Math.clamp(capacityBytes / 8, MAX_ENCODED_BYTES, Memtables.MAX_SLAB_BYTES);
+    pageBytes = Slabs.selectSlabBytes(capacityBytes, MAX_ENCODED_BYTES);
     maxPageCount = Math.clamp(capacityBytes / pageBytes, 1, Integer.MAX_VALUE);
     slotCount = Math.clamp(capacityBytes / BYTES_PER_SLOT, 1, 1 << 24);
   }

@@ -9,6 +9,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Slabs(byte[][] arrays, int offsetBits) {
+  /** With its header, such an array fills one G1 region, which no collection copies. */
+  private static final int REGION_SLAB_BYTES = (4 << 20) - 64;
+
+  /** Returns the slab size for a total capacity. From half a region on, G1 uses a whole one. */
+  static int selectSlabBytes(long capacityBytes, int minBytes) {
+    long slabBytes = Math.max(capacityBytes / 8, minBytes);
+    return slabBytes < REGION_SLAB_BYTES / 2 ? (int) slabBytes : REGION_SLAB_BYTES;
+  }
+
   byte[] getArray(int address) {
     return arrays[address >>> offsetBits];
   }
