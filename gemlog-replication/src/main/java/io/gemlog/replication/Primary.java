@@ -40,6 +40,11 @@ public final class Primary implements ReplicaRole {
 
   private static final int MAX_START_LISTENERS = 1 << 16;
 
+  /** A backlog commits in this many iterations of the loop, unless that makes the slices small. */
+  private static final int BACKLOG_SLICE_COUNT = 8;
+
+  private static final int MIN_SLICE_RECORDS = 32;
+
   private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
@@ -56,6 +61,9 @@ public final class Primary implements ReplicaRole {
 
   /** What waits for this primary to serve, for at most one tick. */
   private final List<Runnable> startListeners = new ArrayList<>(0);
+
+  /** The end of the current slice while a backlog commits, and otherwise unlimited. */
+  private long commitLimit = Long.MAX_VALUE;
 
   private long reportedSequence;
   private boolean waitingForLease;
@@ -234,7 +242,7 @@ public final class Primary implements ReplicaRole {
     long target =
         isSealed()
             ? Math.min(storage.getDurableSequence(), storage.getCommitSequence())
-            : replicaSet.getReplicatedSequence();
+            : Math.min(replicaSet.getReplicatedSequence(), commitLimit);
     // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
     if (target < epochStartSequence || waitingForLease) {
       return;
@@ -306,7 +314,34 @@ public final class Primary implements ReplicaRole {
   @Override
   public void onReconfigured() {
     replicaSet.onReconfigured();
+    if (isServing() && commitLimit == Long.MAX_VALUE) {
+      long backlog = storage.getLastSequence() - storage.getCommitSequence();
+      commitSlice(
+          Math.max(backlog / BACKLOG_SLICE_COUNT, MIN_SLICE_RECORDS), storage.getLastSequence());
+    } else {
+      onProgress();
+    }
+  }
+
+  /**
+   * The removal of a backup releases the backlogs of many shards at once. In slices, the oldest
+   * writes of all are answered first, and clients and new primaries need not wait for the rest.
+   */
+  private void commitSlice(long sliceRecords, long endSequence) {
+    long sliceEnd = (commitLimit == Long.MAX_VALUE ? storage.getCommitSequence() : commitLimit) + sliceRecords;
+    commitLimit = sliceEnd < endSequence ? sliceEnd : Long.MAX_VALUE;
     onProgress();
+    if (sliceEnd < endSequence) {
+      context
+          .loop()
+          .schedule(
+              0,
+              () -> {
+                if (!closed) {
+                  commitSlice(sliceRecords, endSequence);
+                }
+              });
+    }
   }
 
   @Override
