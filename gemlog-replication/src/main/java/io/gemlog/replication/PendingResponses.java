@@ -40,6 +40,9 @@ final class PendingResponses {
   private long tickCommitSequence;
   private int stalledTicks;
 
+  /** 1 while stalled, and otherwise 0. A branch would deoptimize the hot path in each failover. */
+  private int stalledFactor;
+
   /** The one uncommitted record whose latency is being measured, or 0. */
   private long timedSequence;
 
@@ -99,7 +102,7 @@ final class PendingResponses {
       context.metrics().recordCommitLatency(latencyNanos);
       context.throttle().recordCommitLatency(latencyNanos);
     }
-    int copyCount = replica.getConfiguration().members().size();
+    int copyCount = replica.getMemberCount();
     while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {
       Response response = responses.removeFirst();
 
@@ -119,9 +122,8 @@ final class PendingResponses {
     long commitSequence = storage.getCommitSequence();
     stalledTicks = pendingBytes > 0 && commitSequence == tickCommitSequence ? stalledTicks + 1 : 0;
     tickCommitSequence = commitSequence;
-    if (stalledTicks >= MIN_STALLED_TICKS) {
-      context.admission().addStalledBytes(pendingBytes);
-    }
+    stalledFactor = stalledTicks >= MIN_STALLED_TICKS ? 1 : 0;
+    context.admission().addStalledBytes(stalledFactor * pendingBytes);
   }
 
   /** Tells the clients of all pending writes to retry at the next primary. */
@@ -141,8 +143,6 @@ final class PendingResponses {
   private void addPendingBytes(long bytes) {
     pendingBytes += bytes;
     context.admission().addPendingBytes(bytes);
-    if (stalledTicks >= MIN_STALLED_TICKS) {
-      context.admission().addStalledBytes(bytes);
-    }
+    context.admission().addStalledBytes(stalledFactor * bytes);
   }
 }

@@ -157,7 +157,7 @@ public final class Primary implements ReplicaRole {
           0,
           "shard=" + replica.getShard() + " was salvaged and is closed to writes");
     }
-    int memberCount = replica.getConfiguration().members().size();
+    int memberCount = replica.getMemberCount();
     int minReplicas = context.settings().minReplicas();
     if (memberCount < minReplicas) {
       return new Refusal(

@@ -36,6 +36,12 @@ final class Replica {
   private ReplicaRole.Type roleType = ReplicaRole.Type.RETIRED;
   private Follower follower;
   private @Nullable Proposal undecidedProposal;
+
+  // These two repeat the fields above for the hot path, whose compiled code a failover would
+  // otherwise invalidate: it brings a proposal, and a list of members of another class.
+  private @Nullable Position proposedFloor;
+  private int memberCount;
+
   private long installedViewIndex;
   private long installedNanos;
 
@@ -57,6 +63,10 @@ final class Replica {
 
   ShardConfiguration getConfiguration() {
     return configuration;
+  }
+
+  int getMemberCount() {
+    return memberCount;
   }
 
   ShardStorage getStorage() {
@@ -104,11 +114,11 @@ final class Replica {
    * that leaves it alone may already have made its durable tail at that time the floor.
    */
   long getAcknowledgeLimit() {
-    if (undecidedProposal == null || undecidedProposal.members().size() > 1) {
+    Position floor = proposedFloor;
+    if (floor == null) {
       return Long.MAX_VALUE;
     }
     // After a truncation, the same sequence is a record of a later epoch, which is above the floor.
-    Position floor = undecidedProposal.durablePosition();
     if (history.holdsPosition(floor)) {
       return floor.sequence();
     }
@@ -131,6 +141,8 @@ final class Replica {
     installedViewIndex = context.view().getIndex();
     installedNanos = context.loop().getNanoTime();
     undecidedProposal = null;
+    proposedFloor = null;
+    memberCount = next.members().size();
     context.proposals().markDecided(getShard());
     if (next.epoch() != previous.epoch()) {
       follower = new Follower(context, this);
@@ -193,6 +205,7 @@ final class Replica {
               false,
               null,
               reason);
+      proposedFloor = members.size() == 1 ? undecidedProposal.durablePosition() : null;
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
       context.proposals().sendUntilDecided(undecidedProposal);
     }
