@@ -190,6 +190,14 @@ public final class Peer {
     }
   }
 
+  boolean awaitsRedial() {
+    return !isConnected() && dialingLink == null;
+  }
+
+  long getNextDialNanos() {
+    return nextDialNanos;
+  }
+
   private void cancelDial() {
     if (dialingLink != null) {
       dialingLink.close();

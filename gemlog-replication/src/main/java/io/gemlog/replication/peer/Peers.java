@@ -246,7 +246,16 @@ public final class Peers {
       peer.maintainLinks(nowNanos);
       if (stopped && peer.updateStatus(nowNanos, settings)) {
         listener.onStatusChanged();
+      } else if (peer.getStatus() == PeerStatus.HEALTHY && peer.awaitsRedial()) {
+        // Linux closes the listener of a killed process last, so the first redial is often reset.
+        node.loop().schedule(peer.getNextDialNanos() - nowNanos, () -> redialIfWatched(peer));
       }
+    }
+  }
+
+  private void redialIfWatched(Peer peer) {
+    if (watchedPeers.contains(peer)) {
+      peer.maintainLinks(node.loop().getNanoTime());
     }
   }
 
