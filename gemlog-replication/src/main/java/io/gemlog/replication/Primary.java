@@ -328,7 +328,8 @@ public final class Primary implements ReplicaRole {
    * writes of all are answered first, and clients and new primaries need not wait for the rest.
    */
   private void commitSlice(long sliceRecords, long endSequence) {
-    long sliceEnd = (commitLimit == Long.MAX_VALUE ? storage.getCommitSequence() : commitLimit) + sliceRecords;
+    long sliceEnd =
+        (commitLimit == Long.MAX_VALUE ? storage.getCommitSequence() : commitLimit) + sliceRecords;
     commitLimit = sliceEnd < endSequence ? sliceEnd : Long.MAX_VALUE;
     onProgress();
     if (sliceEnd < endSequence) {
