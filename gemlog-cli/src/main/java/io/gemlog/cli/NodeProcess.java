@@ -25,7 +25,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -70,7 +69,14 @@ final class NodeProcess {
     NodeProcess process = new NodeProcess(id);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> process.haltProcess(cause));
     LocalDisk disk = LocalDisk.open(settings.get(DATA_DIRECTORY), process::haltProcess);
-    configureWorkerScheduling(disk);
+    disk.setThreadInitializer(
+        name -> {
+          if (name.equals(Storage.LOG_WORKER_NAME)) {
+            ThreadScheduling.requestShortSlice();
+          } else if (Storage.BACKGROUND_WORKER_NAMES.contains(name)) {
+            ThreadScheduling.requestBackgroundPriority();
+          }
+        });
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
     Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));
@@ -98,28 +104,6 @@ final class NodeProcess {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
       Reference.reachabilityFence(disk); // Collecting it would release the directory's lock.
     }
-  }
-
-  private static void configureWorkerScheduling(LocalDisk disk) {
-    Map<String, WorkerAffinity> affinities =
-        Map.of(
-            Storage.LOG_WORKER_NAME, new WorkerAffinity(),
-            Storage.FLUSH_WORKER_NAME, new WorkerAffinity());
-    disk.setThreadInitializer(
-        name -> {
-          if (name.equals(Storage.LOG_WORKER_NAME)) {
-            ThreadScheduling.requestShortSlice();
-          } else if (Storage.BACKGROUND_WORKER_NAMES.contains(name)) {
-            ThreadScheduling.requestBackgroundPriority();
-          }
-          if (affinities.containsKey(name)) {
-            affinities.get(name).registerThread();
-          }
-        });
-    // The loop may move during a flush, but it submits to the log all the time.
-    List<WorkerAffinity> all = List.copyOf(affinities.values());
-    disk.setSubmitListener(
-        Storage.LOG_WORKER_NAME, () -> all.forEach(WorkerAffinity::excludeCurrentCore));
   }
 
   private static Node startNode(Node.Factory factory, NodeContext context) {

@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,7 +43,6 @@ public final class LocalDisk implements Disk, Closeable {
   private final FileStore fileStore;
   private final Consumer<Throwable> failureHandler;
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
-  private final Map<String, Runnable> submitListeners = new ConcurrentHashMap<>();
   private final AtomicBoolean failed = new AtomicBoolean();
   private volatile Consumer<String> threadInitializer = name -> {};
 
@@ -178,11 +176,6 @@ public final class LocalDisk implements Disk, Closeable {
     threadInitializer = initializer;
   }
 
-  /** A later worker named {@code workerName} runs {@code listener} on the thread of each submit. */
-  public void setSubmitListener(String workerName, Runnable listener) {
-    submitListeners.put(workerName, listener);
-  }
-
   /** The caller bounds the number of queued tasks. Tasks submitted after close are dropped. */
   @Override
   public Executor createWorker(String name, int threadCount) {
@@ -206,11 +199,7 @@ public final class LocalDisk implements Disk, Closeable {
             },
             new ThreadPoolExecutor.DiscardPolicy());
     workers.add(worker);
-    Runnable submitListener = submitListeners.getOrDefault(name, () -> {});
-    return task -> {
-      submitListener.run();
-      worker.execute(() -> runGuarded(task));
-    };
+    return task -> worker.execute(() -> runGuarded(task));
   }
 
   @Override
