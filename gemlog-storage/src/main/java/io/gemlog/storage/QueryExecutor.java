@@ -22,6 +22,10 @@ final class QueryExecutor {
   final ReadCache cache;
   private final Store store;
   private final ReadAhead readAhead;
+
+  @SuppressWarnings("ThreadLocalUsage") // The read workers end with this instance.
+  private final ThreadLocal<BlockBuffers> blockBuffers = ThreadLocal.withInitial(BlockBuffers::new);
+
   private int pendingCount;
 
   QueryExecutor(EventLoop loop, Store store, ReadCache cache, ReadAhead readAhead) {
@@ -44,7 +48,10 @@ final class QueryExecutor {
         (range, rangeCallback) -> {
           long lastSequence = logs.getLastSequence(range.name());
           submitQuery(
-              logs, isDropped, view -> view.readEntries(range, lastSequence), rangeCallback);
+              logs,
+              isDropped,
+              view -> view.readEntries(range, lastSequence, blockBuffers.get()),
+              rangeCallback);
         };
     reader.readEntries(
         request,

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class RunCursor implements ChangeCursor {
   private final Set<Chunk.Id> repairedChunks;
   private final Predicate<Summary> filter;
 
+  private IntFunction<byte[]> allocator = byte[]::new;
   private boolean scanning;
   private int scanReadAheadBytes;
   private @Nullable EntryRequest request;
@@ -78,6 +80,10 @@ final class RunCursor implements ChangeCursor {
     scanReadAheadBytes = readAheadBytes;
     scanning = true;
     buffer = spareBuffer == null ? buffer : spareBuffer;
+  }
+
+  void borrowBuffers(BlockBuffers blockBuffers) {
+    allocator = blockBuffers::acquireArray;
   }
 
   byte[] getBuffer() {
@@ -186,7 +192,7 @@ final class RunCursor implements ChangeCursor {
       bufferOffset = block.offset();
       bufferLength = Math.clamp(readAhead, block.length(), (int) (getChunkEnd() - bufferOffset));
       if (buffer.length < bufferLength) {
-        buffer = new byte[bufferLength];
+        buffer = allocator.apply(bufferLength);
       }
       ByteBuffer target = ByteBuffer.wrap(buffer, 0, bufferLength);
       if (scanning || bufferLength > MAX_CACHED_READ_BYTES) {

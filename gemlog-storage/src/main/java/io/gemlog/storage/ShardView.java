@@ -28,15 +28,22 @@ record ShardView(
    * Returns the requested entries, or null if one is missing.
    *
    * @param lastSequence the sequence of the log's last change
+   * @param blockBuffers the calling worker's, which no other cursor may still be using
    */
-  @Nullable List<Entry> readEntries(EntryRequest request, long lastSequence)
+  @Nullable List<Entry> readEntries(
+      EntryRequest request, long lastSequence, BlockBuffers blockBuffers)
       throws DamagedChunkException {
     long hash = request.name().getHash();
     LongPredicate isOfLog = other -> other == hash;
-    List<Entry> entries =
-        readInAgeOrder(
-            request,
-            openCursors(0, lastSequence, buffer -> BufferCursor.openOptimistic(buffer, isOfLog)));
+    List<ChangeCursor> cursors =
+        openCursors(0, lastSequence, buffer -> BufferCursor.openOptimistic(buffer, isOfLog));
+    blockBuffers.releaseArrays();
+    for (ChangeCursor cursor : cursors) {
+      if (cursor instanceof RunCursor run) {
+        run.borrowBuffers(blockBuffers);
+      }
+    }
+    List<Entry> entries = readInAgeOrder(request, cursors);
     if (entries != null) {
       return entries;
     }
