@@ -79,7 +79,7 @@ Three errors were in the test.
 | `ad1b653` | Local, without and with floods | 20, each once | 954,513 and 1,166,767 | Passed |
 | `ad1b653` | Separate machines, floods | 44 | 2,192,587 | Passed |
 
-Floods stall their own writes for about 6 s, so the periods of stalls no longer identify single faults. The longest period of the last run, 13.4 s, followed a power loss after which one server stayed down for 12 s. The other servers alone should have recovered any shard of three members in about 2 s. A disk had been emptied 22 s before, so shards with only two members are the guess; it was not confirmed.
+Floods stall their own writes for about 6 s, so the periods of stalls no longer identify single faults. The longest period of the last run, 13.4 s, followed a power loss after which one server stayed down for 12 s. The other servers alone should have recovered any shard of three members in about 2 s. A disk had been emptied 22 s before, so shards with only two members are the guess. `FailoverScenarioTest.shardOfTwoMembersWaitsForBothAfterAPowerLoss` reproduces that in the simulator: such a shard waits for the absent member, however long, and serves within 3 s of its return. That is by design, since one unclean restart cannot prove that its disk is complete, and it fits 12 s of absence plus a restart. The configurations of that run were not kept, so it remains the likely cause and not a proven one.
 
 ### The failing seed
 
