@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of a {@link NettyRuntime}. One iteration reads the ready sockets, runs the due timers,
- * runs the submitted tasks, and then flushes each connection that has output.
+ * runs the submitted tasks, and then flushes each connection that has output. What other threads
+ * submitted meanwhile gets one more round of tasks and flushes.
  */
 final class LoopThread {
   /** A longer chain of tasks that submit tasks resumes in the next iteration, after I/O. */
@@ -177,6 +178,18 @@ final class LoopThread {
       nettyLoop.runNow();
     }
     takeExternalTasks();
+    runTasksAndFlushes();
+    if (extensionNanos > 0) {
+      LockSupport.parkNanos(extendedEndNanos + extensionNanos - System.nanoTime());
+      extendedEndNanos = System.nanoTime();
+      extensionNanos = 0;
+    } else if (takeExternalTasks()) {
+      // A sync that ended during the flushes is acknowledged before the sockets are read again.
+      runTasksAndFlushes();
+    }
+  }
+
+  private void runTasksAndFlushes() {
     for (int generation = 0; generation < MAX_TASK_GENERATIONS && !tasks.isEmpty(); generation++) {
       for (int taskCount = tasks.size(); taskCount > 0 && !stopped; taskCount--) {
         tasks.remove().run();
@@ -185,18 +198,14 @@ final class LoopThread {
     while (!flushes.isEmpty() && !stopped) {
       flushes.remove().run();
     }
-    if (extensionNanos > 0) {
-      LockSupport.parkNanos(extendedEndNanos + extensionNanos - System.nanoTime());
-      extendedEndNanos = System.nanoTime();
-      extensionNanos = 0;
-    }
   }
 
-  private void takeExternalTasks() {
+  /** Returns whether there were any. */
+  private boolean takeExternalTasks() {
     List<Runnable> taken;
     synchronized (externalTasksLock) {
       if (externalTasks.isEmpty()) {
-        return;
+        return false;
       }
       taken = externalTasks;
       externalTasks = spareTaskList;
@@ -204,6 +213,7 @@ final class LoopThread {
     tasks.addAll(taken);
     taken.clear();
     spareTaskList = taken;
+    return true;
   }
 
   private void closeChannels() {
