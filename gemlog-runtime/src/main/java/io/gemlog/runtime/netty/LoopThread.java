@@ -172,10 +172,10 @@ final class LoopThread {
   }
 
   private void runIteration() {
-    if (!tasks.isEmpty()) {
-      nettyLoop.runNow();
-    } else if (!pollForEvents()) {
+    if (tasks.isEmpty()) {
       nettyLoop.run(/* waitNanos= */ 0); // Blocks until there is I/O, a timer or a wake-up.
+    } else {
+      nettyLoop.runNow();
     }
     takeExternalTasks();
     runTasksAndFlushes();
@@ -187,17 +187,6 @@ final class LoopThread {
       // A sync that ended during the flushes is acknowledged before the sockets are read again.
       runTasksAndFlushes();
     }
-  }
-
-  private boolean pollForEvents() {
-    long endNanos = System.nanoTime() + Long.getLong("gemlog.pollMicros", 0) * 1000;
-    while (System.nanoTime() < endNanos) {
-      if (nettyLoop.runNow() > 0 || !tasks.isEmpty()) {
-        return true;
-      }
-      Thread.yield();
-    }
-    return false;
   }
 
   private void runTasksAndFlushes() {
