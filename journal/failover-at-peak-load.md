@@ -31,6 +31,8 @@ So for a while the survivors completed fewer writes than arrived, and the order 
 
 The successor is only a preference. The controllers refuse a backup that names another, so having both propose the same one would have broken upgrades. If the controller leader fails too, both proposals are waiting when the next is elected, and the spread is left to chance.
 
+The first scheduler let reads bypass waiting writes without a limit, so an overload of reads could have kept the socket full and starved them. Each query now lets one write go ahead.
+
 The scheduler also sends consecutive writes to one shard together. Overloaded with 64-byte entries, on tmpfs, the cluster completed 420,000 to 453,000 appends/s against 361,000 to 372,000, in three alternating runs. That build also had the slices, and flushes at nice 10.
 
 ## Tried and dropped

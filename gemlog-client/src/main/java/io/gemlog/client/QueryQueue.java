@@ -40,6 +40,7 @@ final class QueryQueue extends RequestQueue {
   private void startAttempt(Query query) {
     ServerConnection primary = getPrimary();
     if (primary.requestOpen()) {
+      primary.writeScheduler.onQueryStarting();
       sent.addLast(query);
       table.assignId(query);
       primary.startAttempt(query, query.createAttempt());

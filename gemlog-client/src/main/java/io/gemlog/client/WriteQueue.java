@@ -100,7 +100,7 @@ final class WriteQueue extends RequestQueue {
         && getPrimary().requestOpen();
   }
 
-  /** Sends up to {@code maxCount} writes, and asks for another turn if more are waiting. */
+  /** Sends up to {@code maxCount} writes, or one to a full socket, and asks for another turn. */
   @SuppressWarnings("ReferenceEquality") // A void turn may equal the current one.
   void takeTurn(WriteScheduler.Turn dueTurn, int maxCount) {
     if (dueTurn == turn) {
@@ -119,18 +119,18 @@ final class WriteQueue extends RequestQueue {
       oldestRetainedId = Math.min(oldestRetainedId, failedPredecessorIds.first());
     }
     long clockMillis = primary.estimateClockMillis();
-    while (nextToSend != null
-        && attemptCount < attemptLimit
-        && sendWindow.hasRoom()
-        && primary.writeScheduler.hasCapacity()) {
-      WriteRequest write = nextToSend;
+    do {
+      WriteRequest write = requireNonNull(nextToSend);
       nextToSend = writes.getNext(write);
       attemptCount++;
       sendWindow.addSentBytes(write.getSizeBytes());
       // The refusals of two attempts on one connection are indistinguishable.
       write.inDoubt |= primary.equals(write.abandonedConnection);
       primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
-    }
+    } while (nextToSend != null
+        && attemptCount < attemptLimit
+        && sendWindow.hasRoom()
+        && primary.writeScheduler.hasCapacity());
   }
 
   @Override

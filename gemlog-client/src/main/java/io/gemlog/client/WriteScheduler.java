@@ -45,9 +45,20 @@ final class WriteScheduler {
   /** Continues after the socket has accepted a backlog. */
   void sendWrites() {
     while (!turns.isEmpty() && hasCapacity()) {
-      Turn turn = turns.remove();
-      turn.queue().takeTurn(turn, MAX_WRITES_PER_TURN);
+      runNextTurn();
     }
+  }
+
+  /** Lets one write precede a query, since queries alone could keep the socket full for ever. */
+  void onQueryStarting() {
+    if (!turns.isEmpty() && !hasCapacity()) {
+      runNextTurn();
+    }
+  }
+
+  private void runNextTurn() {
+    Turn turn = turns.remove();
+    turn.queue().takeTurn(turn, MAX_WRITES_PER_TURN);
   }
 
   boolean hasCapacity() {

@@ -229,6 +229,21 @@ class FailoverTest {
   }
 
   @Test
+  void readsThatKeepTheSocketFullDoNotStarveWrites() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    GemlogClient client = cluster.createConnectedClient();
+    cluster.machines.getFirst().getProcess().pause();
+    var _ = client.append("log", new byte[600 << 10]);
+    cluster.runForMillis(10);
+    var append = client.append("other", DATA);
+    var read = client.getLastEntryNumber("other");
+    cluster.runForMillis(10);
+    cluster.machines.getFirst().getProcess().resume();
+    assertThat(cluster.awaitResult(read)).isEqualTo(1);
+    assertThat(append).isCompleted();
+  }
+
+  @Test
   void anIdleClientPingsOnlyTwoServers() {
     ScriptedCluster cluster = new ScriptedCluster(1);
     cluster.createConnectedClient();
