@@ -14,7 +14,7 @@
 | Both | 11 / 19 |
 | Only the generator pre-touched, and the array of a spanning frame reused | 56 / 95; 81 / 203 |
 
-An array of 1 MiB is a humongous object of two regions, and a server's heap grows to 670 MiB during the first 25 s, with pauses of up to 53 ms. Larger regions were not adopted, because the memtable's slabs rely on regions of 1 MiB: see [JVM options](jvm-options.md).
+An array of 1 MiB is a humongous object of two regions, and a server's heap grows to 670 MiB during the first 25 s, with pauses of up to 53 ms. Larger regions were not adopted then, because the memtable's slabs relied on regions of 1 MiB. [Both grew later](hot-path.md#the-second-pass).
 
 `huge-entries` gave 23 ms with pre-touched heaps, and 33 and 623 ms without, which was first put down to noise. Later runs all stalled in the same seconds, those of the first merge. A merge allocated a read buffer per run and shard, here each a humongous object.
 

@@ -30,6 +30,28 @@ Figures marked *busy* come from a machine that other work slowed by up to a fact
 | `write-window` of 8 MiB with a large heap | At 2 MiB an overloaded loop idled a quarter of the time, waiting for one large sync | Peak 270,000 to 340,000/s (*busy*) |
 | Compiler threads at nice 10 | A failover deoptimizes the hot path in every process | See [failure detection](failure-detection.md) |
 
+## The second pass
+
+On an idle 32-vCPU VM with large sizes, in alternating runs of 10 s. `gemline` is at 150,000 appends/s, and `append-only` at 400,000.
+
+| Change | Why | Gain |
+|---|---|---|
+| Read, flush and merge workers as batch threads at nice 5 (d65cb21) | On two cores, the loop waited for a core 9% to 13% of the time | Alone: 6% to 9% (*busy*) |
+| Sessions that drop outcomes lazily, and pending logs in two generations (7868ffb) | Each was several cache misses per write | Alone: none visible in a profile. The code is shorter. |
+| `ConfirmedQueries`, and deliveries encoded once (f92b47e) | Reads were prefetched in shard order but run in connection order, and only the first 256 at all | Alone: reads fell from 21% to 15% of the loop (*busy*) |
+| Those three together | | `gemline`: p50 32, 15, 24 to 13, 12, 13 ms, and p99 154, 100, 124 to 74, 62, 82. `append-only`: p99 35, 19, 18 to 16, 13, 15. |
+| A request limit that grows with the connections (708eb99) | **The tail of `gemline`.** After a collection of 6 ms, 64 clients together exceeded 1,024 requests. They then took turns, and each turn left them busy enough to be paused again. | With a fixed 8,192: p99 74, 62, 82 to 29, 31, 77 ms, the last on a contended host. With the limit as built: 42, 33, 38, in another series. |
+| G1 regions and slabs of 4 MiB, and a frame buffer that no longer doubles after 1 MiB (00672b3, 8815729) | Each large entry was several humongous objects. They fill no eden, so the heap grew to 2 GiB, shrank and grew again, always through pages that the host had to back. | `huge-entries` at 25/s: p99 2,007 to 60 ms by the regions alone, and a heap of 0.5 GiB (*busy*). At 4/s: p50 35, 13, 12 to 8.2, 7.6, 8.6 ms. A pause under `gemline` fell from 6.2 to 5.0 ms. |
+| Block buffers that a read worker reuses (0d604af) | | A third less allocation under `gemline`, in one profile each. The effect on latency was not measured. |
+| A second round of tasks after the flushes (cb7889f) | A backup's sync ends while it writes to its clients, and the acknowledgment waited for the next iteration | Half of `gemline` at 40,000/s: p50 24, 18, 26 to 20, 15, 20 ms (*busy*) |
+
+The runs of `huge-entries` at 4/s were meant to be at 25/s. The generator drew its first gap at 2% of the rate, which outlasted a short warm-up. It now thins a stream of the full rate.
+
+**Where the rest goes.** A probe timed every iteration and every sync.
+
+- `append-only`: syncs above 2 ms take about 1% of the time, so the disk is not the tail. Iterations above 4 ms take 1% to 2%. A save needs four such threads, so their stalls add up to the p99.
+- `gemline`: an iteration takes 1 to 4 ms, and a save waits for about five. Syncs above 4 ms take up to 38% of the time. The likely cause is that six servers' cold reads share the one disk queue; that was not confirmed.
+
 ## Tried and dropped
 
 | Idea | Result |
@@ -38,6 +60,11 @@ Figures marked *busy* come from a machine that other work slowed by up to a fact
 | Parallel GC | Perhaps a faster loop (221,000 against 164,000/s, *busy*), but a full collection would trip the failure detector |
 | 6 shards instead of 120 | 2.2 against 2.9 µs per record, because the state of each shard stays cached. A real server has 120 replicas, so this would only tune the benchmark. |
 | A second thread for client sockets (5b0170f) | `gemline` at 100,000/s: the same p50 (9.5 ms), p99 38 against 20 ms, and 10.4 server cores instead of 7.6. It competes with the log's thread and the readers for the second core. |
+| ZGC and generational Shenandoah again, on the idle VM | G1, ZGC, Shenandoah: p99 of 8 to 20, 23 to 35, and 57 to 136 ms for `append-only` at 350,000/s. For `gemline`, 56 to 80, 100 to 143, and 129 to 199. Their barriers cost a saturated loop more than G1's pauses. |
+| Avoiding the fence in G1's write barrier | Parallel GC, which has none, needed 2.9 and 2.5 µs of the loop per record against 3.0 and 2.8 (*busy*). That bounds the gain, so nothing was built. |
+| Keeping the workers off one core | No gain: p99 61, 17, 14 against 12, 15, 13 ms for `append-only`, and 62, 97, 29 against 42, 33, 38 for `gemline` |
+| Polling for 0.5 ms before the loop blocks, in servers and clients (251f065) | p50 at 1,000/s of 0.67, 0.69, 0.78 against 0.86, 0.86, 1.04 ms. That still misses the target, and takes 1.2 more cores in the servers and 0.7 in the client. |
+| Serving peers more often than clients within an iteration | Not built. With the measured cost of each socket, the best split would save about a fifth of `gemline`'s latency. |
 | io_uring | [No gain](epoll-or-io-uring.md) |
 
 ## Coalescing in the client
@@ -48,4 +75,4 @@ Under `gemline` a client sent nearly every request in a packet of its own, altho
 
 - The p50 at 1,000/s was 0.81 to 0.90 ms in the comparison with large sizes, against 0.73 ms in one earlier run with default sizes. BookKeeper's moved from 0.77 to 0.78 and 0.87. Whether the heap, `O_DSYNC` or the host explains it was not isolated.
 - `gemline` saturates the loop, and the second core is mostly idle. Two event loops per server, each with half of the shards, were not built: each would need its own connections, and socket calls are the top cost already.
-- A reconfiguration still deoptimizes the hot path. A warm-up of the failover code at startup, or the JDK's AOT profiles, were not tried.
+- [Failover at peak load](failover-at-peak-load.md) continues with the code that a reconfiguration deoptimizes.

@@ -67,7 +67,7 @@ final class Pacer implements Runnable {
     double burstsPerAppend = 1 / appends.burstLength();
     double arrivalsPerAppend = burstsPerAppend + reads.tailPerAppend() + reads.historyPerAppend();
     double arrivalRate = appendRate * arrivalsPerAppend;
-    long arrivalNanos = startNanos + sampleGapNanos(arrivalRate * getRampShare(startNanos));
+    long arrivalNanos = sampleNextArrival(startNanos, arrivalRate);
     long churnNanos = startNanos + sampleGapNanos(population.getChurnRate());
     while (!stopped) {
       Continuation continuation = continuations.peek();
@@ -87,7 +87,7 @@ final class Pacer implements Runnable {
         } else {
           operations.readHistory(population.selectLog(), arrivalNanos);
         }
-        arrivalNanos += sampleGapNanos(arrivalRate * getRampShare(arrivalNanos));
+        arrivalNanos = sampleNextArrival(arrivalNanos, arrivalRate);
       }
     }
   }
@@ -117,6 +117,15 @@ final class Pacer implements Runnable {
     }
     context.metrics().recordLatency(Latency.PACER_LAG, dueNanos);
     return true;
+  }
+
+  /** Thins the full rate during the ramp. A gap drawn at a low rate could outlast the warm-up. */
+  private long sampleNextArrival(long previousNanos, double ratePerSecond) {
+    long nanos = previousNanos;
+    do {
+      nanos += sampleGapNanos(ratePerSecond);
+    } while (random.nextDouble() >= getRampShare(nanos));
+    return nanos;
   }
 
   private double getRampShare(long nanos) {
