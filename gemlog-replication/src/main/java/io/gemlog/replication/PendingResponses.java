@@ -32,7 +32,6 @@ final class PendingResponses {
   private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
-
   private final Deque<Response> responses = new ArrayDeque<>();
   private final HotShardDetector.RecentBytes recentBytes = new HotShardDetector.RecentBytes();
   private boolean limitedInTick;
@@ -105,7 +104,6 @@ final class PendingResponses {
     int copyCount = replica.getMemberCount();
     while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {
       Response response = responses.removeFirst();
-
       addPendingBytes(-response.bytes());
       context.metrics().add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
       WriteResult result =

@@ -180,7 +180,6 @@ final class WriteQueue {
   }
 
   void expireLogs(long nowNanos) {
-
     expiry.runTimers(nowNanos, this::deleteIfExpired);
   }
 

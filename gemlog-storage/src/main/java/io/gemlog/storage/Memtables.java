@@ -18,7 +18,7 @@ final class Memtables {
   private final Deque<ByteWriter> freeSlabs = new ArrayDeque<>();
   private final Deque<Memtable> frozen = new ArrayDeque<>();
   private final Deque<Memtable> cached = new ArrayDeque<>();
-  private long frozenBytes;
+
   private long cachedBytes;
   private Memtable active;
 
@@ -43,13 +43,17 @@ final class Memtables {
 
   /** Counts a memtable as at most full, although it may overshoot. */
   long getFrozenBytes() {
+    long frozenBytes = 0;
+    for (Memtable memtable : frozen) {
+      frozenBytes += Math.min(memtable.getSizeBytes(), memtableBytes);
+    }
     return frozenBytes;
   }
 
   /** Replaces the active memtable and returns it. */
   Memtable freezeActive() {
     frozen.addLast(active);
-    frozenBytes += Math.min(active.getSizeBytes(), memtableBytes);
+
     active = new Memtable(slabBytes, freeSlabs);
     return frozen.getLast();
   }
@@ -61,7 +65,7 @@ final class Memtables {
    */
   void markOldestFlushed(Executor afterReads) {
     Memtable flushed = frozen.removeFirst();
-    frozenBytes -= Math.min(flushed.getSizeBytes(), memtableBytes);
+
     flushed.markFlushed();
     if (flushed.getSizeBytes() > 0) {
       cached.addLast(flushed);
