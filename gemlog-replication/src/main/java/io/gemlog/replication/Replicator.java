@@ -96,7 +96,8 @@ public final class Replicator {
             new Departure(),
             new JoinGate(),
             throttle,
-            new TransferClient(loop, storage, settings.transferBytesPerSecond()),
+            new TransferClient(
+                loop, storage, views.getView(), throttle, settings.transferBytesPerSecond()),
             new TransferQueue(loop),
             metrics,
             listener);

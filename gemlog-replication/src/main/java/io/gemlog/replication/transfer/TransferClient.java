@@ -1,5 +1,6 @@
 package io.gemlog.replication.transfer;
 
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
@@ -36,6 +37,8 @@ public final class TransferClient {
 
   private final EventLoop loop;
   private final Storage storage;
+  private final ClusterView view;
+  private final Throttle throttle;
   private final ByteBudget budget;
   private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
   private long lastRequestId;
@@ -45,9 +48,12 @@ public final class TransferClient {
   /** Short, since a closing link can lose a reply unnoticed, unless replies have been slow. */
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
-  public TransferClient(EventLoop loop, Storage storage, long bytesPerSecond) {
+  public TransferClient(
+      EventLoop loop, Storage storage, ClusterView view, Throttle throttle, long bytesPerSecond) {
     this.loop = loop;
     this.storage = storage;
+    this.view = view;
+    this.throttle = throttle;
     this.budget = new ByteBudget(loop, bytesPerSecond);
   }
 
@@ -92,7 +98,7 @@ public final class TransferClient {
               ChangePage page = reply instanceof ChangesResult result ? result.page() : null;
               if (page != null) {
                 receivedBytes += page.estimateBytes();
-                chargeBytes(paced ? page.estimateBytes() : 0);
+                chargeBytes(shard, paced ? page.estimateBytes() : 0);
               }
               callback.accept(page);
             });
@@ -104,12 +110,16 @@ public final class TransferClient {
     return lastRequestId;
   }
 
-  /** The cost rises with the sync latency, which a server without primaries can observe too. */
-  private void chargeBytes(long bytes) {
+  /**
+   * Many sources at their lowest shares would still exceed what one busy server can take. The cost
+   * also rises with the sync latency, which a server without primaries can observe too.
+   */
+  private void chargeBytes(int shard, long bytes) {
     long syncNanos = Math.min(storage.getSyncLatencyNanos(), MAX_SLOWDOWN * TARGET_SYNC_NANOS);
     double slowdown = Math.max(1, (double) syncNanos / TARGET_SYNC_NANOS);
 
-    budget.chargeBytes(bytes, 1 / slowdown);
+    double share = throttle.takeCopyShare(view.getShard(shard).lacksCopies());
+    budget.chargeBytes(bytes, Math.min(share, 1 / slowdown));
   }
 
   public void onReply(long requestId, Message reply) {
