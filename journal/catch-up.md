@@ -57,3 +57,30 @@ No rate met the p99 target, since a p99 sees anything that happens 1% of the tim
 At 175,000 appends/s, the copy still pushes the two sources into overload for seconds, even at the lowest share. A share of 1/64 once commits were 50 ms late gave no clear gain in six pairs of runs (223 to 4,228 ms against 234 to 2,512 ms), and was dropped. The likely reason is that the backlog waits in the clients, where a commit latency does not see it.
 
 The first `JoinGate` opened at once, because a learner's first attempt fails before its links are up. The gate has a price: copied shards stay on two synchronous copies until the last one is copied.
+
+## Cheap pages
+
+We had blamed the decoding of pages. `vmstat` showed more: a copy of 108 MiB/s read 700 to 800 MB/s from the disk, because each page reopened every run. An allocation profile then showed that the large arrays came from the network layer. A writer that a page had grown went back to the pool, where any client's connection took it, and the next page grew another.
+
+Runs of `rejoin` on 8-vCPU VMs, one each unless listed. Each row includes those above it. The hosts took 1% to 20% of the CPU time, so only large differences count. Rows two to five shortened the absence, so the sources' merges raised the first figure.
+
+| Step | MiB/s | p99 before, during | Notes |
+|---|---|---|---|
+| Before | 108 | 4.7, 35 ms | |
+| Cursors stay open, and changes stay encoded in a reused buffer | 118, 116, 119 | 9, 69; 9, 75; 11, 69 ms | **Worse.** The smaller reads went through the page cache, which cost a sixth of a core in the kernel, probably for first touches of memory. The sources still allocated 70 MB/s. |
+| Reads bypass the page cache, and large frames reuse their arrays | 116 | 16, 21 ms | Collections of up to 38 ms copied the cursors' new buffers |
+| Scans pass their buffers on | 130 | 9, 15 ms | A collection of 3 to 8 ms every 2 s |
+| The same without merges on any server | 128 | 6.4, 14 ms | So the learner's merges are not worth postponing. Not kept. |
+
+A scan pins no file and no slab. It lapses when the storage releases either, which costs one reopening per flush. Pinning would have delayed the reuse of slabs exactly at peak load.
+
+| Alternating runs | Seconds or MiB/s | p99 before, during |
+|---|---|---|
+| One server per machine, 3.2 GiB in single entries: before | 39, over 60, 37 s | 17, 24; 21, 33; 12, 20 ms |
+| After | 41, 41, 46 s | 17, 17; 16, 17; 17, 14 ms |
+| One machine: before | 106, 111, 116 MiB/s | 9.8, 41; 9.1, 32; 3.2, 27 ms |
+| After, with later commits | 117, 137, 136 MiB/s | 17, 30 (the host took 11%); 5.2, 10; 4.5, 11 ms |
+
+With one server per machine, a source reads 50 MB/s instead of 180.
+
+The learner still decodes each change once, and writes it to its log, to a run and to a merged run. Writing pages straight into runs would save a pass and that garbage. It needs a second way to make the index durable, and was not built.

@@ -113,9 +113,8 @@ Fewer peers was the only remedy that we built. Holding small frames for a millis
 
 ## What remains
 
-- The start of a repair pauses the receiving servers for 200 to 440 ms at a time, and saves took up to 1.8 s. A few neighbors each start many copies at once. We have not profiled it.
+- The start of a repair pauses the receiving servers for 200 to 440 ms at a time, and saves took up to 1.8 s. A few neighbors each start many copies at once. [A small reproduction](subscriber-lag.md) explains the reads and deliveries, but not these pauses.
 - Servers with 0.4 cores miss heartbeats under a bulk load, and remove healthy members until it ends.
 - The leader's heap grows to 1 GiB under load with 400 servers, from the garbage of planning and of statuses.
 - Every server gets every change, so a cold start or the loss of a zone moves shards x servers configurations. Sending a server only its own shards would need a view rule per shard.
-- On a saturated link, a subscription gets one turn per pass through the queue of reads, so it falls behind first.
 - A client rereads a server's address only when one of that server's shards changes. A restart changes them all.

@@ -21,6 +21,44 @@ The earlier objection was that a failover would fill the window and block the ot
 
 A server used to refuse writes while its flushes were behind. The client then waited for all of its attempts and resent them behind its own backlog, which doubled their wait. They now wait in the socket instead.
 
+## A window for a hot shard
+
+The 2 MiB window still left the other logs at a p99 of 45 to 67 ms: it is a standing queue of about 25 ms in front of the peer links and the disks. To find what any limit could gain, we lowered the flood's own number of outstanding appends. One run each, with a p99 of about 8 ms before the flood:
+
+| Outstanding | 50,000 | 1,024 | 256 | 64 |
+|---|---|---|---|---|
+| p99 of the other logs | 67 ms | 24 ms | 26 ms | 19 ms |
+| Hot log, appends/s | 184,000 | 140,000 | 64,000 | 24,000 |
+
+The floor belongs to a machine that is 70% busy before the flood. Most slow saves fall in the first 10 s, while the compilers run and placement moves the other primaries off the flooded server. On tmpfs the floor was 16 ms, so it is not the disk.
+
+| Option | Why not |
+|---|---|
+| Pause the flooding connection earlier | It delays the other logs of that client, which may be a whole application server |
+| Hold the excess in the server | Tens of megabytes would survive collections, and the limit is then the socket again |
+| Refuse the excess | Half of what the server decodes would be refused, and the client drains its pipeline each time |
+| A rate that follows the other logs' latency | Not built. A window needs no controller, and bounds the queue on any hardware. |
+| The primary tells the clients a window for that shard | Chosen. It reuses `GrantCredit`, which released clients ignore, so `write-window` remains their limit. |
+
+A client starts each shard at 1 MiB and doubles that per round trip. Otherwise 26 MB would be in its socket before the primary had seen the first append.
+
+It took three versions:
+
+1. Only the server's primaries counted as other traffic. The limit worked for 8 s, until placement had moved them all away, although the server was still a backup of 80 shards: p99 39 to 49 ms.
+2. Records from other primaries count too: 27 and 28 ms at 72,000 to 82,000 appends/s. With 128 KiB it was 25 and 31 ms at about 50,000, and with 64 KiB 21 and 26 ms at about 30,000, so the default is 256 KiB.
+3. A shard must also take 20 to 40 windows a second. On overloaded servers, a round trip of 100 ms or more would let the window starve a log of 4,500 appends/s. We suspect that in a [repair](subscriber-lag.md) in which 25,797 saves failed under the first version, but that host was also busy.
+
+| Alternating runs | p99 before and during the flood, ms | Hot log, 1,000 appends/s |
+|---|---|---|
+| One server per machine, without the window | 12, 74; 15, 55; 16, 170 | 150, 152, 115 |
+| With it | 15, 24; 15, 22; 17, 24; 34, 36 | 36, 41, 34, 34 |
+| One machine, without the window | 10, 70; 15, 59; 6, 53 | 196, 187, 216 |
+| With it, and later commits | 8.5, 35; 7.1, 23; 10, 29 | 80, 91, 79 |
+
+A hot log alone gets no limit, but may have lost 5%. In six alternating pairs of `bench hot-log --rate 500000 --set generator.maxOutstanding=50000`, it took 250,000 to 388,000 appends/s (mean 313,000), against 295,000 to 395,000 (mean 331,000) before, and was slower in four. We did not find out whether that is noise or the client's window.
+
+The price is the hot log's rate, which is about 500 appends per round trip for as long as any other log is in use on its server. Two floods that share a server equally may both escape the limit, and other logs of the flooded shard still queue behind the flood in the same client.
+
 ## Clients reject
 
 | Option | Why not |
@@ -39,7 +77,7 @@ It took five versions:
 
 Version 5 moved the bound on the longest queue in `OverloadGuardTest` from 2,500 to 3,000 writes up to 7,000 to 8,000. A model that wrote neither reviewed that. The bound follows the documented change of policy, is two-sided, and stays below the timeout of 10,000. But the new test was **less strict after the first rejection**: it looked only at the final queue, so a guard that admitted some writes to a longer one passed. It now also requires that no write joins a queue above 2,500 from then on, and such a guard fails. The policy's cost is that a lasting overload first queues three times as many writes.
 
-Reads have no such limit in the client. They wait until `maxPendingRequests` or their timeout.
+The reads of a shard have a guard of their own, which orders them by arrival, since a retry gets a new id. It is tested against a scripted server, and not benchmarked.
 
 ## Measuring it
 
