@@ -35,6 +35,21 @@ The first scheduler let reads bypass waiting writes without a limit, so an overl
 
 The scheduler also sends consecutive writes to one shard together. Overloaded with 64-byte entries, on tmpfs, the cluster completed 420,000 to 453,000 appends/s against 361,000 to 372,000, in three alternating runs. That build also had the slices, and flushes at nice 10.
 
+## Result
+
+39a1f64 alternated with c31e454, which also has the other work of that day, on an otherwise idle 32-vCPU VM:
+
+| Longest save, ms | Before | After |
+|---|---|---|
+| Pause | 610, 744, 787 | 549, 580, 623 |
+| Return after the pause | 172, 373, 378 | 110, 139, 167 |
+| Crash | 118, 144, 156 | 129, 161, 174 |
+| Return after the crash | 179, 256, 269 | 140, 295, 318 |
+
+The old code did far better on this VM than the 1,090 and 275 ms that had been published, so much of the difference from those figures is the machine. The pause improved, though the ranges touch. **The crash did not**: its backlog is small, and the old code met the target here. Six more runs of the new code took 480 to 609 ms for a pause, and 150 to 169 ms for a crash, except for one of 344 ms, which was not traced.
+
+At the `fleet` density on eight cores, a crash took 187, 196 and 229 ms before, and 185, 187 and 194 ms after. Planned changes got no work of their own: in a trace of `add-servers`, the compilers took about three of eight cores, and the longest save coincided with a collection of 73 ms.
+
 ## Tried and dropped
 
 Figures marked *noisy* are single runs on tmpfs, beside other work. Some such runs were seconds behind before the fault, so they show a direction only.
