@@ -102,3 +102,21 @@ No invariant changed. The scenarios only gained a shorter `reclaim-interval`; wi
 - No script reaches the case in which the sealed *last* number is the higher one.
 - If only the first number is raised and the last numbers are equal, the sealed properties replace later ones of the longer replica. No reader has seen those.
 - Later commits draw other random numbers, so the seed no longer replays these events. The scenario is the regression test.
+
+## The check after the work on failover and large entries
+
+The documents and the changelog were listed against the checker again. It had no entry above 100 kB, so the reuse of large buffers was barely reached, and its floods had too few writes to leave a long backlog at a failover. [A patch](black-box-large-entries.patch) to the workload adds entries of up to exactly 1 MiB, and floods of about 10,000 small appends a second to 16 logs. It stayed a patch because `gemlog verify` is part of the frozen commit. It ran beside the unchanged command, on the same cluster.
+
+**One error was in the test.** A rehearsal of the patch on `6e8bcd7` reported 4 violations, of `READ_RANGE`, `ATOMIC_BATCH` and `LINEARIZABILITY`. They came from three HTTP reads with `last=N`, whose last entries had 1,048,434, 1,048,576 and 1,048,576 bytes. A response ends at 1 MiB, as documented, but the checker took every `Stream-Next-Offset` for the end of the log. With 8 entries of 100 kB, the unchanged workload cannot get there. The patch now fetches the rest, derives the end that the first response saw from its first entry number, and applies the same checks to it. An early end below 1 MiB is a violation. A shortened response that starts at entry 1 does not tell that end, and is not checked.
+
+| Commit | Where | Faults | Operations | Result |
+|---|---|---|---|---|
+| `6e8bcd7` | Separate machines, floods | 6 | 555,660 | Passed |
+| `6e8bcd7` | The same run, first patch | 6 | Not recorded | Failed: the end of an HTTP response |
+| `6e8bcd7` | Separate machines, corrected patch | None | 454,700 | Passed |
+| `ad65a1c` | One machine, without and with floods | 20, each once | 1,228,666 and 1,269,924 | Passed |
+| `ad65a1c` | Separate machines, floods, without and with the patch | 39 | 2,449,163 and 2,528,672 | Passed |
+| `39a1f64` to `ad65a1c` | One machine, floods, clients of both builds | 7 upgrades, 2 kills | 2,144,317 | Passed |
+| `ad65a1c` without `O_DIRECT` and `O_DSYNC` | Separate machines | 1 power loss | Not recorded | Failed as expected, with 194 violations |
+
+Faults did meet the small floods: four periods of stalls held 9,123 to 38,875 writes. From outside, nothing shows whether a write was held by a new primary or committed in a slice, so those paths were not counted. The longest period of overlapping stalls was 12.7 s, around a power loss of the whole cluster. Floods alone cause periods of 5 to 8 s.
