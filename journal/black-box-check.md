@@ -120,3 +120,17 @@ The documents and the changelog were listed against the checker again. It had no
 | `ad65a1c` without `O_DIRECT` and `O_DSYNC` | Separate machines | 1 power loss | Not recorded | Failed as expected, with 194 violations |
 
 Faults did meet the small floods: four periods of stalls held 9,123 to 38,875 writes. From outside, nothing shows whether a write was held by a new primary or committed in a slice, so those paths were not counted. The longest period of overlapping stalls was 12.7 s, around a power loss of the whole cluster. Floods alone cause periods of 5 to 8 s.
+
+## A write out of order, through a clock jump
+
+Seed 1011305 failed `PIPELINE_ORDER` at `ad65a1c`, 1 of 22,000. The logic was that of the released code.
+
+1. A write timed out as unknown, while the network held it on its way to server 3.
+2. Server 1, whose clock had jumped back by 200 s, became the primary. It applied the client's next write, dated by that clock.
+3. Server 3 became the primary again, and expired the session, which looked old. The first write then arrived, with a recent date and no session to supersede it.
+
+So a clock did decide an answer. The client now never dates a write earlier than one with an unknown outcome (`UnknownWrites`). Alone, that would have refused all its writes to the shard while the primary's clock lagged, so the primary now accepts dates far in the future for up to 1,024 sessions. Letting the rule lapse after some minutes was rejected as another clock assumption. The seed replays the same events and passes.
+
+In the same hour, `SecurityAcceptanceTest` failed once on two cores that a whole CI run was using too: a server was silent for 416 ms and was removed. The test was not changed.
+
+The patch for large entries had a second reader, who found that following the continuation checks the same end of the log.

@@ -26,6 +26,8 @@ final class WriteQueue extends RequestQueue {
   private static final int MIN_WINDOW = 8;
   private static final int MAX_WINDOW = 1 << 20;
 
+  final UnknownWrites unknownWrites = new UnknownWrites();
+
   private final RequestList<WriteRequest> writes = new RequestList<>();
   private final OverloadGuard guard;
   private final SendWindow sendWindow;
@@ -126,7 +128,8 @@ final class WriteQueue extends RequestQueue {
       sendWindow.addSentBytes(write.getSizeBytes());
       // The refusals of two attempts on one connection are indistinguishable.
       write.inDoubt |= primary.equals(write.abandonedConnection);
-      primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
+      primary.startAttempt(
+          write, write.createAttempt(oldestRetainedId, clockMillis, unknownWrites));
     } while (nextToSend != null
         && attemptCount < attemptLimit
         && sendWindow.hasRoom()

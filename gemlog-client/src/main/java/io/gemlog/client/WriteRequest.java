@@ -129,13 +129,14 @@ final class WriteRequest extends Request {
     }
   }
 
-  Write createAttempt(long oldestRetainedId, long clockMillis) {
+  Write createAttempt(long oldestRetainedId, long clockMillis, UnknownWrites unknownWrites) {
     if (!mayHaveEarlierEffect()) {
-      createdMillis = clockMillis;
+      createdMillis = unknownWrites.selectCreatedMillis(clockMillis);
     }
     return new Write(
         id,
-        previous == null ? 0 : previous.id,
+        Math.max(
+            previous == null ? 0 : previous.id, unknownWrites.findRequiredId(id, createdMillis)),
         predecessor == null || predecessor.applied ? 0 : predecessor.id,
         oldestRetainedId,
         createdMillis,
@@ -168,6 +169,9 @@ final class WriteRequest extends Request {
   @Override
   void abort(Reason reason, String message) {
     boolean mayHaveEffect = mayHaveEarlierEffect() || connection != null;
+    if (mayHaveEffect && queue instanceof WriteQueue writeQueue) {
+      writeQueue.unknownWrites.addWrite(id, createdMillis);
+    }
     release();
     reportFailure(
         mayHaveEffect

@@ -16,6 +16,7 @@ import io.gemlog.protocol.message.RefusalCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -211,6 +212,23 @@ class WriteTest {
     cluster.awaitResult(client.append("log", DATA));
     assertThat(primary.getReceived(Write.class).getFirst().createdMillis())
         .isBetween(ScriptedServer.CLOCK_MILLIS, ScriptedServer.CLOCK_MILLIS + 100);
+  }
+
+  @Test
+  void neverStampsBelowAWriteWhoseOutcomeIsUnknown() {
+    scriptWrites((_, _) -> null);
+    cluster.awaitFailure(client.append("log", DATA), OutcomeUnknownException.class);
+    long unknownMillis = primary.getReceived(Write.class).getLast().createdMillis();
+    AtomicBoolean clockReported = new AtomicBoolean();
+    scriptWrites(
+        (write, normal) ->
+            clockReported.getAndSet(true)
+                ? normal.get()
+                : new Refusal(write.requestId(), RefusalCode.EXPIRED, 1, "the clock has jumped"));
+
+    cluster.awaitResult(client.append("log", DATA));
+
+    assertThat(primary.getReceived(Write.class).getLast().createdMillis()).isEqualTo(unknownMillis);
   }
 
   @Test

@@ -33,6 +33,12 @@ final class WriteQueue {
   /** What a retry counts against {@link WriteAdmission}: it holds a response, but no record. */
   private static final int RETRY_BYTES = 64;
 
+  /**
+   * Sessions dated far in the future hardly expire. A client needs one after it has lost a write at
+   * a server whose clock was ahead.
+   */
+  private static final int MAX_FUTURE_SESSIONS = 1024;
+
   /** Appends a record to the shard. */
   interface RecordSink {
     ShardRecord replicateRecord(@Nullable Receipt receipt, Change change);
@@ -79,7 +85,7 @@ final class WriteQueue {
       return;
     }
     long clockMillis = context.loop().getClockMillis();
-    Refusal refusal = findRefusal(write, lastRequestId, clockMillis);
+    Refusal refusal = findRefusal(clientId, write, lastRequestId, clockMillis);
     if (refusal == null) {
       executeWrite(clientId, write, connection, clockMillis);
     } else {
@@ -87,14 +93,16 @@ final class WriteQueue {
     }
   }
 
-  private @Nullable Refusal findRefusal(Write write, long lastRequestId, long clockMillis) {
+  private @Nullable Refusal findRefusal(
+      long clientId, Write write, long lastRequestId, long clockMillis) {
     long requestId = write.requestId();
     long horizonMillis = pendingSessions.getHorizonMillis();
     long acceptedMillis = Math.max(clockMillis, horizonMillis);
-    // A timestamp far in the future would keep its session from ever expiring.
+    long futureMillis = acceptedMillis + context.settings().deduplicationHorizonMillis();
     if (write.createdMillis() < horizonMillis
-        || write.createdMillis()
-            > acceptedMillis + context.settings().deduplicationHorizonMillis()) {
+        || (write.createdMillis() > futureMillis
+            && pendingSessions.countOtherSessionsAfter(clientId, futureMillis)
+                >= MAX_FUTURE_SESSIONS)) {
       return new Refusal(
           requestId,
           RefusalCode.EXPIRED,

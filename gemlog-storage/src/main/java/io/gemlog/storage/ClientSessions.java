@@ -43,6 +43,14 @@ public final class ClientSessions {
     return sessions.values().stream().anyMatch(session -> session.createdMillis < candidateMillis);
   }
 
+  /** Counts the sessions created after {@code millis}, or returns 0 if the client's own is one. */
+  public long countOtherSessionsAfter(long clientId, long millis) {
+    Session own = sessions.get(clientId);
+    return own != null && own.createdMillis > millis
+        ? 0
+        : sessions.values().stream().filter(session -> session.createdMillis > millis).count();
+  }
+
   public void applyRecord(ShardRecord record) {
     Receipt receipt = record.receipt();
     if (receipt != null) {

@@ -3,6 +3,8 @@ package io.gemlog.verification.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.ConflictException;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Write;
@@ -34,6 +36,22 @@ final class ReadAndRetryScenarioTest extends ShardScenario {
 
     network.healAllLinks();
     assertThat(awaitResult(read)).isEqualTo(2);
+  }
+
+  @Test
+  void clientThatLostAWriteAtAFastClockCanWriteToTheNextPrimary() {
+    primary.getMachine().getClock().jumpWallClock(Duration.ofHours(1));
+    GemlogClient writer = connectToPrimary().client();
+    var writes = messages.select(Write.class).drop();
+    assertFails(writer.append(LOG, encode("lost")), OutcomeUnknownException.class);
+    long lostMillis = writes.getSent().getFirst().createdMillis();
+    failOver(backup1);
+    writes.stopDropping();
+
+    awaitResult(writer.append(LOG, encode("n")));
+
+    assertThat(writes.getSent().getLast().createdMillis()).isGreaterThanOrEqualTo(lostMillis);
+    assertEntries("a", "n");
   }
 
   /** KIP-207: a new primary serves its stale commit point. */
