@@ -26,8 +26,6 @@ final class WriteQueue extends RequestQueue {
   private static final int MIN_WINDOW = 8;
   private static final int MAX_WINDOW = 1 << 20;
 
-  final UnknownWrites unknownWrites = new UnknownWrites();
-
   private final RequestList<WriteRequest> writes = new RequestList<>();
   private final OverloadGuard guard;
   private final SendWindow sendWindow;
@@ -39,6 +37,9 @@ final class WriteQueue extends RequestQueue {
 
   /** The queue's turn in the primary's {@link WriteScheduler}, or null if it awaits none. */
   private WriteScheduler.@Nullable Turn turn;
+
+  /** The {@link WriteRequest#minCreatedMillis} of a new write. */
+  private long minCreatedMillis = Long.MIN_VALUE;
 
   private int writeCount;
   private int attemptCount;
@@ -55,6 +56,7 @@ final class WriteQueue extends RequestQueue {
 
   void addWrite(WriteRequest write) {
     write.queue = this;
+    write.minCreatedMillis = minCreatedMillis;
     WriteRequest predecessor = write.predecessor;
     if (predecessor != null && predecessor.id == 0) {
       // It failed before the shards were known. An id of 0 would mean that there is no predecessor.
@@ -108,7 +110,12 @@ final class WriteQueue extends RequestQueue {
     if (dueTurn == turn) {
       turn = null;
       if (canSend()) {
-        sendWrites(Math.min(window, attemptCount + maxCount));
+        WriteRequest first = requireNonNull(nextToSend);
+        if (first.isDatedTooEarly()) {
+          first.abort(Reason.TIMEOUT, "a retry could overtake an earlier write of unknown outcome");
+        } else {
+          sendWrites(Math.min(window, attemptCount + maxCount));
+        }
         sendWaitingRequests();
       }
     }
@@ -128,9 +135,9 @@ final class WriteQueue extends RequestQueue {
       sendWindow.addSentBytes(write.getSizeBytes());
       // The refusals of two attempts on one connection are indistinguishable.
       write.inDoubt |= primary.equals(write.abandonedConnection);
-      primary.startAttempt(
-          write, write.createAttempt(oldestRetainedId, clockMillis, unknownWrites));
+      primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
     } while (nextToSend != null
+        && !nextToSend.isDatedTooEarly()
         && attemptCount < attemptLimit
         && sendWindow.hasRoom()
         && primary.writeScheduler.hasCapacity());
@@ -204,8 +211,14 @@ final class WriteQueue extends RequestQueue {
   void removeRequest(Request request) {
     WriteRequest write = (WriteRequest) request;
     endAttempt(write);
+    WriteRequest next = writes.getNext(write);
     if (write.equals(nextToSend)) {
-      nextToSend = writes.getNext(write);
+      nextToSend = next;
+    }
+    if (next == null) {
+      minCreatedMillis = Math.max(minCreatedMillis, write.minCreatedMillis);
+    } else {
+      next.minCreatedMillis = Math.max(next.minCreatedMillis, write.minCreatedMillis);
     }
     writes.remove(write);
     if (--writeCount == 0) {

@@ -39,6 +39,14 @@ final class WriteRequest extends Request {
 
   boolean applied;
 
+  /**
+   * The highest creation time of the earlier writes to the shard that were reported as unknown. A
+   * later write supersedes them only while the shard keeps the client's session, so the session
+   * must not expire before they do, whatever the servers' clocks do. A removed write passes this
+   * on.
+   */
+  long minCreatedMillis = Long.MIN_VALUE;
+
   private final Inbox inbox;
   private final LogName name;
   private final WriteCondition condition;
@@ -109,6 +117,11 @@ final class WriteRequest extends Request {
     return inDoubt || abandonedConnection != null;
   }
 
+  /** Returns whether a retry would have to keep a creation time below {@link #minCreatedMillis}. */
+  boolean isDatedTooEarly() {
+    return createdMillis < minCreatedMillis && mayHaveEarlierEffect();
+  }
+
   /** Stops waiting for the current attempt. Its refusal may still arrive and remove the doubt. */
   void abandonAttempt() {
     if (connection != null) {
@@ -129,14 +142,13 @@ final class WriteRequest extends Request {
     }
   }
 
-  Write createAttempt(long oldestRetainedId, long clockMillis, UnknownWrites unknownWrites) {
+  Write createAttempt(long oldestRetainedId, long clockMillis) {
     if (!mayHaveEarlierEffect()) {
-      createdMillis = unknownWrites.selectCreatedMillis(clockMillis);
+      createdMillis = Math.max(clockMillis, minCreatedMillis);
     }
     return new Write(
         id,
-        Math.max(
-            previous == null ? 0 : previous.id, unknownWrites.findRequiredId(id, createdMillis)),
+        previous == null ? 0 : previous.id,
         predecessor == null || predecessor.applied ? 0 : predecessor.id,
         oldestRetainedId,
         createdMillis,
@@ -169,8 +181,8 @@ final class WriteRequest extends Request {
   @Override
   void abort(Reason reason, String message) {
     boolean mayHaveEffect = mayHaveEarlierEffect() || connection != null;
-    if (mayHaveEffect && queue instanceof WriteQueue writeQueue) {
-      writeQueue.unknownWrites.addWrite(id, createdMillis);
+    if (mayHaveEffect) {
+      minCreatedMillis = Math.max(minCreatedMillis, createdMillis);
     }
     release();
     reportFailure(

@@ -1,0 +1,84 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.OutcomeUnknownException;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.runtime.ConnectionHandler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A write that is in doubt, and whose creation time is below that of an earlier unknown write. */
+final class UnknownWriteScenarioTest extends ShardScenario {
+  @Test
+  void unknownWriteStaysSupersededAfterASecondUnknownWrite() {
+    primary.getMachine().getClock().jumpWallClock(ofSeconds(100));
+    var hellos = messages.select(Hello.class).to(primary);
+    Caller writer = connectToPrimary();
+    Hello hello = hellos.getSent().getLast();
+    var writes = messages.select(Write.class).drop();
+    var first = writer.client().withTimeout(ofSeconds(5)).append(LOG, encode("first"));
+    runFor(ofMillis(10));
+    Write delayed = writes.getSent().getFirst();
+    failOver(backup1);
+    runFor(ofSeconds(1));
+    var second = writer.client().append(LOG, encode("second"));
+    runFor(ofMillis(100));
+    backup1.getMachine().getClock().jumpWallClock(ofSeconds(100));
+    network.resetConnections(writer.machine(), backup1.getMachine());
+    runFor(ofMillis(500));
+    var third = writer.client().withTimeout(ofSeconds(1)).append(LOG, encode("third"));
+    assertFails(third, OutcomeUnknownException.class);
+    assertFails(first, OutcomeUnknownException.class);
+    writes.stopDropping();
+    network.resetConnections(writer.machine(), backup1.getMachine());
+    runFor(ofSeconds(70));
+    assertThat(second).isDone();
+
+    // The first attempt arrives 75 s late.
+    var connection =
+        simulation
+            .addMachine("delayed")
+            .startProcess()
+            .getNetwork()
+            .connect(backup1.getAddress(), null, new IgnoringHandler());
+    connection.send(hello);
+    connection.send(delayed);
+    runFor(ofSeconds(1));
+
+    assertThat(decode(awaitResult(client.read(LOG, 1, 10)).entries()))
+        .isNotEqualTo(List.of("a", "second", "first"));
+  }
+
+  @Test
+  void healthyShardAcceptsWritesAfterAnUnknownWrite() {
+    primary.getMachine().getClock().jumpWallClock(ofSeconds(2));
+    Caller writer = connectToPrimary();
+    var writes = messages.select(Write.class).drop();
+    var first = writer.client().withTimeout(ofSeconds(3)).append(LOG, encode("first"));
+    runFor(ofMillis(10));
+    failOver(backup1);
+    runFor(ofMillis(500));
+    writer.client().append(LOG, encode("second"));
+    assertFails(first, OutcomeUnknownException.class);
+    writes.stopDropping();
+    network.resetConnections(writer.machine(), backup1.getMachine());
+    long startNanos = simulation.getNowNanos();
+    runFor(ofMillis(1));
+    var third = writer.client().append(LOG, encode("third"));
+    awaitResult(third);
+    assertThat((simulation.getNowNanos() - startNanos) / 1_000_000).isLessThan(2000);
+  }
+
+  private static final class IgnoringHandler implements ConnectionHandler {
+    @Override
+    public void onMessage(Message message) {}
+
+    @Override
+    public void onClose(boolean refused, String reason) {}
+  }
+}
