@@ -129,9 +129,11 @@ Seed 1011305 failed `PIPELINE_ORDER` at `ad65a1c`, 1 of 22,000. The logic was th
 2. Server 1, whose clock had jumped back by 200 s, became the primary. It applied the client's next write, dated by that clock.
 3. Server 3 became the primary again, and expired the session, which looked old. The first write then arrived, with a recent date and no session to supersede it.
 
-So a clock did decide an answer. The client now never dates a write earlier than one with an unknown outcome . Alone, that would have refused all its writes to the shard while the primary's clock lagged, so the primary now accepts dates far in the future for up to 1,024 sessions. Letting the rule lapse after some minutes was rejected as another clock assumption. The seed replays the same events and passes.
+So a clock did decide an answer. The client now never dates a write earlier than one with an unknown outcome. Alone, that would have refused all its writes to the shard while the primary's clock lagged, so the primary now accepts dates far in the future for up to 1,024 sessions. Letting the rule lapse after some minutes was rejected as another clock assumption. The seed replays the same events and passes.
 
 A model that wrote none of it found two errors in the first version (53651b2), and wrote `UnknownWriteScenarioTest` for them. That version kept only the latest unknown write, so a later one could hide an earlier. And a retry whose date was already fixed too low waited for the unknown write, which stalled the queue for 28 s. Each queued write now has its own bound, and such a retry is reported as unknown at once.
+
+A second review found no wrong answer, and one needless unknown outcome, which is not fixed. A write that completes still passes its bound on, so under clock skew its successor is reported as unknown at the next failover instead of being retried. Clearing the bound in `WriteRequest.complete` is the likely fix.
 
 In the same hour, `SecurityAcceptanceTest` failed once on two cores that a whole CI run was using too: a server was silent for 416 ms and was removed. The test was not changed.
 
