@@ -54,6 +54,16 @@ Two limits remain, both found by reading:
 - If such a repair meets entries that a lost trim or delete had removed, one side may lack them. Members can then differ in those entries, or fail to read them. Repairing only from equal replicas would close this, but would leave a damaged sole member without any source.
 - The longer replica's damaged chunk also holds changes below the tail, which the members have but do not supply. After a second salvage, reads of them fail.
 
+### A second seal that never gets copies
+
+Seed 1016836 fails `CONVERGENCE` at `205631d`, 1 of 22,000. It is **not fixed**. No answer is wrong.
+
+1. Every member loses its disk, and a salvage seals the shard from server 1. Server 2 copies it, and so reaches the sealed position of epoch 5.
+2. Server 1 loses its disk again. A delayed salvage seals the shard from server 2 in epoch 7, by a status that shows server 2 as empty.
+3. No learner ever joins.
+
+The cause is inferred from the trace and the code. `Primary.sealStorage` compares only sequences, which are equal, so server 2 stays at the position of epoch 5. `isValidSealedSource` then refuses every learner. Either the primary must move to the new position whatever its sequence, which the storage does not yet allow, or the controllers must refuse a status that is older than the replica's copy.
+
 ## Damage on a sole member
 
 Repair read only from members, so a sole member with a damaged run refused its learners for ever (4 of 3,000 seeds). It now asks the members, the targets and then every other server, because the view does not say who holds a retired replica. In 2,000 seeds, 8 repaired from a non-member. In 2 more the flipped bit struck the only copy; the status now reports that after 10 s.
