@@ -73,6 +73,7 @@ Under `gemline` a client sent nearly every request in a packet of its own, altho
 
 ## What remains
 
+- Ten minutes with trimming at 150,000/s had a p99 of 58 ms after the second pass, and 15 ms before it. The median second's p99 fell from 9.9 to 5.0 ms. Each is one run, and the later one's host was contended. Whether the host or the merges at nice 5 explain the slow seconds is unknown.
 - The p50 at 1,000/s seemed to rise from 0.73 ms to between 0.81 and 0.90 ms with large sizes and `O_DSYNC`. Later runs gave 0.76, 0.83 and 1.36 ms, and BookKeeper's 0.78 to 0.96 ms, so the host's variation is enough to explain it.
 - On servers that are short of CPU, the longest reads during a repair rose from 0.6 to 1.7 s to between 1.8 and 3.1 s across the second pass. The read workers' nice 5 is the suspect, and was not isolated.
 - `gemline` saturates the loop, and the second core is mostly idle. Two event loops per server, each with half of the shards, were not built: each would need its own connections, and socket calls are the top cost already.
