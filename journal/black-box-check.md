@@ -133,7 +133,7 @@ So a clock did decide an answer. The client now never dates a write earlier than
 
 A model that wrote none of it found two errors in the first version (53651b2), and wrote `UnknownWriteScenarioTest` for them. That version kept only the latest unknown write, so a later one could hide an earlier. And a retry whose date was already fixed too low waited for the unknown write, which stalled the queue for 28 s. Each queued write now has its own bound, and such a retry is reported as unknown at once.
 
-A second review found no wrong answer, and one needless unknown outcome, which is not fixed. A write that completes still passes its bound on, so under clock skew its successor is reported as unknown at the next failover instead of being retried. Clearing the bound in `WriteRequest.complete` is the likely fix.
+A second review found no wrong answer, and one needless unknown outcome. A write that completed still passed its bound on, so under clock skew its successor was reported as unknown at the next failover instead of being retried. A write with a result has superseded the unknown ones, so it now clears its bound. The review's test fails without that.
 
 In the same hour, `SecurityAcceptanceTest` failed once on two cores that a whole CI run was using too: a server was silent for 416 ms and was removed. The test was not changed.
 

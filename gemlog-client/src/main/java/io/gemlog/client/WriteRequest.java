@@ -42,8 +42,8 @@ final class WriteRequest extends Request {
   /**
    * The highest creation time of the earlier writes to the shard that were reported as unknown. A
    * later write supersedes them only while the shard keeps the client's session, so the session
-   * must not expire before they do, whatever the servers' clocks do. A removed write passes this
-   * on.
+   * must not expire before they do, whatever the servers' clocks do. A write that is aborted passes
+   * this on; one with a result has superseded them.
    */
   long minCreatedMillis = Long.MIN_VALUE;
 
@@ -160,6 +160,7 @@ final class WriteRequest extends Request {
   void complete(WriteResult result) {
     applied = result.applied();
     long last = result.lastEntryNumber();
+    minCreatedMillis = Long.MIN_VALUE;
     release();
     if (applied) {
       future.complete(new Acknowledgment(last - entryCount + 1, last, result.copyCount()));

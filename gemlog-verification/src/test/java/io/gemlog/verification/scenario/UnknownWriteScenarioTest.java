@@ -11,6 +11,8 @@ import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.runtime.ConnectionHandler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write that is in doubt, and whose creation time is below that of an earlier unknown write. */
 final class UnknownWriteScenarioTest extends ShardScenario {
@@ -72,6 +74,33 @@ final class UnknownWriteScenarioTest extends ShardScenario {
     var third = writer.client().append(LOG, encode("third"));
     awaitResult(third);
     assertThat((simulation.getNowNanos() - startNanos) / 1_000_000).isLessThan(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void retryLearnsItsOutcomeOnceTheUnknownWriteIsSuperseded(int skewSeconds) {
+    primary.getMachine().getClock().jumpWallClock(ofSeconds(skewSeconds));
+    Caller writer = connectToPrimary();
+    var writes = messages.select(Write.class).drop();
+    var first = writer.client().withTimeout(ofSeconds(5)).append(LOG, encode("first"));
+    runFor(ofMillis(10));
+    long firstId = writes.getSent().getFirst().requestId();
+    failOver(backup1);
+    runFor(ofSeconds(1));
+    writes.stopDropping();
+    messages.select(Write.class).where(write -> write.requestId() == firstId).drop();
+    var second = writer.client().append(LOG, encode("second"));
+    runFor(ofMillis(100));
+    assertFails(first, OutcomeUnknownException.class);
+    var thirdWrites =
+        messages.select(Write.class).where(write -> write.previousId() > firstId).drop();
+    var third = writer.client().append(LOG, encode("third"));
+    awaitResult(second);
+    thirdWrites.stopDropping();
+    network.resetConnections(writer.machine(), backup1.getMachine());
+
+    awaitResult(third);
+    assertEntries("a", "second", "third");
   }
 
   private static final class IgnoringHandler implements ConnectionHandler {
