@@ -56,13 +56,21 @@ Two limits remain, both found by reading:
 
 ### A second seal that never gets copies
 
-Seed 1016836 fails `CONVERGENCE` at `205631d`, 1 of 22,000. It is **not fixed**. No answer is wrong.
+Seed 1016836 failed `CONVERGENCE` at `205631d`, 1 of 22,000. No answer was wrong.
 
 1. Every member loses its disk, and a salvage seals the shard from server 1. Server 2 copies it, and so reaches the sealed position of epoch 5.
 2. Server 1 loses its disk again. A delayed salvage seals the shard from server 2 in epoch 7, by a status that shows server 2 as empty.
 3. No learner ever joins.
 
-The cause is inferred from the trace and the code. `Primary.sealStorage` compares only sequences, which are equal, so server 2 stays at the position of epoch 5. `isValidSealedSource` then refuses every learner. Either the primary must move to the new position whatever its sequence, which the storage does not yet allow, or the controllers must refuse a status that is older than the replica's copy.
+`Primary.sealStorage` compared only sequences, which were equal, so server 2 stayed at the position of epoch 5, and `isValidSealedSource` refused every learner. The same race has a second form, found by reading. A salvage from a sealed replica reuses that replica's position. If the replica has dropped its copy meanwhile, it claimed that position with other contents.
+
+| Option | Verdict |
+|---|---|
+| The controllers refuse a stale status | A page in flight can arrive after any status, so the replica would have to stop changing, and nothing would release it after a refusal. |
+| The storage moves its commit point back, and every seal gets a new position | The cleanest result. But the controllers replay old `Salvage` commands from their log, and would derive other positions than their members hold. |
+| The primary moves *beyond* the sealed position | Chosen. It is then a replica that extends the shard, which the status and a further salvage already handle. Neither the storage nor the controllers change. |
+
+It costs one more command, and the tail counts one record more than the replica has. A server that was down throughout, with exactly that record, is then not offered for another salvage. The seed passes with the same events, and `StaleSalvageScenarioTest` fails without the change.
 
 ## Damage on a sole member
 

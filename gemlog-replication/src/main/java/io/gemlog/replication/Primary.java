@@ -210,8 +210,12 @@ public final class Primary implements ReplicaRole {
    * sequence.
    */
   private long sealStorage(RecoveryPoint recovery) {
-    Position position = recovery.getSealedPosition();
+    Position position = recovery.getServingPosition(replica.getHistory().getCommitPosition());
     if (storage.getCommitSequence() < position.sequence()) {
+      if (recovery.isExtendedBy(position)) {
+        LOGGER.debug("Sealing shard={} from a replica whose status was stale", replica.getShard());
+      }
+
       if (storage.getTransfer() != null) {
         LOGGER.debug("Sealing shard={} in the middle of a transfer", replica.getShard());
       }

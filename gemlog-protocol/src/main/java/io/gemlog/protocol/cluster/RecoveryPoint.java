@@ -49,6 +49,24 @@ public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
         epoch, Math.max(SEALED_OFFSET + getRecordSequence(commit), commit.sequence() + 1));
   }
 
+  /**
+   * Returns the position from which a primary at {@code commit} serves the sealed shard.
+   *
+   * <p>The salvage relied on a status, and the replica may since have copied an earlier seal or
+   * dropped one. If it cannot advance to the sealed position, or other replicas may hold that
+   * position with other contents, it moves beyond it. A further salvage then adopts that position.
+   */
+  public Position getServingPosition(Position commit) {
+    Position sealedPosition = getSealedPosition();
+    if (commit.equals(sealedPosition) || isExtendedBy(commit)) {
+      return commit;
+    }
+    boolean isNewPosition = tail.epoch() < epoch;
+    return isNewPosition && commit.sequence() < sealedPosition.sequence()
+        ? sealedPosition
+        : new Position(epoch, Math.max(commit.sequence(), sealedPosition.sequence()) + 1);
+  }
+
   /** Returns whether a replica at {@code commit} holds the sealed contents and more. */
   public boolean isExtendedBy(Position commit) {
     return sealed && commit.epoch() == epoch && commit.sequence() > getSealedPosition().sequence();
