@@ -8,7 +8,7 @@ The simulator and the model come from the authors of the protocol, and replace t
 
 **Deciding linearizability.** A general checker searches over interleavings, which grows exponentially with concurrent and unknown outcomes, and a run has tens of thousands of unknown ones. It was not tried. With a unique value in each entry, the entry numbers are the order, and an unknown append is decided as soon as anybody reads it. What remains is that two counters, the first and the last entry number, never fall in real time: a sort and one pass.
 
-**Trims hide evidence.** An unknown append can be trimmed before anybody sees it, and a lost prefix looks like a trim. So each first entry number must be explained by a trim or a delete that had started, and the numbers that nobody saw must not outnumber the unknown entries. An unknown delete explains any later first entry number, which weakens the check on the quarter of the logs that are deleted. Half of the logs are never trimmed.
+**Trims hide evidence.** An unknown append can be trimmed before anybody sees it, and a lost prefix looks like a trim. So each first entry number must be explained by a trim or a delete that had started, and the numbers that nobody saw must not outnumber the unknown entries. At first, an unknown delete explained any later first entry number; [that is now bounded](#four-gaps-closed). Half of the logs are never trimmed.
 
 **Hitting writes in flight.** The history is in memory, so the users pause between actions, and a fault could find a shard idle. They stop pausing 150 ms before each fault. A run in which a fault finds no write is inconclusive, not passed.
 
@@ -105,7 +105,7 @@ No invariant changed. The scenarios only gained a shorter `reclaim-interval`; wi
 
 ## The check after the work on failover and large entries
 
-The documents and the changelog were listed against the checker again. It had no entry above 100 kB, so the reuse of large buffers was barely reached, and its floods had too few writes to leave a long backlog at a failover. [A patch](black-box-large-entries.patch) to the workload adds entries of up to exactly 1 MiB, and floods of about 10,000 small appends a second to 16 logs. It stayed a patch because `gemlog verify` is part of the frozen commit. It ran beside the unchanged command, on the same cluster.
+The documents and the changelog were listed against the checker again. It had no entry above 100 kB, so the reuse of large buffers was barely reached, and its floods had too few writes to leave a long backlog at a failover. A patch to the workload added entries of up to exactly 1 MiB, and floods of about 10,000 small appends a second to 16 logs. It stayed a patch because `gemlog verify` is part of the frozen commit. It ran beside the unchanged command, on the same cluster.
 
 **One error was in the test.** A rehearsal of the patch on `6e8bcd7` reported 4 violations, of `READ_RANGE`, `ATOMIC_BATCH` and `LINEARIZABILITY`. They came from three HTTP reads with `last=N`, whose last entries had 1,048,434, 1,048,576 and 1,048,576 bytes. A response ends at 1 MiB, as documented, but the checker took every `Stream-Next-Offset` for the end of the log. With 8 entries of 100 kB, the unchanged workload cannot get there. The patch now fetches the rest, derives the end that the first response saw from its first entry number, and applies the same checks to it. An early end below 1 MiB is a violation. A shortened response that starts at entry 1 does not tell that end, and is not checked.
 
@@ -138,3 +138,17 @@ A second review found no wrong answer, and one needless unknown outcome. A write
 In the same hour, `SecurityAcceptanceTest` failed once on two cores that a whole CI run was using too: a server was silent for 416 ms and was removed. The test was not changed.
 
 The patch for large entries had a second reader, who found that following the continuation checks the same end of the log.
+
+## Four gaps closed
+
+**The report claimed too much.** It printed "22 promises" for every run, also with `--duration`, which cannot check three of them in full. A fixed list for that option would still have been wrong: `--faults KILL_PRIMARY` never makes a log unreachable either. `Coverage` therefore derives the list from the history.
+
+**Large entries.** The patch made 1 entry in 500 of every log large. By arithmetic that is 1.7 GB for a million entries, on each of three disks, and half of the logs never shrink. So the long-lived logs keep their sizes, and large entries go to a series of logs of about 18 MB, of which six exist at a time. One log with trims was rejected, because an HTTP response does not tell the first retained entry. The patch also replaced the flood of 100 kB entries; its two floods now run beside that one, and their logs are deleted too.
+
+The patch did not check a shortened HTTP response that starts at entry 1, since the log may be shorter than `last=N`. Taking the end from the last continuation would check another, later read. The user of such a log now never asks for more entries than it has seen, so the case is decided like any other.
+
+**Unknown deletes.** One unknown delete used to excuse every later loss of a prefix, and a run has hundreds. Each now gets a range of last entry numbers from its condition, the entries known before its call, and the writes of its client before and after it. A removal that no trim or acknowledged delete explains needs a delete of its own, which is a bipartite matching. A greedy choice is unsound, since deletes of different clients can apply in reverse order. Conflicts and rejections do not bound the range, because call order is documented only for writes that take effect. Two rules are independent of the outcome: a delete at entry N precedes entry N + 1, so no read may show both, and a log that was read as absent does not return without an append. `RemovalCheckTest` has a history for each rule.
+
+**Clock jumps.** `libfaketime` would shift the whole process, but adds a native dependency to the command. The failure benchmarks already wrap a server's disk and network under a hidden subcommand, so `verify-server` does the same for the event loop's wall clock. Controllers and the HTTP gateway keep the machine's clock. A client learns a server's clock only when it connects or is refused, so the offset must survive a restart to reach the clients. The offsets grow, since a shard's horizon never falls, and a second jump of the same size would expire nothing. After the run that silently lacked HTTP/2, the report also shows the effect: the offsets of entry timestamps, and the numbers of large entries and continued reads.
+
+These faults do not force the interleaving of seed 1011305, which needs one write to be held in the network through two failovers. The simulator remains the test for that.

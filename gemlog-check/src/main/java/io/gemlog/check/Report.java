@@ -2,13 +2,16 @@ package io.gemlog.check;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 
+import io.gemlog.check.checker.Coverage;
 import io.gemlog.check.checker.Promise;
 import io.gemlog.check.checker.Violation;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
+import io.gemlog.check.workload.EntryStatistics;
 import io.gemlog.client.RejectedException;
 import java.io.PrintWriter;
 import java.net.http.HttpClient;
@@ -47,6 +50,8 @@ record Report(
     } else {
       printFaults(output);
     }
+    Coverage coverage = Coverage.of(history);
+    printCoverage(output, coverage);
     output.println();
     for (Violation violation : violations.stream().limit(MAX_PRINTED_VIOLATIONS).toList()) {
       output.printf(
@@ -61,8 +66,10 @@ record Report(
               + " or a version of HTTP got no response.");
     } else {
       output.printf(
-          "PASSED: %,d operations, no violation of %d promises.%n",
-          history.operations().size(), Promise.values().length);
+          "PASSED: %,d operations, no violation. Checked %d of %d promises.%n",
+          history.operations().size(),
+          coverage.getCheckedPromises().size(),
+          Promise.values().length);
     }
   }
 
@@ -88,6 +95,26 @@ record Report(
         history.subscriptions().stream().mapToLong(trace -> trace.deliveries().size()).sum());
     httpAnswerCounts.forEach(
         (version, count) -> output.printf("%,d responses in %s.%n", count, version));
+    EntryStatistics entries = EntryStatistics.of(history, startTime);
+    output.printf(
+        "%,d entries above 100 kB were acknowledged, and %,d HTTP reads took several responses.%n",
+        entries.largeEntryCount(), entries.continuedReadCount());
+    output.printf(
+        "Entry timestamps were up to %d s behind and %d s ahead of this machine's clock.%n",
+        Duration.ofMillis(-entries.clockOffsetMillis().getMin()).toSeconds(),
+        Duration.ofMillis(entries.clockOffsetMillis().getMax()).toSeconds());
+  }
+
+  private void printCoverage(PrintWriter output, Coverage coverage) {
+    output.printf(
+        "%nChecked: %s.%n",
+        coverage.getCheckedPromises().stream().map(Promise::name).collect(joining(", ")));
+    coverage
+        .gaps()
+        .forEach((promise, gap) -> output.printf("Not checked: %s: %s.%n", promise, gap));
+    if (httpAnswerCounts.isEmpty()) {
+      output.println("Not checked: the HTTP API.");
+    }
   }
 
   private void printFaults(PrintWriter output) {

@@ -3,12 +3,15 @@ package io.gemlog.check;
 import io.gemlog.check.checker.HistoryChecker;
 import io.gemlog.check.fault.Fault;
 import io.gemlog.check.fault.FaultInjector;
+import io.gemlog.check.fault.ShiftedClock;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.workload.Workload;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.ClientOptions;
+import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.TemporaryCluster;
@@ -36,7 +39,7 @@ import picocli.CommandLine.Spec;
 /** The {@code gemlog verify} command. */
 @Command(
     description = {
-      "Check every documented promise while nodes fail under load.",
+      "Check the documented promises while nodes fail under load.",
       "Without --duration, it injects faults into a temporary cluster."
     })
 public final class VerifyCommand implements Callable<Integer> {
@@ -78,11 +81,11 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Omit the HTTP clients, which need plain HTTP on each server's port plus 1.")
   private boolean httpDisabled;
 
-  // Off by default, since it writes about 10 MB/s to three disks. It is the only load that reaches
+  // Off by default, since it writes about 13 MB/s to three disks. It is the only load that reaches
   // the write window and the rejection of overload. See journal/black-box-check.md.
   @Option(
       names = "--floods",
-      description = "Also overload a shard with 150 MB of appends about every 15 seconds.")
+      description = "Also overload shards with up to 150 MB of appends, twice in about 15 seconds.")
   private boolean floodsEnabled;
 
   @Mixin private ClientOptions clientOptions = new ClientOptions();
@@ -108,7 +111,11 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), "an existing cluster needs --duration");
     }
     printProgress("Starting %d data servers and %d controllers", serverCount, CONTROLLER_COUNT);
-    try (TemporaryCluster temporary = TemporaryCluster.start(serverCount, CONTROLLER_COUNT)) {
+    try (TemporaryCluster temporary =
+        TemporaryCluster.start(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            ClusterLayout.onFreePorts(serverCount, CONTROLLER_COUNT),
+            new LaunchOptions().setServerCommand(ShiftedClock.SERVER_COMMAND))) {
       return verifyLocalCluster(temporary.getCluster());
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.gemlog.bench.BenchCommand;
 import io.gemlog.bench.failure.FaultInjector;
 import io.gemlog.check.VerifyCommand;
+import io.gemlog.check.fault.ShiftedClock;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -41,7 +42,8 @@ public final class GemlogCommand {
           "token",
           "bench",
           "verify",
-          FaultInjector.SERVER_COMMAND);
+          FaultInjector.SERVER_COMMAND,
+          ShiftedClock.SERVER_COMMAND);
 
   @Option(
       names = {"-h", "--help"},
@@ -62,7 +64,12 @@ public final class GemlogCommand {
   public static void main(String[] arguments) {
     boolean node =
         arguments.length > 0
-            && List.of("server", "controller", FaultInjector.SERVER_COMMAND).contains(arguments[0]);
+            && List.of(
+                    "server",
+                    "controller",
+                    FaultInjector.SERVER_COMMAND,
+                    ShiftedClock.SERVER_COMMAND)
+                .contains(arguments[0]);
     System.setProperty(
         "org.slf4j.simpleLogger.defaultLogLevel",
         System.getenv().getOrDefault("GEMLOG_LOG_LEVEL", node ? "info" : "error"));
@@ -120,6 +127,7 @@ public final class GemlogCommand {
       case "token" -> new TokenCommand();
       case "bench" -> new BenchCommand();
       case FaultInjector.SERVER_COMMAND -> NodeCommand.createBenchServerCommand();
+      case ShiftedClock.SERVER_COMMAND -> NodeCommand.createVerifyServerCommand();
       case "verify" -> new VerifyCommand();
       default -> throw new IllegalArgumentException("unknown subcommand=" + name);
     };

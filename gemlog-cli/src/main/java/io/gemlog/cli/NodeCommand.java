@@ -1,6 +1,7 @@
 package io.gemlog.cli;
 
 import io.gemlog.bench.failure.FaultInjector;
+import io.gemlog.check.fault.ShiftedClock;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.controller.Controller;
@@ -48,10 +49,7 @@ final class NodeCommand extends Subcommand {
   }
 
   static CommandLine createServerCommand() {
-    return new NodeCommand(
-            Role.SERVER,
-            Stream.concat(DataServer.SETTINGS.stream(), HttpSettings.ALL.stream()).toList(),
-            DataServer::start)
+    return createServer(DataServer::start)
         .createCommandLine("Run one data server in the foreground.");
   }
 
@@ -61,11 +59,18 @@ final class NodeCommand extends Subcommand {
             DataServer.start(
                 FaultInjector.wrapContext(
                     context, context.settings().get(NodeProcess.DATA_DIRECTORY)));
-    CommandLine commandLine =
-        new NodeCommand(Role.SERVER, DataServer.SETTINGS, factory)
-            .createCommandLine("Run one data server into which a benchmark injects faults.");
-    commandLine.getCommandSpec().usageMessage().hidden(true);
-    return commandLine;
+    return new NodeCommand(Role.SERVER, DataServer.SETTINGS, factory)
+        .createHiddenCommandLine("Run one data server into which a benchmark injects faults.");
+  }
+
+  static CommandLine createVerifyServerCommand() {
+    Node.Factory factory =
+        context ->
+            DataServer.start(
+                ShiftedClock.wrapContext(
+                    context, context.settings().get(NodeProcess.DATA_DIRECTORY)));
+    return createServer(factory)
+        .createHiddenCommandLine("Run one data server whose wall clock verify can shift.");
   }
 
   static CommandLine createControllerCommand() {
@@ -77,6 +82,19 @@ final class NodeCommand extends Subcommand {
   void run(StandardStreams streams) throws IOException, InterruptedException {
     Settings values = loadSettings();
     NodeProcess.runNode(new NodeId(role, values.get(NodeSettings.ID)), values, factory);
+  }
+
+  private static NodeCommand createServer(Node.Factory factory) {
+    return new NodeCommand(
+        Role.SERVER,
+        Stream.concat(DataServer.SETTINGS.stream(), HttpSettings.ALL.stream()).toList(),
+        factory);
+  }
+
+  private CommandLine createHiddenCommandLine(String description) {
+    CommandLine commandLine = createCommandLine(description);
+    commandLine.getCommandSpec().usageMessage().hidden(true);
+    return commandLine;
   }
 
   private CommandLine createCommandLine(String description) {

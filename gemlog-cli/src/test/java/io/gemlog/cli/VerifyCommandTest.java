@@ -15,9 +15,13 @@ final class VerifyCommandTest {
             "verify",
             "--servers=3",
             "--logs=8",
-            "--faults=PAUSE_PRIMARY,WIPE_TWO_MEMBERS,KILL_CLUSTER");
+            "--faults=PAUSE_PRIMARY,WIPE_TWO_MEMBERS,KILL_CLUSTER,PAUSE_PRIMARY_WITH_CLOCK_BEHIND");
 
-    assertThat(result.output()).asString().contains("PASSED");
+    assertThat(result.output())
+        .asString()
+        .contains("PASSED", "Checked 22 of 22 promises")
+        .containsPattern("[1-9]\\d* entries above 100 kB")
+        .containsPattern("(59\\d|60\\d) s ahead");
     result.assertSuccess();
   }
 

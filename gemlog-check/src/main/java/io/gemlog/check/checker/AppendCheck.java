@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks the effect of each append to one log against its request and its outcome. */
 record AppendCheck(LogHistory log, EntryAssignment assignment) {
   /** As documented. The product's constant would hide a change of the limit. */
-  private static final int MAX_BATCH_ENTRIES = 10_000;
+  static final int MAX_BATCH_ENTRIES = 10_000;
 
   void checkAppends() {
     Map<Integer, Operation> previousAppends = new HashMap<>();

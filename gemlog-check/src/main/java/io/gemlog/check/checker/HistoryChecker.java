@@ -43,8 +43,9 @@ public final class HistoryChecker {
               EntryAssignment assignment = EntryAssignment.infer(log);
               new AppendCheck(log, assignment).checkAppends();
               new ReadCheck(log, assignment).checkReads();
-              new RealTimeCheck(log, assignment).checkOrder();
-              new RemovalCheck(log).checkRemovals();
+              RealTimeCheck realTime = new RealTimeCheck(log, assignment);
+              realTime.checkOrder();
+              new RemovalCheck(log, new UnknownDeletes(log, assignment, realTime)).checkRemovals();
               new PropertyCheck(log, assignment).checkProperties();
               listingCheck.addLog(log);
             });

@@ -1,44 +1,52 @@
 package io.gemlog.check.checker;
 
-import static java.util.Comparator.comparingLong;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** Bounds on a number that never falls, from which a violation of real-time order follows. */
+/**
+ * Bounds on a number that starts at 0 and never falls, from which a violation of order follows.
+ * Time is in any unit that never falls either.
+ */
 final class MonotonicCounter {
-  private record Bound(long timeNanos, long value, Object evidence) {}
+  private record Bound(long time, long value, Object evidence) {}
 
-  private final List<Bound> lowerBounds = new ArrayList<>();
+  /** By time. The values rise too, since a bound that an earlier one implies is dropped. */
+  private final NavigableMap<Long, Bound> lowerBounds = new TreeMap<>();
+
   private final List<Bound> upperBounds = new ArrayList<>();
 
-  /** Records that the number was at least {@code value} from {@code timeNanos} on. */
-  void addLowerBound(long timeNanos, long value, Object evidence) {
-    lowerBounds.add(new Bound(timeNanos, value, evidence));
+  /** Records that the number was at least {@code value} after {@code time}. */
+  void addLowerBound(long time, long value, Object evidence) {
+    if (value <= getLowerBoundBefore(time + 1)) {
+      return;
+    }
+    NavigableMap<Long, Bound> later = lowerBounds.tailMap(time, true);
+    while (!later.isEmpty() && later.firstEntry().getValue().value() <= value) {
+      later.pollFirstEntry();
+    }
+    lowerBounds.put(time, new Bound(time, value, evidence));
   }
 
-  /** Records that the number was at most {@code value} until {@code timeNanos}. */
-  void addUpperBound(long timeNanos, long value, Object evidence) {
-    upperBounds.add(new Bound(timeNanos, value, evidence));
+  /** Records that the number was at most {@code value} until {@code time}. */
+  void addUpperBound(long time, long value, Object evidence) {
+    upperBounds.add(new Bound(time, value, evidence));
+  }
+
+  long getLowerBoundBefore(long time) {
+    Map.Entry<Long, Bound> lower = lowerBounds.lowerEntry(time);
+    return lower == null ? 0 : lower.getValue().value();
   }
 
   /** Passes the earlier and the later evidence of each fall to {@code action}. */
   void forEachRegression(BiConsumer<Object, Object> action) {
-    lowerBounds.sort(comparingLong(Bound::timeNanos));
-    upperBounds.sort(comparingLong(Bound::timeNanos));
-    Bound highest = null;
-    int lowerIndex = 0;
     for (Bound upper : upperBounds) {
-      while (lowerIndex < lowerBounds.size()
-          && lowerBounds.get(lowerIndex).timeNanos() < upper.timeNanos()) {
-        Bound lower = lowerBounds.get(lowerIndex++);
-        if (highest == null || lower.value() > highest.value()) {
-          highest = lower;
-        }
-      }
-      if (highest != null && highest.value() > upper.value()) {
-        action.accept(highest.evidence(), upper.evidence());
+      Map.Entry<Long, Bound> lower = lowerBounds.lowerEntry(upper.time());
+      if (lower != null && lower.getValue().value() > upper.value()) {
+        action.accept(lower.getValue().evidence(), upper.evidence());
       }
     }
   }

@@ -21,7 +21,10 @@ public enum Fault {
   KILL_CLUSTER_ROLL_BACK_PRIMARY(Scope.CLUSTER, Effect.ROLL_BACK),
   KILL_PRIMARY_WHILE_DRAINING(Scope.PRIMARY, Effect.KILL, Context.DRAIN),
   KILL_CLUSTER_WHILE_DRAINING(Scope.CLUSTER, Effect.KILL, Context.DRAIN),
-  OVERLAPPING(Scope.PRIMARY, Effect.KILL, Context.FURTHER_FAULTS);
+  OVERLAPPING(Scope.PRIMARY, Effect.KILL, Context.FURTHER_FAULTS),
+  KILL_PRIMARY_WITH_CLOCK_AHEAD(Scope.PRIMARY, Effect.KILL, Context.NONE, Clocks.PRIMARY_AHEAD),
+  PAUSE_PRIMARY_WITH_CLOCK_BEHIND(Scope.PRIMARY, Effect.PAUSE, Context.NONE, Clocks.PRIMARY_BEHIND),
+  OVERLAPPING_WITH_CLOCK_JUMPS(Scope.PRIMARY, Effect.KILL, Context.FURTHER_FAULTS, Clocks.RANDOM);
 
   /** Nodes, relative to one log. The leader is the controllers' leader. */
   enum Scope {
@@ -54,17 +57,34 @@ public enum Fault {
     FURTHER_FAULTS
   }
 
+  /** How the servers' wall clocks jump. They return to the machine's clock after the recovery. */
+  enum Clocks {
+    UNCHANGED,
+    /** Just before the fault, the primary's clock jumps ahead and the others jump back. */
+    PRIMARY_AHEAD,
+    /** Just before the fault, the primary's clock jumps back and the others jump ahead. */
+    PRIMARY_BEHIND,
+    /** A random clock jumps before each of the {@link OverlappingFaults}. */
+    RANDOM
+  }
+
   final Scope scope;
   final Effect effect;
   final Context context;
+  final Clocks clocks;
 
   Fault(Scope scope, Effect effect) {
     this(scope, effect, Context.NONE);
   }
 
   Fault(Scope scope, Effect effect, Context context) {
-    this.context = context;
+    this(scope, effect, context, Clocks.UNCHANGED);
+  }
+
+  Fault(Scope scope, Effect effect, Context context, Clocks clocks) {
     this.scope = scope;
     this.effect = effect;
+    this.context = context;
+    this.clocks = clocks;
   }
 }

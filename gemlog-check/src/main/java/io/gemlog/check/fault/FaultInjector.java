@@ -2,6 +2,7 @@ package io.gemlog.check.fault;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.gemlog.check.fault.Fault.Clocks;
 import io.gemlog.check.fault.Fault.Context;
 import io.gemlog.check.fault.Fault.Effect;
 import io.gemlog.check.history.FaultWindow;
@@ -38,6 +39,7 @@ public final class FaultInjector implements AutoCloseable {
   private final LocalCluster cluster;
   private final Workload workload;
   private final AdminClient admin;
+  private final ClockJumps clockJumps;
   private final RandomGenerator random;
 
   public FaultInjector(LocalCluster cluster, Workload workload, RandomGenerator random) {
@@ -45,6 +47,7 @@ public final class FaultInjector implements AutoCloseable {
     this.cluster = cluster;
     this.workload = workload;
     this.admin = AdminClient.connect(cluster.getControllerAddresses(), ADMIN_TIMEOUT);
+    this.clockJumps = new ClockJumps(cluster.getNodes(Role.SERVER));
   }
 
   /** Injects {@code fault} into the servers of a random log, ends it, and waits for recovery. */
@@ -58,6 +61,9 @@ public final class FaultInjector implements AutoCloseable {
     int firstFaultyNodeNumber = faultyNodes.getFirst().getId().number();
     if (fault.context == Context.DRAIN) {
       admin.drain(firstFaultyNodeNumber).join();
+    }
+    if (fault.clocks == Clocks.PRIMARY_AHEAD || fault.clocks == Clocks.PRIMARY_BEHIND) {
+      clockJumps.skewClocks(faultyNodes.getFirst(), fault.clocks == Clocks.PRIMARY_AHEAD);
     }
     workload.setAtPeak(true);
     Thread.sleep(PEAK_LEAD_TIME);
@@ -92,12 +98,15 @@ public final class FaultInjector implements AutoCloseable {
       replaceDisks(fault.effect, faultyNodes);
     }
     if (fault.context == Context.FURTHER_FAULTS) {
-      OverlappingFaults.injectFaults(cluster, faultyNodes, random);
+      OverlappingFaults.injectFaults(
+          cluster, faultyNodes, fault.clocks == Clocks.RANDOM ? clockJumps : null, random);
     }
     restartNodes(fault.context == Context.FURTHER_FAULTS ? cluster.getNodes() : faultyNodes);
     if (fault.context == Context.DRAIN) {
       admin.undrain(firstFaultyNodeNumber).join();
     }
+    boolean recovered = awaitRecovery();
+    clockJumps.resetClocks();
     return new FaultWindow(
         description,
         injectionNanos,
@@ -106,7 +115,7 @@ public final class FaultInjector implements AutoCloseable {
         selectLogs(before, members -> members.stream().anyMatch(faultyNodeIds::contains)),
         unreachable,
         available,
-        awaitRecovery());
+        recovered);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Kills, pauses and restarts random nodes without waiting, so that faults interrupt recovery. */
 final class OverlappingFaults {
@@ -16,14 +17,23 @@ final class OverlappingFaults {
 
   private OverlappingFaults() {}
 
-  /** Leaves some nodes killed or paused, in addition to {@code initialFaultyNodes}. */
+  /**
+   * Leaves some nodes killed or paused, in addition to {@code initialFaultyNodes}. With {@code
+   * clockJumps}, a clock jumps at each step.
+   */
   static void injectFaults(
-      LocalCluster cluster, List<LocalNode> initialFaultyNodes, RandomGenerator random)
+      LocalCluster cluster,
+      List<LocalNode> initialFaultyNodes,
+      @Nullable ClockJumps clockJumps,
+      RandomGenerator random)
       throws IOException, InterruptedException {
     List<LocalNode> nodes = cluster.getNodes();
     List<LocalNode> failed = new ArrayList<>(initialFaultyNodes);
     for (int step = 0; step < STEP_COUNT; step++) {
       Thread.sleep(random.nextLong(MAX_STEP_DELAY.toMillis()));
+      if (clockJumps != null) {
+        clockJumps.shiftRandomClock(random);
+      }
       if (random.nextInt(MAX_FAILED_NODE_COUNT) < failed.size()) {
         LocalNode node = failed.remove(random.nextInt(failed.size()));
         node.resume();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,18 +23,37 @@ final class EventStreamReader {
   /** A short life exercises resumption, and ends a connection to a server that died silently. */
   private static final Duration CONNECTION_LIFETIME = Duration.ofSeconds(2);
 
+  private static final Duration RECONNECTION_DELAY = Duration.ofMillis(20);
+
   private final HttpTransport transport;
   private final RecordingSubscriber subscriber;
   private String lastEventId = "";
 
-  /** The subscriber must start at entry 1. */
-  EventStreamReader(HttpTransport transport, RecordingSubscriber subscriber) {
+  private EventStreamReader(HttpTransport transport, RecordingSubscriber subscriber) {
     this.transport = transport;
     this.subscriber = subscriber;
   }
 
+  /**
+   * Follows {@code log} from entry 1 on a thread of its own, until the returned subscriber is
+   * cancelled or {@code transport} is closed.
+   */
+  static RecordingSubscriber followLog(
+      HttpTransport transport, Recorder recorder, String log, RandomGenerator random) {
+    RecordingSubscriber subscriber = recorder.createSubscriber(log, 1);
+    EventStreamReader reader = new EventStreamReader(transport, subscriber);
+    Thread.startVirtualThread(
+        () -> {
+          while (subscriber.isOpen() && !transport.isClosed()) {
+            reader.readOneConnection(random);
+            LockSupport.parkNanos(RECONNECTION_DELAY.toNanos());
+          }
+        });
+    return subscriber;
+  }
+
   /** Reads events from a random server until the connection ends. */
-  void readOneConnection(RandomGenerator random) {
+  private void readOneConnection(RandomGenerator random) {
     HttpRequest.Builder request =
         transport.createRequest(subscriber.getLog() + "?format=entries&live=sse&offset=-1", random);
     if (!lastEventId.isEmpty()) {

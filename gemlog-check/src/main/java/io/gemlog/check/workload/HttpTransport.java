@@ -43,10 +43,15 @@ final class HttpTransport implements AutoCloseable {
       new ConcurrentSkipListMap<>(
           Map.of(HttpClient.Version.HTTP_1_1, 0L, HttpClient.Version.HTTP_2, 0L));
   private final List<Address> servers;
+  private volatile boolean closed;
 
   /** Each of {@code servers} must serve HTTP on its port plus 1. */
   HttpTransport(List<Address> servers) {
     this.servers = servers;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   Map<HttpClient.Version, Long> getAnswerCounts() {
@@ -99,23 +104,28 @@ final class HttpTransport implements AutoCloseable {
     }
   }
 
-  /** Reads the end of a log that is never trimmed or deleted. */
-  Outcome sendRead(HttpRequest request) {
-    HttpAnswer<String> response;
+  /** Reads the end of a log that is not trimmed or deleted. Each page may have another server. */
+  Outcome sendRead(String log, int entryCount, RandomGenerator random) {
     try {
-      response = sendGet(request, BodySubscribers.ofString(UTF_8));
+      return HttpTailRead.readLast(
+          parameter -> fetchPage(log + "?format=entries&" + parameter, random), entryCount);
     } catch (IOException lostConnection) {
       return new Outcome.Rejected(lostConnection.toString());
     }
+  }
+
+  private HttpTailRead.Response fetchPage(String logAndQuery, RandomGenerator random)
+      throws IOException {
+    HttpAnswer<String> response =
+        sendGet(createRequest(logAndQuery, random).build(), BodySubscribers.ofString(UTF_8));
     return switch (response.statusCode()) {
       case 200 ->
-          new Outcome.Slice(
-              true,
-              1,
+          new HttpTailRead.Page(
+              parseEntries(response.body()),
               parseOffset(response),
-              parseEntries(response.body()).stream().map(JavaTransport::convertEntry).toList());
-      case STATUS_NOT_FOUND -> new Outcome.Slice(false, 1, 0, List.of());
-      default -> convertError(response);
+              response.headers().firstValue("Stream-Up-To-Date").isPresent());
+      case STATUS_NOT_FOUND -> new HttpTailRead.Failure(new Outcome.Slice(false, 1, 0, List.of()));
+      default -> new HttpTailRead.Failure(convertError(response));
     };
   }
 
@@ -138,6 +148,7 @@ final class HttpTransport implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     client.shutdownNow();
     http2Client.close();
   }

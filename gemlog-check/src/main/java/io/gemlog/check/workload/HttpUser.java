@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Reads and appends to one log through HTTP, on one thread. The log is never trimmed or deleted.
+ * Reads and appends to one log through HTTP, on one thread. Meanwhile, nobody trims or deletes it.
  */
 final class HttpUser {
   private static final int MAX_READ_SIZE = 8;
@@ -22,33 +22,52 @@ final class HttpUser {
   private final HttpTransport transport;
   private final Recorder recorder;
   private final String log;
+  private final EntrySizes sizes;
   private final RandomGenerator random;
+  private long lastEntryNumber;
+  private long sentEntryCount;
   private long producerEpoch;
   private long producerSequence;
 
-  HttpUser(HttpTransport transport, Recorder recorder, String log, RandomGenerator random) {
+  HttpUser(
+      HttpTransport transport,
+      Recorder recorder,
+      String log,
+      EntrySizes sizes,
+      RandomGenerator random) {
     this.transport = transport;
     this.recorder = recorder;
     this.log = log;
+    this.sizes = sizes;
     this.random = random;
+  }
+
+  long getSentEntryCount() {
+    return sentEntryCount;
   }
 
   /** Reads the end of the log, then appends with or without a condition and producer headers. */
   void readAndAppend() {
-    int readSize = 1 + random.nextInt(MAX_READ_SIZE);
-    HttpRequest read =
-        transport.createRequest(log + "?format=entries&last=" + readSize, random).build();
-    long expected =
-        recordCall(new Request.ReadLast(readSize), () -> transport.sendRead(read))
-                    instanceof Outcome.Slice slice
-                && random.nextBoolean()
-            ? slice.lastEntryNumber()
-            : UNCONDITIONAL;
-    Request.Append append = recorder.createAppend(1, expected, false);
+    int readSize = 1 + random.nextInt(getMaxReadSize());
+    long expected = UNCONDITIONAL;
+    if (recordCall(new Request.ReadLast(readSize), () -> transport.sendRead(log, readSize, random))
+        instanceof Outcome.Slice slice) {
+      lastEntryNumber = Math.max(lastEntryNumber, slice.lastEntryNumber());
+      expected = random.nextBoolean() ? slice.lastEntryNumber() : UNCONDITIONAL;
+    }
+    Request.Append append = recorder.createAppend(sizes, 1, expected, false);
+    sentEntryCount++;
     boolean asProducer = random.nextBoolean();
     recordCall(
         append,
         () -> asProducer ? appendAsProducer(append) : sendAppend(createPost(append), append));
+  }
+
+  /** A read that may exceed one response must ask for no more entries than the log has. */
+  private int getMaxReadSize() {
+    return sizes == EntrySizes.USUAL
+        ? MAX_READ_SIZE
+        : Math.clamp(lastEntryNumber, 1, MAX_READ_SIZE);
   }
 
   /** Repeats the request on any server after an unknown outcome. It must be stored at most once. */

@@ -49,14 +49,25 @@ final class LogUser {
 
   private final RecordingClient baseClient;
   private final String log;
+  private final EntrySizes sizes;
   private final RandomGenerator random;
+  private long sentEntryCount;
   private long lastEntryNumber;
   private @Nullable RecordingSubscriber subscriber;
 
   LogUser(RecordingClient client, String log, RandomGenerator random) {
+    this(client, log, EntrySizes.USUAL, random);
+  }
+
+  LogUser(RecordingClient client, String log, EntrySizes sizes, RandomGenerator random) {
     this.baseClient = client;
     this.log = log;
+    this.sizes = sizes;
     this.random = random;
+  }
+
+  long getSentEntryCount() {
+    return sentEntryCount;
   }
 
   void performAction(Action action) {
@@ -72,7 +83,8 @@ final class LogUser {
       case APPEND_PIPELINE -> appendThroughPipeline(client);
       case APPEND_OVERSIZED_BATCH ->
           runRequest(
-              client, client.recorder().createAppend(OVERSIZED_ENTRY_COUNT, UNCONDITIONAL, false));
+              client,
+              client.recorder().createAppend(sizes, OVERSIZED_ENTRY_COUNT, UNCONDITIONAL, false));
       case READ_LAST -> runRequest(client, new Request.ReadLast(random.nextInt(MAX_READ_SIZE)));
       case READ_RANGE -> runRequest(client, pickRange(MAX_READ_SIZE));
       case READ_LONG_RANGE -> runRequest(client, pickRange(MAX_LONG_READ_SIZE));
@@ -153,7 +165,8 @@ final class LogUser {
   /** Most batches have one entry, so that a rival's entry often makes a later condition true. */
   private Request.Append createAppend(long expectedLastEntryNumber, boolean chained) {
     int entryCount = random.nextInt(4) == 0 ? 1 + random.nextInt(MAX_BATCH_SIZE) : 1;
-    return baseClient.recorder().createAppend(entryCount, expectedLastEntryNumber, chained);
+    sentEntryCount += entryCount;
+    return baseClient.recorder().createAppend(sizes, entryCount, expectedLastEntryNumber, chained);
   }
 
   private Request pickRange(int maxEntries) {

@@ -12,17 +12,12 @@ import java.util.stream.LongStream;
 
 /** Derives the bytes of an entry from its value, so that a reader can verify every byte. */
 final class Payloads {
-  private static final int HEADER_BYTES = 16;
-  private static final int MAX_SMALL_BYTES = 200;
-  private static final int MAX_LARGE_BYTES = 100_000;
-  private static final int ENTRIES_PER_LARGE_ENTRY = 2000;
-  private static final long FIRST_BULK_VALUE = 1L << 48;
+  private static final int HEADER_BYTES = EntrySizes.MIN_ENTRY_BYTES;
 
   private Payloads() {}
 
-  /** Returns a value as unique as {@code value}, whose entry is always a large one. */
-  static long toBulkValue(long value) {
-    return FIRST_BULK_VALUE + value;
+  static int getSizeBytes(long value) {
+    return EntrySizes.ofValue(value).pickSize(new SplittableRandom(value));
   }
 
   static List<byte[]> encodeBatch(Append append) {
@@ -42,11 +37,8 @@ final class Payloads {
   }
 
   static byte[] encodeValue(long value) {
-    SplittableRandom random = new SplittableRandom(value);
-    boolean large = random.nextInt(ENTRIES_PER_LARGE_ENTRY) == 0 || value >= FIRST_BULK_VALUE;
-    byte[] data =
-        new byte[HEADER_BYTES + random.nextInt(large ? MAX_LARGE_BYTES : MAX_SMALL_BYTES)];
-    random.nextBytes(data);
+    byte[] data = new byte[getSizeBytes(value)];
+    new SplittableRandom(~value).nextBytes(data);
     byte[] header = HexFormat.of().toHexDigits(value).getBytes(US_ASCII);
     System.arraycopy(header, 0, data, 0, HEADER_BYTES);
     return data;

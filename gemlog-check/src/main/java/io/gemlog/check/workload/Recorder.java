@@ -31,14 +31,11 @@ public final class Recorder {
     return System.nanoTime() - originNanos;
   }
 
-  Request.Append createAppend(int entryCount, long expectedLastEntryNumber, boolean chained) {
-    return new Request.Append(
-        reserveValues(entryCount), entryCount, expectedLastEntryNumber, chained);
-  }
-
-  /** Returns the first of {@code valueCount} consecutive values that no other entry has. */
-  long reserveValues(int valueCount) {
-    return nextValue.getAndAdd(valueCount);
+  /** Returns an append of consecutive values that no other entry has. */
+  Request.Append createAppend(
+      EntrySizes sizes, int entryCount, long expectedLastEntryNumber, boolean chained) {
+    long firstValue = sizes.firstValue + nextValue.getAndAdd(entryCount);
+    return new Request.Append(firstValue, entryCount, expectedLastEntryNumber, chained);
   }
 
   /** HTTP promises no order after an unknown outcome, so each call counts as a separate client. */

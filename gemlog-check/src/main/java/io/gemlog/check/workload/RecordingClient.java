@@ -1,6 +1,7 @@
 package io.gemlog.check.workload;
 
 import io.gemlog.check.history.Operation;
+import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
 import io.gemlog.client.AppendPipeline;
 import io.gemlog.client.GemlogClient;
@@ -28,6 +29,12 @@ record RecordingClient(int id, GemlogClient client, Recorder recorder) {
         log,
         append,
         () -> JavaTransport.convertWrite(pipeline.appendBatch(Payloads.encodeBatch(append))));
+  }
+
+  /** Reads {@code log} in full, deletes it, and returns whether the delete was acknowledged. */
+  boolean readAndDeleteLog(String log) {
+    sendRequest(log, new Request.Read(1, Integer.MAX_VALUE)).join();
+    return sendRequest(log, new Request.Delete()).join().outcome() instanceof Outcome.Acknowledged;
   }
 
   RecordingSubscriber openSubscription(String log, long fromEntryNumber) {

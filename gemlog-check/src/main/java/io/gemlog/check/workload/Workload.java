@@ -54,6 +54,7 @@ public final class Workload implements AutoCloseable {
 
   private static final Duration SHORT_LOG_PAUSE = Duration.ofMillis(30);
   private static final Duration HTTP_PAUSE = Duration.ofMillis(20);
+  private static final Duration LARGE_ENTRY_PAUSE = Duration.ofMillis(250);
   private static final Duration LISTING_PAUSE = Duration.ofMillis(300);
   private static final Duration HISTORY_PAUSE = Duration.ofSeconds(2);
   private static final int HISTORY_LOG_COUNT = 4;
@@ -72,7 +73,6 @@ public final class Workload implements AutoCloseable {
   private final RecordingClient probeClient;
   private final HttpTransport http;
   private final boolean usesHttp;
-  private volatile boolean closed;
   private volatile boolean stopped;
   private volatile boolean atPeak;
 
@@ -89,7 +89,7 @@ public final class Workload implements AutoCloseable {
     probeClient = addClient().withTimeout(PROBE_TIMEOUT);
   }
 
-  /** Starts the users of {@code logCount} long-lived logs, and of a stream of short-lived ones. */
+  /** Starts the users of {@code logCount} long-lived logs, and of streams of short-lived ones. */
   public void startUsers(int logCount) {
     for (int logIndex = 0; logIndex < logCount; logIndex++) {
       String log = prefix + logIndex;
@@ -129,14 +129,16 @@ public final class Workload implements AutoCloseable {
     LogUser oversizedUser = new LogUser(clients.get(2), prefix + "oversized", seeds.split());
     startLoop(
         OVERSIZED_BATCH_PAUSE, _ -> oversizedUser.performAction(Action.APPEND_OVERSIZED_BATCH));
+    LargeEntryUser largeEntryUser =
+        new LargeEntryUser(
+            clients.get(1), usesHttp ? http : null, prefix + "large/", seeds.split());
+    startLoop(LARGE_ENTRY_PAUSE, _ -> largeEntryUser.performAction());
   }
 
-  /** Starts a client of its own that repeatedly overloads the shard of a new log. */
+  /** Starts clients of their own that repeatedly overload the shards of new logs. */
   public void startFloods() {
-    RecordingClient client = addClient();
-    AtomicInteger floodCount = new AtomicInteger();
-    startLoop(
-        FLOOD_PAUSE, _ -> Flood.floodLog(client, prefix + "flood/" + floodCount.incrementAndGet()));
+    startFloodLoop("flood/", List.of(Flood.MEDIUM_ENTRIES));
+    startFloodLoop("burst/", List.of(Flood.LARGE_ENTRIES, Flood.SMALL_ENTRIES));
   }
 
   public Recorder getRecorder() {
@@ -170,7 +172,8 @@ public final class Workload implements AutoCloseable {
           remaining.stream()
               .map(
                   log ->
-                      probeClient.sendRequest(log, recorder.createAppend(1, UNCONDITIONAL, false)))
+                      probeClient.sendRequest(
+                          log, recorder.createAppend(EntrySizes.USUAL, 1, UNCONDITIONAL, false)))
               .toList();
       remaining =
           calls.stream()
@@ -193,7 +196,6 @@ public final class Workload implements AutoCloseable {
   @Override
   public void close() {
     stopUsers();
-    closed = true;
     http.close();
     clients.forEach(client -> client.client().close());
   }
@@ -203,19 +205,21 @@ public final class Workload implements AutoCloseable {
     return clients.getLast();
   }
 
-  private void startHttpUsers(String log) {
-    HttpUser user = new HttpUser(http, recorder, log, seeds.split());
-    startLoop(HTTP_PAUSE, _ -> user.readAndAppend());
-    EventStreamReader reader = new EventStreamReader(http, recorder.createSubscriber(log, 1));
-    RandomGenerator random = seeds.split();
-    // It outlives the users, since it must reach the final end of the log.
-    Thread.startVirtualThread(
-        () -> {
-          while (!closed) {
-            reader.readOneConnection(random);
-            LockSupport.parkNanos(HTTP_PAUSE.toNanos());
-          }
+  private void startFloodLoop(String name, List<Flood> floods) {
+    RecordingClient client = addClient();
+    AtomicInteger floodCount = new AtomicInteger();
+    startLoop(
+        FLOOD_PAUSE,
+        random -> {
+          int index = floodCount.getAndIncrement();
+          floods.get(index % floods.size()).floodLogs(client, prefix + name + index + "/", random);
         });
+  }
+
+  private void startHttpUsers(String log) {
+    HttpUser user = new HttpUser(http, recorder, log, EntrySizes.USUAL, seeds.split());
+    startLoop(HTTP_PAUSE, _ -> user.readAndAppend());
+    EventStreamReader.followLog(http, recorder, log, seeds.split());
   }
 
   private void startHistoryReader(String log) {

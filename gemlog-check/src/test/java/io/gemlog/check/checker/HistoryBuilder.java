@@ -91,12 +91,14 @@ final class HistoryBuilder {
     return checkWithFinalRead(createSlice(1, values));
   }
 
+  History createHistory(long finalReadNanos) {
+    return new History(operations, subscriptions, faults, finalReadNanos);
+  }
+
   List<Promise> checkWithFinalRead(Outcome outcome) {
     long finalReadNanos = timeNanos;
     addRead(outcome);
-    return HistoryChecker.findViolations(
-            new History(operations, subscriptions, faults, finalReadNanos))
-        .stream()
+    return HistoryChecker.findViolations(createHistory(finalReadNanos)).stream()
         .map(Violation::promise)
         .toList();
   }
