@@ -4,45 +4,32 @@ import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.EncodedChanges;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
 
 /**
  * Reads the consecutive pages of a range from one set of cursors. Owned by one thread at a time.
  */
 final class ChangeScan {
-  /** What the cursors of the runs read ahead together. */
-  private static final int READ_AHEAD_BYTES = 2 << 20;
-
   /** Passed from scan to scan, since new buffers would survive collections and lengthen them. */
-  static final class Buffers {
-    private final EncodedChanges changes = new EncodedChanges();
-    private final Deque<byte[]> runBuffers = new ArrayDeque<>();
+  record Buffers(EncodedChanges page, BlockBuffers blocks) {
+    Buffers() {
+      this(new EncodedChanges(), new BlockBuffers());
+    }
   }
 
-  private final List<RunCursor> runCursors = new ArrayList<>();
   private final ChangeCursor cursor;
   private final Buffers buffers;
   private ChangeRange remaining;
 
-  /** The {@code cursors} must yield at least the changes of {@code range}. */
-  ChangeScan(List<ChangeCursor> cursors, ChangeRange range, Buffers buffers) {
-    this.cursor = new MergingCursor(cursors);
+  /** The {@code cursor} must yield at least the changes of {@code range}. */
+  ChangeScan(ChangeCursor cursor, ChangeRange range, Buffers buffers) {
+    this.cursor = cursor;
     this.remaining = range;
     this.buffers = buffers;
-    for (ChangeCursor source : cursors) {
-      if (source instanceof RunCursor run) {
-        run.startScan(READ_AHEAD_BYTES / cursors.size(), buffers.runBuffers.poll());
-        runCursors.add(run);
-      }
-    }
   }
 
   /** Ends the scan. */
   Buffers releaseBuffers() {
-    runCursors.reversed().forEach(run -> buffers.runBuffers.push(run.getBuffer()));
+    buffers.blocks.releaseArrays();
     return buffers;
   }
 
@@ -55,7 +42,7 @@ final class ChangeScan {
   ChangePage readPage(int maxBytes) throws DamagedChunkException {
     ChangeKey afterKey = remaining.afterKey();
     ChangeKey throughKey = remaining.throughKey();
-    EncodedChanges changes = buffers.changes;
+    EncodedChanges changes = buffers.page;
     changes.clear();
     StoreKey lastKey = null;
     EncodedChange change =

@@ -10,18 +10,16 @@ import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the operations on a {@link ShardState}, and tracks which are durable. Owned by the loop. */
 final class DiskShard implements ShardStorage {
-  /** A listing reads at least this many names at a time, since some may be of deleted logs. */
-  private static final int MIN_LISTED_NAMES = 256;
-
   private final ShardState state;
   private final GroupCommit groupCommit;
   private final QueryExecutor queries;
+  private final EntryReader entryReader;
+  private final PageReader pageReader;
   private final DamageTracker damage;
   private long loggedCommitSequence;
 
@@ -30,13 +28,19 @@ final class DiskShard implements ShardStorage {
 
   private long durableSequence;
   private boolean changed;
-  private boolean dropped;
 
   DiskShard(
-      ShardState state, GroupCommit groupCommit, QueryExecutor queries, DamageTracker damage) {
+      ShardState state,
+      GroupCommit groupCommit,
+      QueryExecutor queries,
+      EntryReader entryReader,
+      PageReader pageReader,
+      DamageTracker damage) {
     this.state = state;
     this.groupCommit = groupCommit;
     this.queries = queries;
+    this.entryReader = entryReader;
+    this.pageReader = pageReader;
     this.damage = damage;
     loggedCommitSequence = state.getCommitSequence();
     submittedSequence = durableSequence = state.getLastSequence();
@@ -102,12 +106,12 @@ final class DiskShard implements ShardStorage {
 
   @Override
   public void prefetchLog(LogName name) {
-    queries.tailPrefetcher.addLog(state.logs, name);
+    entryReader.tailPrefetcher.addLog(state.logs, name);
   }
 
   @Override
   public LogState getLogState(LogName name) {
-    queries.tailPrefetcher.prefetchTails();
+    entryReader.tailPrefetcher.prefetchTails();
     return getAppliedState().logs.getState(name);
   }
 
@@ -123,41 +127,33 @@ final class DiskShard implements ShardStorage {
       long throughEntryNumber,
       int maxBytes,
       Callback<List<Entry>> callback) {
-    List<Entry> entries = findEntriesInMemory(name, fromEntryNumber, throughEntryNumber, maxBytes);
-    if (entries != null) {
-      callback.onResult(entries);
-    } else {
-      EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
-      queries.readEntries(getAppliedState().logs, this::isDropped, request, callback);
-    }
+    EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
+    entryReader.readEntries(getAppliedState().logs, request, callback);
   }
 
   @Override
   public @Nullable List<Entry> findEntriesInMemory(
       LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
-    if (fromEntryNumber > throughEntryNumber) {
-      return List.of();
-    }
     EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
-    List<Entry> tail = getAppliedState().logs.readTail(request);
-    return tail != null ? tail : queries.cache.findEntries(getReplicaId(), request);
+    return entryReader.findEntriesInMemory(getAppliedState().logs, request);
   }
 
   @Override
   public void listLogs(
       String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback) {
-    continueListing(prefix, afterName, maxNames, new ArrayList<>(), callback);
+    new LogListing(this, prefix, maxNames, callback).readNamesAfter(afterName);
   }
 
   @Override
   public void listNames(
       String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback) {
-    submitQuery(view -> view.listNames(prefix, afterName, maxNames), callback);
+    queries.submitQuery(
+        getAppliedState().logs, view -> view.listNames(prefix, afterName, maxNames), callback);
   }
 
   @Override
   public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
-    queries.pageReader.readPage(getAppliedState().logs, this::isDropped, range, maxBytes, callback);
+    pageReader.readPage(getAppliedState().logs, range, maxBytes, callback);
   }
 
   @Override
@@ -216,17 +212,13 @@ final class DiskShard implements ShardStorage {
   }
 
   boolean isDropped() {
-    return dropped;
-  }
-
-  void markDropped() {
-    dropped = true;
+    return state.logs.isDropped();
   }
 
   /** Adds the commit point to the batch that is about to be submitted. */
   void submitChanges() {
     changed = false;
-    if (!dropped) {
+    if (!isDropped()) {
       logCommit();
       submittedSequence = getLastSequence();
     }
@@ -250,7 +242,7 @@ final class DiskShard implements ShardStorage {
   }
 
   private void markChanged() {
-    if (dropped) {
+    if (isDropped()) {
       throw new IllegalStateException("shard=" + state.shard + " was dropped");
     }
     if (!changed) {
@@ -269,40 +261,5 @@ final class DiskShard implements ShardStorage {
   private void lowerDurableSequence(long sequence) {
     submittedSequence = Math.min(submittedSequence, sequence);
     durableSequence = Math.min(durableSequence, sequence);
-  }
-
-  private <T> void submitQuery(QueryExecutor.Query<T> query, Callback<T> callback) {
-    queries.submitQuery(getAppliedState().logs, this::isDropped, query, callback);
-  }
-
-  /** The runs have the names, and the index knows which of them exist. */
-  private void continueListing(
-      String prefix,
-      @Nullable LogName afterName,
-      int maxNames,
-      List<LogName> existing,
-      Callback<List<LogName>> callback) {
-    int limit = Math.max(maxNames - existing.size(), MIN_LISTED_NAMES);
-    submitQuery(
-        view -> view.listNames(prefix, afterName, limit),
-        new Callback<List<LogName>>() {
-          @Override
-          public void onResult(List<LogName> names) {
-            names.stream()
-                .filter(name -> getLogState(name).exists())
-                .limit(maxNames - existing.size())
-                .forEachOrdered(existing::add);
-            if (existing.size() == maxNames || names.size() < limit) {
-              callback.onResult(existing);
-            } else {
-              continueListing(prefix, names.getLast(), maxNames, existing, callback);
-            }
-          }
-
-          @Override
-          public void onUnavailable(String reason) {
-            callback.onUnavailable(reason);
-          }
-        });
   }
 }

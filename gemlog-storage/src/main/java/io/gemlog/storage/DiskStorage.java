@@ -19,6 +19,8 @@ public final class DiskStorage implements Storage {
   private final WriteAheadLog wal;
   private final GroupCommit groupCommit;
   private final QueryExecutor queries;
+  private final EntryReader entryReader;
+  private final PageReader pageReader;
   private final Reclaimer reclaimer;
   private final Int2ObjectHashMap<DiskShard> shards = new Int2ObjectHashMap<>();
   private @Nullable Listener listener;
@@ -54,12 +56,9 @@ public final class DiskStorage implements Storage {
     recoveredState = image.disk();
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
     store = new Store(directory, workers, damage, recovery.checkpoint());
-    queries =
-        new QueryExecutor(
-            context.loop(),
-            store,
-            new ReadCache(settings.get(StorageSettings.READ_CACHE_SIZE)),
-            new ReadAhead(context.loop(), settings.get(StorageSettings.READ_AHEAD_SIZE)));
+    queries = new QueryExecutor(store);
+    entryReader = new EntryReader(context.loop(), settings, queries);
+    pageReader = new PageReader(context.loop(), store, queries);
     WalSegments segments = new WalSegments(directory, workers, settings, recovery.segments());
     wal = new WriteAheadLog(context.loop(), workers, segments, image);
     Compactor compactor = new Compactor(store, settings);
@@ -95,7 +94,9 @@ public final class DiskStorage implements Storage {
   public ShardStorage openShard(int shard) {
     DiskShard storage = shards.get(shard);
     if (storage == null) {
-      storage = new DiskShard(state.openShard(shard), groupCommit, queries, store.damage);
+      storage =
+          new DiskShard(
+              state.openShard(shard), groupCommit, queries, entryReader, pageReader, store.damage);
       shards.put(shard, storage);
     }
     return storage;
@@ -110,10 +111,7 @@ public final class DiskStorage implements Storage {
   public void dropShard(int shard) {
     groupCommit.beginEntry(WalEntryType.DROP_SHARD).writeVarLong(shard);
     state.dropShard(shard);
-    DiskShard dropped = shards.remove(shard);
-    if (dropped != null) {
-      dropped.markDropped();
-    }
+    shards.remove(shard);
     reclaimer.noteDroppedShard();
   }
 

@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -45,41 +44,29 @@ final class PageReader {
 
   /** Implements {@link ShardStorage#readChanges}. */
   void readPage(
-      ShardLogs logs,
-      BooleanSupplier isDropped,
-      ChangeRange range,
-      int maxBytes,
-      ShardStorage.Callback<ChangePage> callback) {
+      ShardLogs logs, ChangeRange range, int maxBytes, ShardStorage.Callback<ChangePage> callback) {
     long releaseCount = store.reads.getReleaseCount();
     Function<ShardView, ChangeScan> scanSource =
         findScanSource(new ScanKey(logs.replicaId, range), releaseCount);
     queries.submitQuery(
         store.workers.transfer,
         logs,
-        isDropped,
         view -> {
           ChangeScan scan = scanSource.apply(view);
           return new Result(scan, scan.readPage(maxBytes));
         },
-        new ShardStorage.Callback<Result>() {
-          @Override
-          public void onResult(Result result) {
-            callback.onResult(result.page());
-            ChangeScan scan = result.scan();
-            if (result.page().last()) {
-              closeScan(scan);
-            } else {
-              ScanKey key = new ScanKey(logs.replicaId, scan.getRemainingRange());
-              idleScans.put(key, new IdleScan(scan, releaseCount));
-            }
-            finishPage();
-          }
-
-          @Override
-          public void onUnavailable(String reason) {
-            callback.onUnavailable(reason);
-          }
-        });
+        callback.<Result>withResultHandler(
+            result -> {
+              callback.onResult(result.page());
+              ChangeScan scan = result.scan();
+              if (result.page().last()) {
+                closeScan(scan);
+              } else {
+                ScanKey key = new ScanKey(logs.replicaId, scan.getRemainingRange());
+                idleScans.put(key, new IdleScan(scan, releaseCount));
+              }
+              finishPage();
+            }));
   }
 
   /** Returns what resumes the idle scan of {@code key}, or else opens one, on the worker. */

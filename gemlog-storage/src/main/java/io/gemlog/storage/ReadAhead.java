@@ -30,18 +30,21 @@ final class ReadAhead {
   private static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Reads a replica's entries on a worker. */
-  interface EntryReader {
-    void readEntries(EntryRequest request, ShardStorage.Callback<List<Entry>> callback);
+  interface Source {
+    void readEntries(
+        ShardLogs logs, EntryRequest request, ShardStorage.Callback<List<Entry>> callback);
   }
 
   private record Waiter(EntryRequest request, ShardStorage.Callback<List<Entry>> callback) {}
 
   private final EventLoop loop;
+  private final Source source;
   private final int maxSegmentBytes;
   private final List<Stream> streams = new ArrayList<>();
 
-  ReadAhead(EventLoop loop, long maxWindowBytes) {
+  ReadAhead(EventLoop loop, long maxWindowBytes, Source source) {
     this.loop = loop;
+    this.source = source;
     maxSegmentBytes = (int) Math.ceilDiv(maxWindowBytes, SEGMENTS_PER_WINDOW);
   }
 
@@ -60,12 +63,12 @@ final class ReadAhead {
   }
 
   /** Starts a stream after {@code page}, if that is large and the log continues. */
-  void startStream(ShardLogs logs, EntryReader reader, EntryRequest request, List<Entry> page) {
+  void startStream(ShardLogs logs, EntryRequest request, List<Entry> page) {
     long nextEntryNumber = request.fromEntryNumber() + page.size();
     if (Entry.getCostBytes(page) >= maxSegmentBytes / MAX_PAGES_PER_SEGMENT
         && streams.size() < MAX_STREAMS
         && nextEntryNumber <= logs.getState(request.name()).lastEntryNumber()) {
-      Stream stream = new Stream(logs, reader, request);
+      Stream stream = new Stream(logs, request);
       stream.advancePast(request, page);
       streams.add(stream);
       loop.schedule(IDLE_CHECK_NANOS, stream::endIfIdle);
@@ -75,7 +78,6 @@ final class ReadAhead {
   /** The entries of one log that follow one reader's position. */
   private final class Stream {
     private final ShardLogs logs;
-    private final EntryReader reader;
     private final LogName name;
 
     /** The reads of the entries from {@link #nextEntryNumber}. A listed stream has one. */
@@ -90,9 +92,8 @@ final class ReadAhead {
     private @Nullable Waiter waiter;
     private boolean used = true;
 
-    Stream(ShardLogs logs, EntryReader reader, EntryRequest firstRequest) {
+    Stream(ShardLogs logs, EntryRequest firstRequest) {
       this.logs = logs;
-      this.reader = reader;
       name = firstRequest.name();
       nextEntryNumber = firstRequest.fromEntryNumber();
     }
@@ -121,7 +122,7 @@ final class ReadAhead {
         long through = Math.min(from + entryCount - 1, lastEntryNumber);
         Segment segment = new Segment(through);
         segments.addLast(segment);
-        reader.readEntries(new EntryRequest(name, from, through, segmentBytes), segment);
+        source.readEntries(logs, new EntryRequest(name, from, through, segmentBytes), segment);
       }
     }
 
@@ -135,7 +136,7 @@ final class ReadAhead {
       if (entries.isEmpty()) {
         // The request gets a read of its own, which reports any failure.
         streams.remove(this);
-        reader.readEntries(current.request(), current.callback());
+        source.readEntries(logs, current.request(), current.callback());
         return;
       }
       Segment segment = segments.getFirst();

@@ -4,27 +4,42 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over one section of a run, and verifies every block before it parses it. */
 final class RunCursor implements ChangeCursor {
-  private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
+  static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
   /** Larger reads bypass the page cache, whose own read-ahead would triple the bytes read. */
   private static final int MAX_CACHED_READ_BYTES = 96 << 10;
 
+  /**
+   * What the cursors of one query, merge or scrub have in common.
+   *
+   * @param repairedChunks are skipped
+   * @param filter is false for the chunks and blocks to skip
+   * @param scanReadBytes the size of each read of a scan, which bypasses the page cache, or {@link
+   *     #NO_SCAN} for reads that follow the access pattern
+   */
+  record Options(
+      Set<Chunk.Id> repairedChunks,
+      Predicate<Summary> filter,
+      BlockBuffers buffers,
+      int scanReadBytes) {
+    static final int NO_SCAN = 0;
+
+    boolean isScan() {
+      return scanReadBytes != NO_SCAN;
+    }
+  }
+
   private final Run run;
   private final Run.Section section;
-  private final Set<Chunk.Id> repairedChunks;
-  private final Predicate<Summary> filter;
-
-  private IntFunction<byte[]> allocator = byte[]::new;
-  private boolean scanning;
-  private int scanReadAheadBytes;
+  private final Options options;
   private @Nullable EntryRequest request;
   private int chunkIndex = -1;
   private List<Summary> blocks = List.of();
@@ -43,24 +58,22 @@ final class RunCursor implements ChangeCursor {
 
   private int blockEnd;
 
-  /** Skips the {@code repairedChunks}, and the chunks and blocks that fail {@code filter}. */
-  RunCursor(Run run, Run.Section section, Set<Chunk.Id> repairedChunks, Predicate<Summary> filter) {
+  RunCursor(Run run, Run.Section section, Options options) {
     this.run = run;
     this.section = section;
-    this.repairedChunks = repairedChunks;
-    this.filter = filter;
+    this.options = options;
   }
 
-  /**
-   * Returns a cursor for one pass over a section, which leaves the page cache to other reads.
-   *
-   * @param finished a cursor that is no longer used, and whose buffer the new one takes over
-   */
-  static RunCursor openScan(
-      Run run, Run.Section section, Set<Chunk.Id> repairedChunks, @Nullable RunCursor finished) {
-    RunCursor cursor = new RunCursor(run, section, repairedChunks, _ -> true);
-    cursor.startScan(MAX_READ_AHEAD_BYTES, finished == null ? null : finished.buffer);
-    return cursor;
+  /** Returns a cursor for each of {@code runs} that has a section of the replica, in order. */
+  static List<RunCursor> openCursors(List<Run> runs, long replicaId, Options options) {
+    List<RunCursor> cursors = new ArrayList<>();
+    for (Run run : runs) {
+      Run.Section section = run.sections().get(replicaId);
+      if (section != null) {
+        cursors.add(new RunCursor(run, section, options));
+      }
+    }
+    return cursors;
   }
 
   /** Returns true only if the section has a change of the log at or after the first entry. */
@@ -73,21 +86,6 @@ final class RunCursor implements ChangeCursor {
   /** Makes each read of the file cover as many of the blocks of {@code entries} as it may. */
   void readAheadFor(EntryRequest entries) {
     request = entries;
-  }
-
-  /** Makes all reads bypass the page cache, and read up to {@code readAheadBytes} each. */
-  void startScan(int readAheadBytes, byte @Nullable [] spareBuffer) {
-    scanReadAheadBytes = readAheadBytes;
-    scanning = true;
-    buffer = spareBuffer == null ? buffer : spareBuffer;
-  }
-
-  void borrowBuffers(BlockBuffers blockBuffers) {
-    allocator = blockBuffers::acquireArray;
-  }
-
-  byte[] getBuffer() {
-    return buffer;
   }
 
   @Override
@@ -134,7 +132,7 @@ final class RunCursor implements ChangeCursor {
           return false;
         }
         Chunk chunk = new Chunk(run, section, chunkIndex);
-        blocks = repairedChunks.contains(chunk.getId()) ? List.of() : chunk.readDirectory();
+        blocks = options.repairedChunks.contains(chunk.getId()) ? List.of() : chunk.readDirectory();
         blockIndex = -1;
       }
       loadBlock(blocks.get(blockIndex).extent());
@@ -148,7 +146,7 @@ final class RunCursor implements ChangeCursor {
   private int findNext(List<Summary> summaries, int index, Predicate<StoreKey> isBefore) {
     int size = summaries.size();
     int next = findBoundary(summaries, Math.min(index + 1, size), isBefore);
-    while (next < size && !filter.test(summaries.get(next))) {
+    while (next < size && !options.filter.test(summaries.get(next))) {
       next++;
     }
     return next;
@@ -166,8 +164,8 @@ final class RunCursor implements ChangeCursor {
 
   /** Without a scan or a request, the reads grow for as long as the accesses are sequential. */
   private long getReadAheadBytes(Extent block) {
-    if (scanning) {
-      return scanReadAheadBytes;
+    if (options.isScan()) {
+      return options.scanReadBytes;
     }
     if (request != null) {
       int last =
@@ -192,10 +190,10 @@ final class RunCursor implements ChangeCursor {
       bufferOffset = block.offset();
       bufferLength = Math.clamp(readAhead, block.length(), (int) (getChunkEnd() - bufferOffset));
       if (buffer.length < bufferLength) {
-        buffer = allocator.apply(bufferLength);
+        buffer = options.buffers.growArray(buffer, bufferLength);
       }
       ByteBuffer target = ByteBuffer.wrap(buffer, 0, bufferLength);
-      if (scanning || bufferLength > MAX_CACHED_READ_BYTES) {
+      if (options.isScan() || bufferLength > MAX_CACHED_READ_BYTES) {
         run.file().readUncached(bufferOffset, target);
       } else {
         run.file().read(bufferOffset, target);

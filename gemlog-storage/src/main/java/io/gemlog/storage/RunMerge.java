@@ -1,12 +1,8 @@
 package io.gemlog.storage;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /** One compaction: copies the changes of some runs that are not obsolete. Runs on a worker. */
 record RunMerge(Checkpoint checkpoint, List<Run> inputs, Workers workers) {
@@ -42,9 +38,14 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, Workers workers) {
       return new Outcome.Abandoned();
     }
     long uncheckedBytes = 0;
-    Map<String, RunCursor> scans = new HashMap<>();
+    RunCursor.Options options =
+        new RunCursor.Options(
+            new HashSet<>(checkpoint.image().repairedChunks()),
+            _ -> true,
+            new BlockBuffers(),
+            RunCursor.MAX_READ_AHEAD_BYTES);
     for (long replicaId : checkpoint.image().getReplicaIds()) {
-      ChangeCursor cursor = openCursor(replicaId, scans);
+      ChangeCursor cursor = new MergingCursor(RunCursor.openCursors(inputs, replicaId, options));
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       for (EncodedChange change = cursor.seekFirst(); change != null; change = cursor.next()) {
         if (!resets.isObsolete(change.key(), change.entryCount() > 0)) {
@@ -60,22 +61,9 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, Workers workers) {
         }
       }
       writer.finishSection(replicaId);
+      options.buffers().releaseArrays();
     }
     return new Outcome.Written(
         writer.finishRun(inputs.getFirst().level() + (inputs.size() > 1 ? 1 : 0)));
-  }
-
-  /** Replaces the cursors in {@code scans}, by run name, so that each run needs one buffer. */
-  private ChangeCursor openCursor(long replicaId, Map<String, RunCursor> scans) {
-    Set<Chunk.Id> repairedChunks = new HashSet<>(checkpoint.image().repairedChunks());
-    List<RunCursor> cursors = new ArrayList<>();
-    for (Run run : inputs) {
-      Run.Section section = run.sections().get(replicaId);
-      if (section != null) {
-        cursors.add(RunCursor.openScan(run, section, repairedChunks, scans.get(run.name())));
-        scans.put(run.name(), cursors.getLast());
-      }
-    }
-    return new MergingCursor(cursors);
   }
 }

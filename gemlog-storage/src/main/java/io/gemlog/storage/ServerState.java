@@ -41,7 +41,10 @@ final class ServerState {
   }
 
   void dropShard(int shard) {
-    shards.remove(shard);
+    ShardState dropped = shards.remove(shard);
+    if (dropped != null) {
+      dropped.logs.markDropped();
+    }
   }
 
   void beginIncarnation(long newIncarnation) {

@@ -25,12 +25,21 @@ final class ShardLogs {
   private final NameHasher hasher;
   private final Memtables memtables;
   private @Nullable ChangeBuffer newestBuffer;
+  private boolean dropped;
 
   ShardLogs(long replicaId, LogIndex index, NameHasher hasher, Memtables memtables) {
     this.replicaId = replicaId;
     this.index = index;
     this.hasher = hasher;
     this.memtables = memtables;
+  }
+
+  boolean isDropped() {
+    return dropped;
+  }
+
+  void markDropped() {
+    dropped = true;
   }
 
   LogState getState(LogName name) {

@@ -10,6 +10,7 @@ import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,21 @@ public interface ShardStorage {
 
     /** The data is damaged, or the shard was dropped meanwhile. */
     void onUnavailable(String reason);
+
+    /** Returns a callback that passes its result to {@code handler}, and a failure to this one. */
+    default <R> Callback<R> withResultHandler(Consumer<R> handler) {
+      return new Callback<>() {
+        @Override
+        public void onResult(R result) {
+          handler.accept(result);
+        }
+
+        @Override
+        public void onUnavailable(String reason) {
+          Callback.this.onUnavailable(reason);
+        }
+      };
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.gemlog.storage;
 
+import static io.gemlog.storage.RunCursor.Options.NO_SCAN;
+
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.ChangeKey;
@@ -23,26 +25,32 @@ record ShardView(
     List<ChangeBuffer.Snapshot> buffers,
     List<Run> runs,
     Set<Chunk.Id> repairedChunks) {
+  /** What the cursors of a scan read ahead together. */
+  private static final int SCAN_READ_BYTES = 2 << 20;
+
+  private record SequenceRange(long after, long through) {
+    boolean overlaps(long minSequence, long maxSequence) {
+      return maxSequence > after && minSequence <= through;
+    }
+  }
 
   /**
    * Returns the requested entries, or null if one is missing.
    *
    * @param lastSequence the sequence of the log's last change
-   * @param blockBuffers the calling worker's, which no other cursor may still be using
    */
   @Nullable List<Entry> readEntries(
       EntryRequest request, long lastSequence, BlockBuffers blockBuffers)
       throws DamagedChunkException {
     long hash = request.name().getHash();
     LongPredicate isOfLog = other -> other == hash;
+    SequenceRange sequences = new SequenceRange(0, lastSequence);
     List<ChangeCursor> cursors =
-        openCursors(0, lastSequence, buffer -> BufferCursor.openOptimistic(buffer, isOfLog));
-    blockBuffers.releaseArrays();
-    for (ChangeCursor cursor : cursors) {
-      if (cursor instanceof RunCursor run) {
-        run.borrowBuffers(blockBuffers);
-      }
-    }
+        openCursors(
+            sequences,
+            buffer -> BufferCursor.openOptimistic(buffer, isOfLog),
+            blockBuffers,
+            NO_SCAN);
     List<Entry> entries = readInAgeOrder(request, cursors);
     if (entries != null) {
       return entries;
@@ -52,7 +60,11 @@ record ShardView(
     EntryCollector collector = new EntryCollector(request);
     collector.addChanges(
         new MergingCursor(
-            openCursors(0, lastSequence, buffer -> BufferCursor.openSorted(buffer, isOfLog))));
+            openCursors(
+                sequences,
+                buffer -> BufferCursor.openSorted(buffer, isOfLog),
+                blockBuffers,
+                NO_SCAN)));
     return collector.getEntries();
   }
 
@@ -91,18 +103,22 @@ record ShardView(
 
   ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
     ChangeKey afterKey = range.afterKey();
-    List<ChangeCursor> cursors =
-        openCursorsFrom(
+    int runCount = (int) runs.stream().filter(run -> run.sections().containsKey(replicaId)).count();
+    ChangeCursor cursor =
+        openCursorFrom(
             afterKey == null ? null : afterKey.name(),
-            range.afterSequence(),
-            range.throughSequence());
-    return new ChangeScan(cursors, range, scanBuffers);
+            new SequenceRange(range.afterSequence(), range.throughSequence()),
+            scanBuffers.blocks(),
+            Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runCount)));
+    return new ChangeScan(cursor, range, scanBuffers);
   }
 
   /** Returns the first {@code maxNames} names with {@code prefix}, including deleted logs. */
   List<LogName> listNames(String prefix, @Nullable LogName afterName, int maxNames)
       throws DamagedChunkException {
-    ChangeCursor cursor = new MergingCursor(openCursorsFrom(afterName, 0, Long.MAX_VALUE));
+    ChangeCursor cursor =
+        openCursorFrom(
+            afterName, new SequenceRange(0, Long.MAX_VALUE), new BlockBuffers(), NO_SCAN);
     List<LogName> names = new ArrayList<>();
     for (LogName name = afterName; names.size() < maxNames; ) {
       LogName previous = name;
@@ -119,34 +135,38 @@ record ShardView(
     return names;
   }
 
-  private List<ChangeCursor> openCursorsFrom(
-      @Nullable LogName firstName, long afterSequence, long throughSequence) {
+  private ChangeCursor openCursorFrom(
+      @Nullable LogName firstName,
+      SequenceRange sequences,
+      BlockBuffers blockBuffers,
+      int scanReadBytes) {
     long minHash = firstName == null ? 0 : firstName.getHash();
     LongPredicate hashFilter = hash -> Long.compareUnsigned(hash, minHash) >= 0;
-    return openCursors(
-        afterSequence, throughSequence, buffer -> BufferCursor.openSorted(buffer, hashFilter));
+    return new MergingCursor(
+        openCursors(
+            sequences,
+            buffer -> BufferCursor.openSorted(buffer, hashFilter),
+            blockBuffers,
+            scanReadBytes));
   }
 
   /** Returns cursors, newest first, that yield at least the changes which match the arguments. */
   private List<ChangeCursor> openCursors(
-      long afterSequence,
-      long throughSequence,
-      Function<ChangeBuffer.Snapshot, BufferCursor> openBuffer) {
+      SequenceRange sequences,
+      Function<ChangeBuffer.Snapshot, BufferCursor> openBuffer,
+      BlockBuffers blockBuffers,
+      int scanReadBytes) {
     List<ChangeCursor> cursors = new ArrayList<>();
     for (ChangeBuffer.Snapshot buffer : buffers) {
-      if (buffer.maxSequence() > afterSequence && buffer.minSequence() <= throughSequence) {
+      if (sequences.overlaps(buffer.minSequence(), buffer.maxSequence())) {
         cursors.add(openBuffer.apply(buffer));
       }
     }
     Predicate<Summary> filter =
-        summary ->
-            summary.maxSequence() > afterSequence && summary.minSequence() <= throughSequence;
-    for (Run run : runs.reversed()) {
-      Run.Section section = run.sections().get(replicaId);
-      if (section != null) {
-        cursors.add(new RunCursor(run, section, repairedChunks, filter));
-      }
-    }
+        summary -> sequences.overlaps(summary.minSequence(), summary.maxSequence());
+    RunCursor.Options options =
+        new RunCursor.Options(repairedChunks, filter, blockBuffers, scanReadBytes);
+    cursors.addAll(RunCursor.openCursors(runs.reversed(), replicaId, options));
     return cursors;
   }
 }
