@@ -37,6 +37,15 @@ record Chunk(Run run, Run.Section section, int index) {
         summary.lastKey().toChangeKey());
   }
 
+  /**
+   * Returns whether {@code summary}, of the same section, is of this chunk or one of its blocks.
+   */
+  boolean containsSummary(Summary summary) {
+    long offset = summary.extent().offset();
+    return offset <= getSummary().extent().offset()
+        && (index == 0 || offset > section.chunks().get(index - 1).extent().offset());
+  }
+
   /** Returns the summaries of the blocks. */
   List<Summary> readDirectory() throws IOException {
     return getSummary().extent().read(run.name(), run.file()).readList(Summary::readFrom);

@@ -1,9 +1,7 @@
 package io.gemlog.storage;
 
-import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Settings;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +22,9 @@ final class Scrubber {
   private final long intervalNanos;
   private final double nanosPerByte;
   private final Deque<Chunk> remainingChunks = new ArrayDeque<>();
+
+  /** Owned by the task in progress. */
+  private final BlockBuffers buffers = new BlockBuffers(RunCursor.MAX_READ_AHEAD_BYTES);
 
   Scrubber(EventLoop loop, Store store, Settings settings) {
     this.loop = loop;
@@ -75,14 +76,22 @@ final class Scrubber {
         });
   }
 
-  private static Optional<DamagedChunkException> findDamage(Chunk chunk) {
+  /** Runs on a worker. It scans, since a block in the page cache would hide damage on the disk. */
+  private Optional<DamagedChunkException> findDamage(Chunk chunk) {
+    RunCursor.Options options =
+        new RunCursor.Options(
+            Set.of(), chunk::containsSummary, buffers, RunCursor.MAX_READ_AHEAD_BYTES);
     try {
-      for (Summary block : chunk.readDirectory()) {
-        block.extent().read(chunk.run().name(), chunk.run().file());
+      RunCursor cursor = new RunCursor(chunk.run(), chunk.section(), options);
+      EncodedChange change = cursor.seekFirst();
+      while (change != null) {
+        change = cursor.next();
       }
       return Optional.empty();
-    } catch (IOException | MalformedDataException e) {
-      return Optional.of(new DamagedChunkException(chunk, e));
+    } catch (DamagedChunkException e) {
+      return Optional.of(e);
+    } finally {
+      buffers.releaseArrays();
     }
   }
 }

@@ -3,7 +3,14 @@ package io.gemlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.DiskFile;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,5 +41,38 @@ class ScrubberTest {
     }
 
     assertThat(fixture.damageEvents).containsExactly(0);
+  }
+
+  /** A cached block would hide damage on the disk, and displace those that queries have read. */
+  @Test
+  void blockReadsBypassThePageCache() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    fixture.appendEntries(0, LogName.of("doc/1"), 2000);
+    fixture.runBackgroundWork();
+    fixture.settings = fixture.settings.with(StorageSettings.SCRUB_INTERVAL, "1s");
+    AtomicLong uncachedBytes = new AtomicLong();
+    fixture.diskWrapper = disk -> countUncachedReads(Disk.class, disk, uncachedBytes);
+    fixture.restartAfterPowerLoss();
+
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(uncachedBytes.get()).isGreaterThan(fixture.getRunBytes() / 2);
+  }
+
+  /** Wraps a disk or a file, and the files that it opens. */
+  private static <T> T countUncachedReads(Class<T> type, T target, AtomicLong byteCount) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("readUncached")) {
+            byteCount.addAndGet(((ByteBuffer) arguments[1]).remaining());
+          }
+          Object result = method.invoke(target, arguments);
+          return result instanceof DiskFile file
+              ? countUncachedReads(DiskFile.class, file, byteCount)
+              : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

@@ -10,6 +10,8 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** One storage on a simulated machine, with blocking versions of its asynchronous calls. */
 final class StorageFixture implements Storage.Listener {
@@ -56,6 +59,9 @@ final class StorageFixture implements Storage.Listener {
   final List<Integer> damageEvents = new ArrayList<>();
   Settings settings;
   Storage storage;
+
+  /** Wraps the disk at each start. */
+  UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
 
   StorageFixture(long seed, Settings settings) {
     this.settings = settings;
@@ -106,7 +112,13 @@ final class StorageFixture implements Storage.Listener {
   void start() {
     machine.startNode(
         context -> {
-          storage = DiskStorage.open(context);
+          storage =
+              DiskStorage.open(
+                  new NodeContext(
+                      context.loop(),
+                      context.network(),
+                      diskWrapper.apply(context.disk()),
+                      settings));
           storage.setListener(this);
           return storage::close;
         },
