@@ -39,12 +39,12 @@ final class BackgroundPacer {
     logPosition = position;
   }
 
-  /** While merges are overdue, nothing pauses, and saves bear the cost. */
+  /** While merges are overdue, nothing pauses, and appends get slower. */
   void setMergeOverdue(boolean overdue) {
     mergeOverdue = overdue;
   }
 
-  /** Runs {@code task} on the calling worker, and holds back merges meanwhile. */
+  /** Runs {@code task} on the calling worker, and blocks merges meanwhile. */
   <T> T runFlush(Workers.IoTask<T> task) throws IOException {
     flushLock.lock();
     try {

@@ -33,7 +33,7 @@ final class BufferCursor implements ChangeCursor {
   }
 
   /**
-   * Like {@link #openSorted}, but leaves changes with equal hashes in commit order, which spares
+   * Like {@link #openSorted}, but leaves changes with equal hashes in commit order, which avoids
    * decoding each of their keys. After a hash collision or a repair, a seek may miss changes.
    */
   static BufferCursor openOptimistic(ChangeBuffer.Snapshot buffer, LongPredicate hashFilter) {

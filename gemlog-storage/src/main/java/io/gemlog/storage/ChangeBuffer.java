@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica numbers its changes with a wrapping 32-bit pointer. The index holds the pointer to
  * each log's last change, and each change the pointer to the log's previous one. A pointer is only
- * a hint: one that has wrapped around, or that predates a restart, leads to another log or nowhere.
+ * a hint: one that has wrapped around, or that predates a restart, leads to another log or to no
+ * change.
  */
 final class ChangeBuffer {
   /** An immutable prefix of a buffer, which a worker may read. */
@@ -59,7 +60,7 @@ final class ChangeBuffer {
     return logCount;
   }
 
-  void evict() {
+  void removeFromShard() {
     owner.removeOldestBuffer();
   }
 

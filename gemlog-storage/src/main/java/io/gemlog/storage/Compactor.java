@@ -108,7 +108,7 @@ final class Compactor {
     compacting = true;
     searchRequested = false;
     workers.submitTask(
-        workers.background,
+        workers.maintenance,
         "searching for obsolete runs",
         () -> GarbageEstimator.findObsoleteRuns(checkpoint),
         names -> {
@@ -122,7 +122,7 @@ final class Compactor {
     compacting = true;
     RunMerge merge = new RunMerge(checkpoint, inputs, workers);
     workers.submitTask(
-        workers.background,
+        workers.maintenance,
         "compacting runs",
         () -> merge.writeOutput(store.directory, blockBytes),
         outcome -> {
@@ -163,7 +163,7 @@ final class Compactor {
     mergingIndex = true;
     List<IndexFile> inputs = checkpoint.indexFiles();
     workers.submitTask(
-        workers.background,
+        workers.maintenance,
         "merging index files",
         () -> IndexFile.mergeFiles(store.directory, inputs, checkpoint.image().getReplicaIds()),
         output ->

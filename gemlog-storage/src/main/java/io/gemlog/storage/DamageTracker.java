@@ -37,7 +37,7 @@ final class DamageTracker {
     }
   }
 
-  /** Returns whether a compaction of {@code run} would meet a damaged chunk. */
+  /** Returns whether a compaction of {@code run} would read a damaged chunk. */
   boolean isDamaged(Run run) {
     return damaged.keySet().stream().anyMatch(id -> id.runName().equals(run.name()));
   }
@@ -62,7 +62,7 @@ final class DamageTracker {
     repaired.add(chunk.getId());
   }
 
-  /** Forgets the chunks that a new durable checkpoint has made irrelevant. */
+  /** Removes the chunks that a new durable checkpoint has made irrelevant. */
   void pruneChunks(Checkpoint checkpoint) {
     Set<String> fileNames = checkpoint.getFileNames();
     Set<Long> replicaIds = checkpoint.image().getReplicaIds();

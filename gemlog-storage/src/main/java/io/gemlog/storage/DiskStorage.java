@@ -112,7 +112,7 @@ public final class DiskStorage implements Storage {
     groupCommit.beginEntry(WalEntryType.DROP_SHARD).writeVarLong(shard);
     state.dropShard(shard);
     shards.remove(shard);
-    reclaimer.noteDroppedShard();
+    reclaimer.markShardDropped();
   }
 
   @Override

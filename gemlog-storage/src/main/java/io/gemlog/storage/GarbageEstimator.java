@@ -48,7 +48,7 @@ final class GarbageEstimator {
           liveBytes += resets.isObsolete(block.lastKey(), true) ? 0 : block.extent().length();
         }
       } catch (IOException _) {
-        // The rewrite that this provokes reports the damage, or drops the chunk if it is repaired.
+        // The rewrite that this triggers reports the damage, or drops the chunk if it is repaired.
         return 0;
       }
     }

@@ -92,7 +92,7 @@ final class Memtable {
 
   /** Makes the buffers unreachable from their shards. */
   void evictBuffers() {
-    buffers.values().forEach(ChangeBuffer::evict);
+    buffers.values().forEach(ChangeBuffer::removeFromShard);
   }
 
   /** Returns the slabs for reuse. No worker may be reading them. */

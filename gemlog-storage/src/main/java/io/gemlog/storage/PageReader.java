@@ -13,7 +13,7 @@ import java.util.function.Function;
 /**
  * Reads the pages that other replicas copy, on a worker of their own. Opening a {@link ChangeScan}
  * reads a block of every run and sorts the memtable, so a scan stays open for the next page. It
- * holds back no file or slab, and lapses when one is released. Owned by the loop. See
+ * pins no file or slab, and becomes invalid when one is released. Owned by the loop. See
  * journal/catch-up.md.
  */
 final class PageReader {
@@ -65,7 +65,7 @@ final class PageReader {
                 ScanKey key = new ScanKey(logs.replicaId, scan.getRemainingRange());
                 idleScans.put(key, new IdleScan(scan, releaseCount));
               }
-              finishPage();
+              recordPageRead();
             }));
   }
 
@@ -89,7 +89,7 @@ final class PageReader {
     }
   }
 
-  private void finishPage() {
+  private void recordPageRead() {
     pageCount++;
     if (idleScans.size() > MAX_IDLE_SCANS) {
       closeScan(idleScans.pollFirstEntry().getValue().scan());

@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ahead of those who page through a log, in parallel segments, so that the disk works while a
- * page crosses the network. Committed entries never change, so nothing is ever invalidated. Owned
- * by the loop. journal/cold-reads.md has the measurements.
+ * Reads ahead of clients that page through a log, in parallel segments, so that the disk works
+ * while a page crosses the network. Committed entries never change, so nothing is ever invalidated.
+ * Owned by the loop. journal/cold-reads.md has the measurements.
  */
 final class ReadAhead {
   /** Further readers get no read-ahead. */
@@ -48,7 +48,7 @@ final class ReadAhead {
     maxSegmentBytes = (int) Math.ceilDiv(maxWindowBytes, SEGMENTS_PER_WINDOW);
   }
 
-  /** Answers {@code request} if it continues a stream, and otherwise returns false. */
+  /** Serves {@code request} if it continues a stream, and otherwise returns false. */
   boolean tryRead(
       ShardLogs logs, EntryRequest request, ShardStorage.Callback<List<Entry>> callback) {
     for (Stream stream : streams) {

@@ -19,7 +19,7 @@ final class Reclaimer {
     this.compactor = compactor;
   }
 
-  void noteDroppedShard() {
+  void markShardDropped() {
     shardDropped = true;
   }
 

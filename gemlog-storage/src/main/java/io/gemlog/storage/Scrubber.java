@@ -66,7 +66,7 @@ final class Scrubber {
     long delayNanos = (long) (nanosPerByte * section.sizeBytes() / section.chunks().size());
     ReadTracker.Generation generation = store.reads.beginRead();
     store.workers.submitTask(
-        store.workers.background,
+        store.workers.maintenance,
         "scrubbing a run",
         () -> findDamage(chunk),
         damage -> {

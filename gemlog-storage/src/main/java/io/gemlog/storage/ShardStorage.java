@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * records into uncommitted ones again, but it keeps every record through the durable sequence.
  */
 public interface ShardStorage {
-  /** Receives the result of a query on the event loop; at once, if memory suffices to answer it. */
+  /** Receives the result of a query on the event loop; at once, if memory suffices to serve it. */
   interface Callback<T> {
     void onResult(T result);
 
@@ -133,7 +133,7 @@ public interface ShardStorage {
   void beginTransfer(ShardSnapshot snapshot);
 
   /**
-   * Returns the transfer in progress, or null. It lapses if the commit point reaches its snapshot.
+   * Returns the transfer in progress, or null. It ends if the commit point reaches its snapshot.
    */
   @Nullable Transfer getTransfer();
 

@@ -74,7 +74,7 @@ record ShardView(
    */
   private static @Nullable List<Entry> readInAgeOrder(
       EntryRequest request, List<ChangeCursor> newestFirst) throws DamagedChunkException {
-    // The summaries in memory spare a read of the runs that are newer than one with later entries.
+    // The summaries in memory avoid a read of the runs that are newer than one with later entries.
     int index = newestFirst.size() - 1;
     while (index > 0
         && !(newestFirst.get(index) instanceof RunCursor run && run.hasSummaryFrom(request))) {

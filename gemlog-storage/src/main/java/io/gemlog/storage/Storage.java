@@ -12,17 +12,20 @@ import java.util.List;
  * A failed write or sync is never retried; it stops the node with a {@link NodeFailureException}.
  */
 public interface Storage {
-  /** The worker that writes the write-ahead log. Every save waits for it. */
+  /** The worker that writes the write-ahead log. Every append waits for it. */
   String LOG_WORKER_NAME = "wal";
 
   String FLUSH_WORKER_NAME = "flush";
-  String MERGE_WORKER_NAME = "background";
+
+  /** The worker that merges, scrubs and deletes files, and creates the log's segments. */
+  String MAINTENANCE_WORKER_NAME = "maintenance";
+
   String READ_WORKER_NAME = "read";
   String TRANSFER_WORKER_NAME = "transfer";
 
-  /** The workers that should not take a core from the event loop. No save waits for them. */
+  /** The workers that should not take a core from the event loop. No append waits for them. */
   List<String> BACKGROUND_WORKER_NAMES =
-      List.of(FLUSH_WORKER_NAME, MERGE_WORKER_NAME, READ_WORKER_NAME, TRANSFER_WORKER_NAME);
+      List.of(FLUSH_WORKER_NAME, MAINTENANCE_WORKER_NAME, READ_WORKER_NAME, TRANSFER_WORKER_NAME);
 
   /** Receives events on the event loop, never from within a call on the storage. */
   interface Listener {

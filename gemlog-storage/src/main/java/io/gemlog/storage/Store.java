@@ -52,7 +52,7 @@ final class Store {
 
   void deleteFiles(Collection<String> names) {
     workers.submitAction(
-        workers.background,
+        workers.maintenance,
         "deleting obsolete files",
         () -> {
           for (String name : names) {

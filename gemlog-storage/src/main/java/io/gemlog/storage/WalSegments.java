@@ -77,7 +77,7 @@ final class WalSegments {
         free.addLast(segment);
       } else {
         workers.submitAction(
-            workers.background,
+            workers.maintenance,
             "deleting a write-ahead log segment",
             () -> directory.deleteFile(segment.name),
             () -> {});
@@ -88,7 +88,7 @@ final class WalSegments {
   private void prepareSegment(long sizeBytes) {
     preparing = true;
     workers.submitTask(
-        workers.background,
+        workers.maintenance,
         "creating a write-ahead log segment",
         () -> {
           directory.checkSpace(sizeBytes);

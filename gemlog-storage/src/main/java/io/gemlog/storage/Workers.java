@@ -22,13 +22,13 @@ final class Workers {
   }
 
   /** One each for a compaction, an index merge, a segment and a deletion or scrub. */
-  private static final int BACKGROUND_THREADS = 4;
+  private static final int MAINTENANCE_THREADS = 4;
 
   private static final int TRANSFER_THREADS = 2;
 
   final Executor wal;
   final Executor flush;
-  final Executor background;
+  final Executor maintenance;
   final Executor read;
 
   /** Reads for other replicas, which the reads of clients must not queue behind. */
@@ -48,7 +48,7 @@ final class Workers {
     pacer = new BackgroundPacer(disk::pauseWorker, this::isStopping);
     wal = disk.createWorker(Storage.LOG_WORKER_NAME, 1);
     flush = disk.createWorker(Storage.FLUSH_WORKER_NAME, 1);
-    background = disk.createWorker(Storage.MERGE_WORKER_NAME, BACKGROUND_THREADS);
+    maintenance = disk.createWorker(Storage.MAINTENANCE_WORKER_NAME, MAINTENANCE_THREADS);
     read =
         disk.createWorker(
             Storage.READ_WORKER_NAME, context.settings().get(StorageSettings.READ_THREADS));
