@@ -9,6 +9,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,28 @@ class ScrubberTest {
     }
 
     assertThat(fixture.damageEvents).containsExactly(0);
+  }
+
+  @Test
+  void findsDamageInEachChunkOfARun() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    fixture.appendEntries(0, LogName.of("doc/1"), 2000);
+    fixture.runBackgroundWork();
+    String largestRun =
+        Collections.max(
+            fixture.listFiles(DataDirectory.RUN_PREFIX),
+            Comparator.comparingLong(fixture.disk::getFileSize));
+    for (int quarter = 1; quarter <= 3; quarter++) {
+      fixture.disk.flipBit(largestRun, 8 * (fixture.disk.getFileSize(largestRun) * quarter / 4));
+    }
+    fixture.settings = fixture.settings.with(StorageSettings.SCRUB_INTERVAL, "1s");
+    fixture.restartAfterPowerLoss();
+
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(fixture.storage.openShard(0).getDamagedRanges()).hasSize(3);
   }
 
   /** A cached block would hide damage on the disk, and displace those that queries have read. */
