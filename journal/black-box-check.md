@@ -152,3 +152,5 @@ The patch did not check a shortened HTTP response that starts at entry 1, since 
 **Clock jumps.** `libfaketime` would shift the whole process, but adds a native dependency to the command. The failure benchmarks already wrap a server's disk and network under a hidden subcommand, so `verify-server` does the same for the event loop's wall clock. Controllers and the HTTP gateway keep the machine's clock. A client learns a server's clock only when it connects or is refused, so the offset must survive a restart to reach the clients. The offsets grow, since a shard's horizon never falls, and a second jump of the same size would expire nothing. After the run that silently lacked HTTP/2, the report also shows the effect: the offsets of entry timestamps, and the numbers of large entries and continued reads.
 
 These faults do not force the interleaving of seed 1011305, which needs one write to be held in the network through two failovers. The simulator remains the test for that.
+
+**One error was in the test.** The first full run with floods reported 2 violations of `DURABILITY`. The check of a producer's duplicate required its entry in the final read, which was right while no log with HTTP users was ever deleted. Both entries were in the full read before an acknowledged delete, at the numbers that the answers allowed. The final read must now have the entry unless it is below the first entry number, as for any acknowledged append, and `REMOVAL` must explain that number. Somebody must still have read the entry, so a large log is deleted only after a successful full read.

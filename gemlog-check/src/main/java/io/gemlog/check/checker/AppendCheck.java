@@ -77,8 +77,9 @@ record AppendCheck(LogHistory log, EntryAssignment assignment) {
         AppliedAppend applied = assignment.findApplied(operation);
         if (applied == null
             || applied.getLastEntryNumber() > last
-            || finalValues.getOrDefault(applied.firstEntryNumber(), ObservedEntry.CORRUPT)
-                != append.firstValue()) {
+            || (applied.firstEntryNumber() >= state.firstEntryNumber()
+                && finalValues.getOrDefault(applied.firstEntryNumber(), ObservedEntry.CORRUPT)
+                    != append.firstValue())) {
           log.addViolation(Promise.DURABILITY, "the final read lacks the entry of %s", operation);
         }
       }

@@ -42,6 +42,9 @@ record Flood(EntrySizes sizes, int logCount, int burstCount, int burstSize, Dura
       LockSupport.parkNanos(interval.toNanos());
     }
     calls.forEach(CompletableFuture::join);
-    logs.forEach(baseClient::readAndDeleteLog);
+    for (String log : logs) {
+      baseClient.readWholeLog(log);
+      baseClient.deleteLog(log);
+    }
   }
 }

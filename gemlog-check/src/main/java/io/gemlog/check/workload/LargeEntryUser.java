@@ -74,13 +74,15 @@ final class LargeEntryUser {
         EventStreamReader.followLog(http, client.recorder(), name, random.split()));
   }
 
-  /** Returns whether the delete was acknowledged. */
+  /** Returns whether it is gone. It must be read first, since the delete hides any loss. */
   private boolean deleteOldestLog() {
     LargeLog oldest = fullLogs.element();
     RecordingSubscriber eventSubscriber = oldest.eventSubscriber();
     if (eventSubscriber != null) {
       eventSubscriber.cancelSubscription();
     }
-    return client.readAndDeleteLog(oldest.name()) && fullLogs.remove(oldest);
+    return client.readWholeLog(oldest.name())
+        && client.deleteLog(oldest.name())
+        && fullLogs.remove(oldest);
   }
 }

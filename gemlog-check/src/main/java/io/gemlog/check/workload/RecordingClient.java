@@ -31,9 +31,14 @@ record RecordingClient(int id, GemlogClient client, Recorder recorder) {
         () -> JavaTransport.convertWrite(pipeline.appendBatch(Payloads.encodeBatch(append))));
   }
 
-  /** Reads {@code log} in full, deletes it, and returns whether the delete was acknowledged. */
-  boolean readAndDeleteLog(String log) {
-    sendRequest(log, new Request.Read(1, Integer.MAX_VALUE)).join();
+  /** Returns whether the read succeeded. */
+  boolean readWholeLog(String log) {
+    Request read = new Request.Read(1, Integer.MAX_VALUE);
+    return sendRequest(log, read).join().outcome() instanceof Outcome.Slice;
+  }
+
+  /** Returns whether the delete was acknowledged. */
+  boolean deleteLog(String log) {
     return sendRequest(log, new Request.Delete()).join().outcome() instanceof Outcome.Acknowledged;
   }
 

@@ -67,6 +67,26 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsDuplicateThatWasReadBeforeADelete() {
+    history.addAppend(1, new Outcome.Duplicate(1)).addRead(createSlice(1, 1));
+    history.addOperation(new Request.Delete(), new Acknowledged(2, 1));
+    assertThat(history.checkWithFinalRead(createSlice(2))).isEmpty();
+  }
+
+  @Test
+  void detectsDuplicateThatNobodyReadBeforeADelete() {
+    history.addAppend(1, 1).addAppend(2, new Outcome.Duplicate(1)).addRead(createSlice(1, 1));
+    history.addOperation(new Request.Delete(), new Acknowledged(2, 1));
+    assertThat(history.checkWithFinalRead(createSlice(2))).containsExactly(Promise.DURABILITY);
+  }
+
+  @Test
+  void detectsDuplicateThatDisappearsWithoutADelete() {
+    history.addAppend(1, new Outcome.Duplicate(1)).addRead(createSlice(1, 1));
+    assertThat(history.checkWithFinalRead(createSlice(2))).containsExactly(Promise.REMOVAL);
+  }
+
+  @Test
   void detectsDuplicateThatWasNeverStored() {
     history.addAppend(1, 1).addAppend(2, new Outcome.Duplicate(1));
     assertThat(history.checkWithFinalValues(1)).containsExactly(Promise.DURABILITY);
