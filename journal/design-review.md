@@ -60,6 +60,38 @@ A third model read the network runtime, the checker, the peer drivers, and the b
 | Each duration and size was set to 0 in turn, as users do to disable something. Three kept a core busy, and others stopped the node from serving. | Those are refused |
 | `verify --duration` ignored `--faults` and passed. HTTP stored a body with `Content-Encoding: gzip` as it was. | Both are refused |
 
+## Storage
+
+A fourth model read all of `gemlog-storage`. It found no wrong answer or lost data, and one fault, in the scrub.
+
+| Finding | Change |
+|---|---|
+| The scrub read through the page cache. It verified the cached copy of a block instead of the disk's, and displaced what queries had read. | It scans each chunk with a `RunCursor`, in direct reads of 256 KiB. Making its reads of 16 KiB direct would have been one line, but 512 reads a second. Directories are still read through the cache. |
+| `RunCursor` reused buffers in two ways, and two setters changed its mode after construction | `BlockBuffers` serves reads, transfers, merges and the scrub. An immutable `Options` holds the mode. |
+| `QueryExecutor` ran queries, chose the source of entries, and built a `PageReader` that pointed back at it | `EntryReader` chooses the source |
+| Every query carried a supplier of the dropped flag beside its `ShardLogs` | `ShardLogs` holds the flag |
+| `DiskShard` also ran listings; three anonymous callbacks only forwarded failures | `LogListing`, `Callback.withResultHandler` |
+| One worker was called both "merge" and "background", and also scrubs and deletes | It is the maintenance worker |
+
+A temporary variant of `StorageBenchmark` read the CPU time and the allocation of the threads concerned. The versions alternated three times, on tmpfs, with a load average of 30 to 75 on 32 cores, so CPU times are noisy. The reads are the second pass of each process.
+
+| Work | CPU before, ms | CPU after | Allocation before, MiB | Allocation after |
+|---|---|---|---|---|
+| 4 million appends, on the loop | 7,751 to 8,285 | 7,606 to 7,768 | 1,902 to 1,918 | 1,905 to 1,979 |
+| Their merges | 3,359 to 3,893 | 3,627 to 3,902 | 947 to 976 | 949 to 970 |
+| 40,000 reads of short logs from runs | 3,318 to 3,725 | 3,424 to 3,529 | 1,808 to 1,811 | 1,808 to 1,809 |
+| 10 reads of 80,000 entries | 258 to 362 | 295 to 327 | 340 to 341 | 335 |
+| Transfer of 60 shards | 670 to 902 | 823 to 1,106 | 283 | 283 |
+| The same with 2.5 million records, 21 passes | 462 to 666 | 433 to 656 | 177 | 177 |
+
+The transfer looked slower, which the 21 passes did not confirm. One async-profiler run each of `gemline` at 5,000 appends/s, with 100,000 logs on three servers, put storage at 14.5% of the servers' CPU before and 14.3% after, and at 49% and 47% of their allocation.
+
+| Left as it is | Why |
+|---|---|
+| `Prefetcher` computes each fingerprint, and `ShardLogs` again | In those profiles, the second computation of a commit is 0.04% to 0.06% of the servers' CPU, and all hashing at most 0.25%. Today a fault in the prefetcher costs only time. Passing its results on would let it update the wrong log. |
+| `SpareArrays` is another pool | It holds network frames in `gemlog-runtime`, and storage does not use it |
+| A read of a short log from runs allocates 46 KiB | Not profiled. It decodes a whole chunk directory, and every key before its own in a block. |
+
 ## Not fixed
 
 | Finding | Why it stays, and the likely fix |
