@@ -68,9 +68,22 @@ Seed 1016836 failed `CONVERGENCE` at `205631d`, 1 of 22,000. No answer was wrong
 |---|---|
 | The controllers refuse a stale status | A page in flight can arrive after any status, so the replica would have to stop changing, and nothing would release it after a refusal. |
 | The storage moves its commit point back, and every seal gets a new position | The cleanest result. But the controllers replay old `Salvage` commands from their log, and would derive other positions than their members hold. |
-| The primary moves *beyond* the sealed position | Chosen. It is then a replica that extends the shard, which the status and a further salvage already handle. Neither the storage nor the controllers change. |
+| The primary moves *beyond* the sealed position, by one sequence (e6d9b21) | It is then a replica that extends the shard, which the status and a further salvage already handle. The seed passed, but this was wrong: see below. |
+| The same, by one *generation* | Chosen. |
 
-It costs one more command, and the tail counts one record more than the replica has. A server that was down throughout, with exactly that record, is then not offered for another salvage. The seed passes with the same events, and `StaleSalvageScenarioTest` fails without the change.
+We accepted that the tail would count one record too many, believing that this affected only a server that was down. A model that wrote none of it refuted that with five failing scenarios, now `SealExtensionScenarioTest`. Three need no race, and were in the released code:
+
+| Situation | Result |
+|---|---|
+| Two replicas extend a seal from the same commit point, and one also holds part of a transfer | They took one position, so the second joined without copying. The last entry number was 11 or 1, depending on the primary. |
+| A copy of an earlier seal with n records counts n + 1, like a replica that has n + 1 | An entry appeared and vanished with failovers. |
+| A replica extends the first seal and misses the second, which kept the epoch | It counted as merged, and a third salvage lowered the last entry number from 13 to 3. |
+| The stale primary counts n + 1, and a running replica has n + 1 (new) | The advised salvage made that replica drop its last entry. |
+| The chosen replica has dropped its seal (new) | The advised salvage made the last good copy drop too. |
+
+The cause is the wrong assumption of the first design again: that a position identifies contents. It does only if the controllers assigned it to one replica. A sealed sequence now has a generation above the record count. A replica takes an odd one for itself and keeps its true count, and a salvage from there assigns a new epoch and the next even one. Old commands have generation 0, so they replay as before. The reviewer wrote that change, and the author of e6d9b21 reviewed it.
+
+The whole-cluster simulation had passed 60,000 further seeds with the three older faults. The reviewer's random schedules of salvages failed 12 of 99 times without the change, and 0 of 1,680 with it. `RandomSalvageScenarioTest` is their successor, which also loses disks.
 
 ## Damage on a sole member
 

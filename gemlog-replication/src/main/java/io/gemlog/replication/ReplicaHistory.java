@@ -71,7 +71,7 @@ record ReplicaHistory(Member self, ShardConfiguration configuration, ShardStorag
     if (recovery.sealed()
         && getCommitPosition().equals(recovery.getSealedPosition())
         && sequence < storage.getCommitSequence()) {
-      return sequence <= recovery.tail().sequence() || configuration.members().contains(requester);
+      return sequence <= recovery.getTailSequence() || configuration.members().contains(requester);
     }
     return sequence <= storage.getCommitSequence();
   }

@@ -3,10 +3,12 @@ package io.gemlog.replication;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import io.gemlog.protocol.message.ControlMessage.ShardVersion;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,18 +84,19 @@ final class ReplicaReporter {
   /** Returns what {@code replica} needs from an operator, or null. */
   private @Nullable BlockedShard findAlert(Replica replica) {
     String server = ServerInfo.formatId(context.self().serverId());
-    if (replica
-        .getConfiguration()
-        .recovery()
-        .isExtendedBy(replica.getHistory().getCommitPosition())) {
+    ShardConfiguration configuration = replica.getConfiguration();
+    Position commit = replica.getHistory().getCommitPosition();
+    if (configuration.recovery().isExtendedBy(commit)) {
+      String reason =
+          configuration.getPrimary().equals(context.self())
+              ? "the replica on " + server + " changed while the shard was being sealed from it"
+              : "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
+                  .formatted(
+                      server,
+                      RecoveryPoint.getRecordSequence(commit),
+                      configuration.recovery().getTailSequence());
       return new BlockedShard(
-          replica.getShard(),
-          "%s has committed through sequence=%d, but the shard was sealed at sequence=%d"
-              .formatted(
-                  server,
-                  RecoveryPoint.getRecordSequence(replica.getHistory().getCommitPosition()),
-                  replica.getConfiguration().recovery().tail().sequence()),
-          "gemlog admin salvage " + replica.getShard());
+          replica.getShard(), reason, "gemlog admin salvage " + replica.getShard());
     }
     if (replica.isRepairStalled()) {
       return new BlockedShard(

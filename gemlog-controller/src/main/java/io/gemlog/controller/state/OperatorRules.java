@@ -163,7 +163,7 @@ public final class OperatorRules {
     String outcome =
         "%s from %s at sequence=%d"
             .formatted(
-                reopens ? "reopened" : "sealed", chosen.server(), recovery.tail().sequence());
+                reopens ? "reopened" : "sealed", chosen.server(), recovery.getTailSequence());
     if (reopens) {
       LOG.info("Reopening shard={} from {}", current.shard(), chosen);
     } else if (current.isSealed()) {

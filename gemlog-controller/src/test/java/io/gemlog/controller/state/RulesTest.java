@@ -242,7 +242,8 @@ class RulesTest {
             0,
             getShard().version(),
             List.of(second, third, new ReplicaStatus(1, SPARE, high, high))));
-    assertThat(getShard().recovery().getSealedPosition()).isEqualTo(high);
+    assertThat(getShard().recovery().getTailSequence()).isEqualTo(8);
+    assertThat(getShard().recovery().epoch()).isEqualTo(getShard().epoch());
   }
 
   @Test

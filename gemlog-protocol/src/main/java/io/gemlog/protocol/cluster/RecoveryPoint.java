@@ -12,8 +12,14 @@ import io.gemlog.protocol.shard.Position;
  * commit point to the {@linkplain #getSealedPosition sealed position}, which another replica
  * reaches only by copying it whole.
  *
+ * <p>A sealed sequence is {@code SEALED_OFFSET}, plus a generation, plus the sequence of the last
+ * record. The generation lets a commit point advance without a record. The controllers assign the
+ * even ones, whose positions identify contents. A replica assigns itself an odd one, which another
+ * replica may take with other contents, so a salvage never adopts it.
+ *
  * @param epoch the epoch that it began
- * @param tail the last record that the shard inherited from earlier epochs
+ * @param tail the last record that the shard inherited from earlier epochs; if sealed, its sequence
+ *     includes the generation
  * @param sealed whether the shard is closed to writes
  */
 public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
@@ -23,16 +29,28 @@ public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
   /** Above the sequence of every record. */
   private static final long SEALED_OFFSET = 1L << 62;
 
+  /** One generation, which is also above the sequence of every record. */
+  private static final long GENERATION_STEP = 1L << 50;
+
   /** Returns the recovery that seals a shard at {@code end}, which may be sealed already. */
   public static RecoveryPoint createSealed(long epoch, Position end) {
-    return end.sequence() < SEALED_OFFSET
-        ? new RecoveryPoint(epoch, end, true)
-        : new RecoveryPoint(end.epoch(), new Position(end.epoch(), getRecordSequence(end)), true);
+    if (end.sequence() < SEALED_OFFSET) {
+      return new RecoveryPoint(epoch, end, true);
+    }
+    long sequence = end.sequence() - SEALED_OFFSET;
+    return (sequence & GENERATION_STEP) == 0
+        ? new RecoveryPoint(end.epoch(), new Position(end.epoch(), sequence), true)
+        : new RecoveryPoint(epoch, new Position(end.epoch(), sequence + GENERATION_STEP), true);
   }
 
   /** Returns the sequence of the last record at {@code position}, which may be a sealed one. */
   public static long getRecordSequence(Position position) {
-    return position.sequence() % SEALED_OFFSET;
+    return position.sequence() % GENERATION_STEP;
+  }
+
+  /** Returns the sequence of the last inherited record. */
+  public long getTailSequence() {
+    return getRecordSequence(tail);
   }
 
   /** Returns the commit position of every member of a sealed shard. */
@@ -45,16 +63,17 @@ public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
    * contents.
    */
   public Position getExtendedPosition(Position commit) {
-    return new Position(
-        epoch, Math.max(SEALED_OFFSET + getRecordSequence(commit), commit.sequence() + 1));
+    long generation = Math.max(commit.sequence(), getSealedPosition().sequence()) / GENERATION_STEP;
+    long nextOddGeneration = (generation + 1) | 1;
+    return new Position(epoch, nextOddGeneration * GENERATION_STEP + getRecordSequence(commit));
   }
 
   /**
    * Returns the position from which a primary at {@code commit} serves the sealed shard.
    *
    * <p>The salvage relied on a status, and the replica may since have copied an earlier seal or
-   * dropped one. If it cannot advance to the sealed position, or other replicas may hold that
-   * position with other contents, it moves beyond it. A further salvage then adopts that position.
+   * dropped one. If it lacks the tail, cannot advance to the sealed position, or other replicas may
+   * hold that position with other contents, it moves beyond it, and needs a further salvage.
    */
   public Position getServingPosition(Position commit) {
     Position sealedPosition = getSealedPosition();
@@ -62,9 +81,10 @@ public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
       return commit;
     }
     boolean isNewPosition = tail.epoch() < epoch;
-    return isNewPosition && commit.sequence() < sealedPosition.sequence()
+    boolean holdsTail = getRecordSequence(commit) >= getTailSequence();
+    return isNewPosition && holdsTail && commit.sequence() < sealedPosition.sequence()
         ? sealedPosition
-        : new Position(epoch, Math.max(commit.sequence(), sealedPosition.sequence()) + 1);
+        : getExtendedPosition(commit);
   }
 
   /** Returns whether a replica at {@code commit} holds the sealed contents and more. */
@@ -75,7 +95,7 @@ public record RecoveryPoint(long epoch, Position tail, boolean sealed) {
   /** Returns whether the recovery left out the record that was committed at {@code position}. */
   public boolean excludesPosition(Position position) {
     if (sealed) {
-      return getRecordSequence(position) > tail.sequence();
+      return getRecordSequence(position) > getTailSequence();
     }
     return position.epoch() < epoch
         && (position.epoch() > tail.epoch() || position.sequence() > tail.sequence());

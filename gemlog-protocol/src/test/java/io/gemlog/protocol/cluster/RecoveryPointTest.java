@@ -10,7 +10,27 @@ final class RecoveryPointTest {
 
   @Test
   void primaryWithRecordsMovesToANewSealedPosition() {
-    assertThat(FIRST.getServingPosition(new Position(3, 38))).isEqualTo(FIRST.getSealedPosition());
+    assertThat(FIRST.getServingPosition(new Position(3, 40))).isEqualTo(FIRST.getSealedPosition());
+  }
+
+  @Test
+  void primaryThatDroppedItsRecordsDoesNotClaimTheTail() {
+    Position position = FIRST.getServingPosition(Position.ZERO);
+
+    assertThat(FIRST.isExtendedBy(position)).isTrue();
+    assertThat(RecoveryPoint.getRecordSequence(position)).isZero();
+  }
+
+  @Test
+  void salvageFromAnExtenderAssignsANewPositionWithTheSameTail() {
+    Position extended = FIRST.getExtendedPosition(new Position(3, 45));
+
+    RecoveryPoint second = RecoveryPoint.createSealed(7, extended);
+
+    assertThat(second.getSealedPosition().sequence()).isGreaterThan(extended.sequence());
+    assertThat(second.getServingPosition(extended)).isEqualTo(second.getSealedPosition());
+    assertThat(second.admitsPosition(extended)).isFalse();
+    assertThat(second.getTailSequence()).isEqualTo(45);
   }
 
   @Test
