@@ -49,7 +49,7 @@ final class RandomSalvageScenarioTest extends ShardScenario {
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("scenario.runs", 12));
+    return LongStream.range(0, Long.getLong("scenario.runs", 30));
   }
 
   @ParameterizedTest
@@ -76,9 +76,10 @@ final class RandomSalvageScenarioTest extends ShardScenario {
   private void sealWithUnequalReplicas() {
     List<ClusterNode> others = listOtherServers(primary);
     others.stream().filter(server -> !getMembers().contains(server)).forEach(this::powerOff);
+        // Equal and adjacent commit points are the difficult cases.
+    int writeLimit = random.nextInt(4) == 0 ? 30 : 2;
     for (ClusterNode backup : List.of(backup2, backup1)) {
-      // Equal and adjacent commit points are the difficult cases.
-      writeLogs(random.nextInt(random.nextBoolean() ? 3 : 30));
+      writeLogs(random.nextInt(writeLimit));
       powerOff(backup);
     }
     waitForMembers(primary);
@@ -108,7 +109,7 @@ final class RandomSalvageScenarioTest extends ShardScenario {
 
   private void transferSomePages(ClusterNode learner) {
     var pages = messages.select(ChangesResult.class).to(learner);
-    int pageCount = 1 + random.nextInt(25);
+    int pageCount = 1 + random.nextInt(12);
     restart(learner);
     for (int millis = 0; millis < 3_000 && pages.getSent().size() < pageCount; millis++) {
       runFor(ofMillis(1));
