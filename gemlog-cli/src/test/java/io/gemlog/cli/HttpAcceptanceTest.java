@@ -71,6 +71,18 @@ final class HttpAcceptanceTest {
   }
 
   @Test
+  void deleteWithTheParameterOfTrimIsRefused() {
+    api.send("PUT", path, "a", TEXT);
+    assertError(api.send("DELETE", path + "?before=1", ""), 400, "POST /v1/trim/");
+    assertThat(api.send("GET", path, "").body()).isEqualTo("a");
+  }
+
+  @Test
+  void unknownPathListsTheKnownOnes() {
+    assertError(api.send("GET", "/", ""), 404, "/dashboard", "/v1/stream/NAME");
+  }
+
+  @Test
   void invalidJsonIsDescribedWithoutTheOptionsOfTheParser() {
     api.send("PUT", path, "", JSON);
     assertError(api.send("POST", path, "\uFEFF{}", JSON), 400, "byte order mark");

@@ -83,9 +83,7 @@ public final class StreamApi {
       case "HEAD" ->
           exchange.await(client.getState(log), state -> describeLog(exchange, log, state));
       case "PUT" -> new CreateRequest(client, exchange, log).start();
-      case "DELETE" ->
-          new RemoveRequest(client, exchange, log, condition -> client.deleteIf(log, condition))
-              .start();
+      case "DELETE" -> deleteLog(exchange, log);
       default -> throw new IllegalStateException("unchecked method=" + exchange.getMethod());
     }
   }
@@ -136,6 +134,14 @@ public final class StreamApi {
       headers.add(StreamHeaders.EXPIRES_AT, Instant.ofEpochMilli(expiresAtMillis).toString());
     }
     exchange.respond(OK, headers);
+  }
+
+  private void deleteLog(Exchange exchange, String log) {
+    if (exchange.findParameter("before") != null) {
+      throw HttpError.ofInvalid(
+          "DELETE removes the whole log; parameter before belongs to POST " + TRIM_PREFIX + log);
+    }
+    new RemoveRequest(client, exchange, log, condition -> client.deleteIf(log, condition)).start();
   }
 
   private void trimLog(Exchange exchange) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,7 +181,12 @@ final class HttpWorker {
     }
     Route route = routes.get(path);
     if (route == null) {
-      throw new HttpError(NOT_FOUND, "unknown-path", "path=" + path + " is not part of the API");
+      String paths =
+          routes.keySet().stream()
+              .map(known -> prefixes.contains(known) ? known + "NAME" : known)
+              .sorted()
+              .collect(Collectors.joining(", "));
+      throw new HttpError(NOT_FOUND, "unknown-path", "path=" + path + " is not one of " + paths);
     }
     return route;
   }
