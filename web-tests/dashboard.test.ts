@@ -48,7 +48,7 @@ test("health checks pass, and metrics count entries and shards", async () => {
 });
 
 test(
-  "the dashboard shows a hot log as text, and a dead server with the reason",
+  "the dashboard shows a hot log as text, a dead server with the reason, and blocked shards by cause",
   { timeout: 90_000 },
   async () => {
     const browser = await chromium.launch({
@@ -74,6 +74,17 @@ test(
       await page.getByRole("cell", { name: "down" }).waitFor();
       await page.getByText("server-3#1 has stopped").first().waitFor();
       await page.screenshot({ path: "target/dashboard.png", fullPage: true });
+
+      process.kill(servers[1].pid!, "SIGKILL");
+      await page.getByText("server-2#1 has stopped").first().waitFor();
+      process.kill(servers[0].pid!, "SIGKILL");
+      await cluster.startNode(servers[2].id);
+      await page.goto(`${servers[2].httpUrl}/dashboard`);
+
+      await page.getByText("120 of 120 shards need an operator").waitFor();
+      const commandCount = await page.getByText("declare-lost").count();
+      expect(commandCount).toBeGreaterThan(0);
+      expect(commandCount).toBeLessThan(5);
     } finally {
       await browser.close();
     }

@@ -27,7 +27,7 @@ import picocli.CommandLine.TypeConversionException;
       AdminCommand.UndrainCommand.class,
       AdminDecommissionCommand.class,
       AdminCommand.DeclareLostCommand.class,
-      AdminCommand.SalvageCommand.class,
+      AdminSalvageCommand.class,
       AdminCommand.ForceRecoveryCommand.class
     })
 final class AdminCommand {
@@ -128,31 +128,6 @@ final class AdminCommand {
     @Override
     CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.declareLost(serverId);
-    }
-  }
-
-  @Command(name = "salvage", description = "Restart a blocked shard from its best replica.")
-  static final class SalvageCommand extends ChangeCommand {
-    @Parameters(paramLabel = "SHARD", description = "A shard that 'admin status' lists as blocked.")
-    private int shard;
-
-    @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
-
-    @Override
-    void prepareChange(StandardStreams streams) throws IOException {
-      checkMinimum("SHARD", shard, 0);
-      confirmation.confirmConsequence(
-          streams,
-          ("Shard %d restarts from the best replica on a reachable server. Unless that replica"
-                  + " provably holds every acknowledged entry, the shard's logs may lack their last"
-                  + " entries and become read-only. This cannot be undone, so first start every"
-                  + " server that still has its disk.")
-              .formatted(shard));
-    }
-
-    @Override
-    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
-      return admin.salvage(shard);
     }
   }
 

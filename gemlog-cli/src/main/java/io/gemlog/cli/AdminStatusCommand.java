@@ -1,5 +1,9 @@
 package io.gemlog.cli;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.ClusterReport;
 import io.gemlog.client.admin.ClusterReport.ControllerRow;
@@ -7,11 +11,15 @@ import io.gemlog.client.admin.ClusterReport.ReconfigurationRow;
 import io.gemlog.client.admin.ClusterReport.ServerRow;
 import io.gemlog.cluster.ClientOptions;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterStatus.DegradedShard;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,10 +55,10 @@ final class AdminStatusCommand extends Subcommand {
       return "The shards are placed once %d servers are ready."
           .formatted(report.expectedServerCount());
     }
-    return "%d shards: %d with every member running, %d degraded, %d blocked, %d moving"
+    return "%d shards: %d at full strength, %d degraded, %d blocked, %d moving"
         .formatted(
             report.shardCount(),
-            report.servingShardCount(),
+            report.shardCount() - report.degradedShards().size(),
             report.degradedShards().size(),
             report.blockedShards().size(),
             report.movingShardCount());
@@ -73,10 +81,18 @@ final class AdminStatusCommand extends Subcommand {
           row.memberCount(),
           row.learnerCount());
     }
-    Table blockedShards = new Table("BLOCKED SHARD", "REASON", "LAST RESORT");
-    for (BlockedShard row : report.blockedShards()) {
-      blockedShards.addRow(row.shard(), row.reason(), row.command());
-    }
+    Table degradedShards =
+        groupShards(
+            new Table("DEGRADED SHARDS", "COPIES"),
+            report.degradedShards(),
+            DegradedShard::shard,
+            row -> List.of(row.runningMemberCount() + " of " + row.targetCount()));
+    Table blockedShards =
+        groupShards(
+            new Table("BLOCKED SHARDS", "REASON", "LAST RESORT"),
+            report.blockedShards(),
+            BlockedShard::shard,
+            row -> List.of(row.reason(), row.command()));
     Table changes = new Table("RECONFIGURED AT", "SHARD", "VERSION", "MEMBERS", "REASON");
     int skippedCount = Math.max(0, report.reconfigurations().size() - MAX_PRINTED_RECONFIGURATIONS);
     for (ReconfigurationRow row : report.reconfigurations().stream().skip(skippedCount).toList()) {
@@ -87,7 +103,30 @@ final class AdminStatusCommand extends Subcommand {
     report
         .hotLogs()
         .forEach(row -> hotLogs.addRow(row.log(), row.primary(), row.writesPerSecond()));
-    return List.of(controllers, servers, createLoadTable(report), hotLogs, blockedShards, changes);
+    return List.of(
+        controllers,
+        servers,
+        createLoadTable(report),
+        hotLogs,
+        degradedShards,
+        blockedShards,
+        changes);
+  }
+
+  /** Adds one row to {@code table} for all shards that have the same cells. */
+  private static <T> Table groupShards(
+      Table table,
+      List<T> rows,
+      Function<T, Integer> getShard,
+      Function<T, List<String>> getCells) {
+    rows.stream()
+        .collect(groupingBy(getCells, LinkedHashMap::new, mapping(getShard, toList())))
+        .forEach(
+            (cells, shards) ->
+                table.addRow(
+                    Stream.concat(Stream.of(Table.abbreviateList(shards)), cells.stream())
+                        .toArray()));
+    return table;
   }
 
   private static Table createLoadTable(ClusterReport report) {

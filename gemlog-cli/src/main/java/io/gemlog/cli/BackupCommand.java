@@ -33,14 +33,15 @@ final class BackupCommand {
     @Mixin final ClientOptions clientOptions = new ClientOptions();
 
     /** Returns the snapshot that the command wrote or read. */
-    abstract Snapshot runOperation(BackupDirectory directory, Progress progress)
+    abstract Snapshot runOperation(
+        BackupDirectory directory, Progress progress, StandardStreams streams)
         throws IOException, InterruptedException;
 
     @Override
     final void run(StandardStreams streams) throws IOException, InterruptedException {
       Progress progress = new Progress();
       try (var _ = new ProgressPrinter(streams, progress::toString)) {
-        Snapshot snapshot = runOperation(new BackupDirectory(root), progress);
+        Snapshot snapshot = runOperation(new BackupDirectory(root), progress, streams);
         streams.printLine(
             "snapshot=%d clusterId=%s %s"
                 .formatted(snapshot.number(), snapshot.clusterId(), progress));
@@ -68,7 +69,7 @@ final class BackupCommand {
   @Command(name = "export", description = "Add a snapshot, copying only the new entries.")
   static final class Export extends DirectoryCommand {
     @Override
-    Snapshot runOperation(BackupDirectory directory, Progress progress)
+    Snapshot runOperation(BackupDirectory directory, Progress progress, StandardStreams streams)
         throws IOException, InterruptedException {
       try (BackupClient client = connect()) {
         return new BackupExport(client, directory, progress).exportCluster();
@@ -79,7 +80,7 @@ final class BackupCommand {
   @Command(name = "restore", description = "Write a snapshot to a new, empty cluster.")
   static final class Restore extends SnapshotCommand {
     @Override
-    Snapshot runOperation(BackupDirectory directory, Progress progress)
+    Snapshot runOperation(BackupDirectory directory, Progress progress, StandardStreams streams)
         throws IOException, InterruptedException {
       Snapshot snapshot = readSnapshot(directory);
       try (BackupClient client = connect()) {
@@ -95,7 +96,7 @@ final class BackupCommand {
     private boolean compare;
 
     @Override
-    Snapshot runOperation(BackupDirectory directory, Progress progress)
+    Snapshot runOperation(BackupDirectory directory, Progress progress, StandardStreams streams)
         throws IOException, InterruptedException {
       Snapshot snapshot = readSnapshot(directory);
       BackupVerification verification = new BackupVerification(directory, snapshot, progress);
@@ -104,6 +105,10 @@ final class BackupCommand {
           verification.verifyCluster(client);
         }
       } else {
+        if (getSpec().commandLine().getParseResult().hasMatchedOption("--bootstrap")) {
+          streams.printDiagnostic(
+              "--bootstrap is ignored: without --compare, only the files are checked");
+        }
         verification.verifyFiles();
       }
       return snapshot;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -138,18 +139,22 @@ final class ClusterCommand {
       }
     }
 
-    private static String describeStart(LocalCluster cluster) {
+    private static String describeStart(LocalCluster cluster, String waitDescription) {
       List<LocalNode> nodes = cluster.getNodes();
       long runningCount = nodes.stream().filter(LocalNode::isRunning).count();
       return runningCount < nodes.size()
           ? "started %d of %d nodes".formatted(runningCount, nodes.size())
-          : "waiting until every shard serves";
+          : waitDescription;
     }
 
     private static void startCluster(LocalCluster cluster, StandardStreams streams)
         throws IOException {
-      try (var _ = new ProgressPrinter(streams, () -> describeStart(cluster))) {
-        cluster.start();
+      var waitDescription = new AtomicReference<>("waiting until every shard serves");
+      try (var _ =
+          new ProgressPrinter(
+              streams,
+              () -> describeStart(cluster, Objects.requireNonNull(waitDescription.get())))) {
+        cluster.start(reason -> waitDescription.set("waiting: " + reason));
       }
       ClusterLayout layout = cluster.getLayout();
       streams.printDiagnostic(

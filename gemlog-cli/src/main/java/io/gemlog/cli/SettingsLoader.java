@@ -56,6 +56,7 @@ final class SettingsLoader {
   }
 
   private Map<String, String> readFile(Path file) throws IOException {
+    checkArgument(!Files.isDirectory(file), "configuration file %s is a directory", file);
     String text;
     try {
       text = Files.readString(file);

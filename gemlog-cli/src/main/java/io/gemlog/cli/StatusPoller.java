@@ -3,8 +3,10 @@ package io.gemlog.cli;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.ClusterReport;
 import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,13 +41,28 @@ record StatusPoller(AdminClient admin, StandardStreams streams, Duration limit) 
         return status;
       }
       if (satisfiedCount == 0) {
-        String progress = describer.apply(status) + describeRemainingTime();
+        String progress =
+            describer.apply(status) + describeRemainingTime() + describeUnavailableServers(status);
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new LimitException("limit=" + limit.toSeconds() + " s has passed: " + progress);
         }
         streams.printDiagnostic(progress);
       }
     }
+  }
+
+  /** Names the servers that should hold replicas, but cannot. */
+  private static String describeUnavailableServers(ClusterStatus status) {
+    List<String> servers =
+        status.servers().stream()
+            .filter(server -> !server.live() || server.quarantined())
+            .filter(server -> server.memberCount() + server.learnerCount() > 0)
+            .map(
+                server ->
+                    ServerInfo.formatId(server.info().id())
+                        + (server.live() ? " is quarantined" : " is down"))
+            .toList();
+    return servers.isEmpty() ? "" : "; " + Table.abbreviateList(servers);
   }
 
   private String describeRemainingTime() {

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Rows of text, printed in aligned columns. */
 final class Table {
   private static final int COLUMN_GAP = 2;
+  private static final int MAX_LISTED_VALUES = 5;
 
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] widths;
@@ -15,6 +17,16 @@ final class Table {
   Table(String... headings) {
     widths = new int[headings.length];
     addRow((Object[]) headings);
+  }
+
+  /** Returns the first values, and the number of the others. */
+  static String abbreviateList(List<?> values) {
+    int omittedCount = values.size() - MAX_LISTED_VALUES;
+    return values.stream()
+        .limit(MAX_LISTED_VALUES)
+        .map(Object::toString)
+        .collect(
+            Collectors.joining(", ", "", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
   }
 
   void addRow(Object... cells) {

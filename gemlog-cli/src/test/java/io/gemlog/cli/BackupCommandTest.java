@@ -161,6 +161,9 @@ class BackupCommandTest {
       Files.write(file, original);
     }
     runBackup(source, "verify").assertSuccess();
+    assertThat(
+            runBackup(source, "verify", "--bootstrap=" + source.getServer(1).getAddress()).error())
+        .contains("without --compare");
   }
 
   @Test

@@ -42,7 +42,9 @@ final class OperatorCommandsTest {
   void waitFailsWhileAServerIsDownAndSucceedsOnceItHasCaughtUp() throws IOException {
     CLUSTER.getCluster().getServer(3).kill();
     assertThat(CLUSTER.runCommand("admin", "wait", "--limit=0").error())
-        .contains("limit=0 s has passed", "shards degraded");
+        .contains("limit=0 s has passed", "shards degraded", "server-3 is down");
+    assertThat(CLUSTER.runCommand("admin", "status").assertSuccess())
+        .containsPattern("and [0-9]+ more +2 of 3");
 
     CLUSTER.runCommand("cluster", "start", "--node=server-3").assertSuccess();
 

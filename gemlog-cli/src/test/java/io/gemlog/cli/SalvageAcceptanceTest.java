@@ -33,6 +33,9 @@ final class SalvageAcceptanceTest {
     CLUSTER.runCommand("cluster", "start", "--node=" + members.get(2)).assertSuccess();
 
     waitForStatus("gemlog admin declare-lost " + primary);
+    assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
+        .isEqualTo("salvaged 0 shards\n");
+    waitForStatus("and [0-9]+ more +waiting for the disk of " + primary);
     CLUSTER.runCommand("admin", "declare-lost", primary.toString(), "--yes").assertSuccess();
     waitForStatus("gemlog admin salvage " + SHARD + "\\b");
     waitForStatus("(?s)(server-\\d +\\S+ +up .*){2}");
@@ -44,6 +47,11 @@ final class SalvageAcceptanceTest {
     CommandResult append = CLUSTER.runCommand("append", "doc", "would reuse number 2");
     assertThat(append.exitStatus()).isEqualTo(1);
     assertThat(append.error()).contains("closed to writes");
+
+    waitForStatus(" 119 blocked");
+    assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
+        .endsWith("salvaged 119 shards\n");
+    waitForStatus(" 0 blocked");
   }
 
   private static void waitForStatus(String regex) throws InterruptedException {

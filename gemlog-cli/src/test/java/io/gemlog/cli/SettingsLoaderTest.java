@@ -57,6 +57,12 @@ final class SettingsLoaderTest {
     assertThatThrownBy(() -> loadFile("queue-size=-1")).hasMessageContaining("queue-size=\"-1\"");
   }
 
+  @Test
+  void directoryIsRefusedWithItsPath() {
+    assertThatThrownBy(() -> LOADER.loadSettings(Map.of(), Map.of(), directory))
+        .hasMessageContaining(directory + " is a directory");
+  }
+
   private Settings loadFile(String text) throws IOException {
     return LOADER.loadSettings(Map.of(), Map.of(), writeFile(text));
   }

@@ -45,6 +45,8 @@ final class UsageTest {
     "read log --bootstrap=http://127.0.0.1:1, HOST:PORT",
     "trim log 0, N=0",
     "admin drain controller-1, not a data server",
+    "admin salvage --yes, either SHARD or --all",
+    "admin salvage 1 --all --yes, either SHARD or --all",
     "admin bootstrap --servers=0, --servers=0",
     "server --id=0, cluster-id is required",
     "server --scrub-interval=0s, scrub-interval=\"0s\" is invalid: expected a value above 0",

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Waits for a starting or recovering {@link LocalCluster}. One instance serves one wait. */
@@ -25,10 +26,12 @@ final class ClusterHealth {
 
   private final LocalCluster cluster;
   private final List<LocalNode> runningNodes;
+  private final Consumer<String> waitListener;
   private String lastWaitReason = "";
   private long lastUnblockedNanos = System.nanoTime();
 
-  private ClusterHealth(LocalCluster cluster) {
+  private ClusterHealth(LocalCluster cluster, Consumer<String> waitListener) {
+    this.waitListener = waitListener;
     this.cluster = cluster;
     this.runningNodes = cluster.getNodes().stream().filter(LocalNode::isRunning).toList();
   }
@@ -36,7 +39,7 @@ final class ClusterHealth {
   static void bootstrap(LocalCluster cluster, Duration timeout) throws IOException {
     ClusterLayout layout = cluster.getLayout();
     try (AdminClient admin = cluster.connectAdmin(ATTEMPT_TIMEOUT)) {
-      new ClusterHealth(cluster)
+      new ClusterHealth(cluster, _ -> {})
           .retryAttempt(
               timeout,
               () -> {
@@ -51,8 +54,12 @@ final class ClusterHealth {
    * linearizable read, which every member of the shard must confirm.
    */
   static void waitUntilHealthy(
-      LocalCluster cluster, Duration timeout, Predicate<ClusterStatus> goal) throws IOException {
-    ClusterHealth health = new ClusterHealth(cluster);
+      LocalCluster cluster,
+      Duration timeout,
+      Predicate<ClusterStatus> goal,
+      Consumer<String> waitListener)
+      throws IOException {
+    ClusterHealth health = new ClusterHealth(cluster, waitListener);
     List<String> logs = findLogPerShard(cluster.getLayout().shardCount());
     try (AdminClient admin = cluster.connectAdmin(ATTEMPT_TIMEOUT);
         GemlogClient client =
@@ -88,11 +95,14 @@ final class ClusterHealth {
       }
     }
     try {
-      return attempt.isSatisfied();
+      if (attempt.isSatisfied()) {
+        return true;
+      }
     } catch (CompletionException e) {
       lastWaitReason = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
-      return false;
     }
+    waitListener.accept(lastWaitReason);
+    return false;
   }
 
   private ClusterStatus getStatus(AdminClient admin) throws IOException {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -162,12 +163,18 @@ public final class LocalCluster {
    * stopped.
    */
   public void start() throws IOException {
+    start(_ -> {});
+  }
+
+  /** Like {@link #start()}, and passes the reason of each unsuccessful health check. */
+  public void start(Consumer<String> waitListener) throws IOException {
     startNodes(getNodes());
     if (!file.bootstrapped()) {
       ClusterHealth.bootstrap(this, DEFAULT_HEALTH_TIMEOUT);
       updateFile(new ClusterFile(getClusterId(), getLayout(), true));
     }
-    waitUntilHealthy(DEFAULT_HEALTH_TIMEOUT);
+    ClusterHealth.waitUntilHealthy(
+        this, DEFAULT_HEALTH_TIMEOUT, ClusterStatus::isAtFullStrength, waitListener);
   }
 
   /** Starts one node unless it is running, and returns once it listens. */
@@ -218,7 +225,7 @@ public final class LocalCluster {
 
   /** Returns when every shard answers a linearizable read and has all of its targets as members. */
   public void waitUntilHealthy(Duration timeout) throws IOException {
-    ClusterHealth.waitUntilHealthy(this, timeout, ClusterStatus::isAtFullStrength);
+    ClusterHealth.waitUntilHealthy(this, timeout, ClusterStatus::isAtFullStrength, _ -> {});
   }
 
   /**
@@ -226,7 +233,7 @@ public final class LocalCluster {
    * after a repair, has more than three members for a while.
    */
   public void waitUntilSettled(Duration timeout) throws IOException {
-    ClusterHealth.waitUntilHealthy(this, timeout, ClusterStatus::isSettled);
+    ClusterHealth.waitUntilHealthy(this, timeout, ClusterStatus::isSettled, _ -> {});
   }
 
   /**

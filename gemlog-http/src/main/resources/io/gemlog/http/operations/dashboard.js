@@ -40,6 +40,7 @@ function describeCatchUp(server) {
 
 /** @param {Row} server */
 function getServerSeverity(server) {
+  if (server.state.endsWith("decommissioned")) return "stale";
   if (server.state.startsWith("down")) return "error";
   return server.state !== "up" || server.learnerCount ? "warning" : "";
 }
@@ -94,6 +95,13 @@ function formatShards({ shards }) {
   return `${shards.slice(0, MAX_LISTED_SHARDS).join(", ")}${more > 0 ? ` and ${more} more` : ""}`;
 }
 
+/** @param {Row} group */
+function formatCommand({ command, shards }) {
+  return shards.length > 1
+    ? command.replace(/salvage \d+$/, "salvage --all")
+    : command;
+}
+
 /** @param {Row} row */
 function formatCopies(row) {
   return `${row.runningMemberCount} of ${row.targetCount}`;
@@ -131,11 +139,11 @@ function renderReport(report) {
   tables.replaceChildren(
     createSection(
       "Blocked shards",
-      report.blockedShards,
+      groupByKey(report.blockedShards, (row) => row.reason),
       {
-        Shard: (row) => row.shard,
+        Shards: formatShards,
         Reason: (row) => row.reason,
-        "Last resort": (row) => row.command,
+        "Last resort": formatCommand,
       },
       () => "error",
     ),
