@@ -68,3 +68,18 @@ Neither is used. Training needs a running cluster, which the launcher does not h
 | The dashboard with one server down | Two tables of 12 identical rows | Rows are grouped by cause |
 
 One temporary cluster in 108 had failed with "Address already in use". It was not reproduced, but the code had two races: a probed range looked free to other processes until its nodes had started and while one was down, and added servers used ports beyond the probed range. A retry would have covered only the first start. Each block of 32 ports now has a lock, a bound UDP port, and a range has room for three more servers. The first version locked bytes of a file in the temporary directory. The demo then left that file behind, which its test caught, and processes with different temporary directories shared no lock. A program other than Gemlog can still take such a port.
+
+## Following the runbooks
+
+Three servers with TLS, started from the archive's sample files under load, with a real Prometheus. The rules' durations were shortened to seconds.
+
+| Tried | Found | Change |
+|---|---|---|
+| Losing the disk of a sole member | 120 shards, each needing its own confirmed `salvage` | `--all`. It continues after a refusal, since a rerun would meet the same one first, and stops at a timeout |
+| Status with 120 blocked shards | 120 equal rows, which pushed the dashboard's servers four screens down. The summary read "120 with every member running, 120 degraded" | Rows are grouped, and the summary counts shards at full strength |
+| `admin wait` while a server was down | "120 moving" until the limit, without a cause | It names the servers that are down or quarantined |
+| `cluster start` with every data directory emptied | One line, then silence | It prints what its health check waits for |
+| `DELETE ...?before=2` for a trim | The whole log was deleted | Refused. Other unknown parameters stay ignored, since clients add their own |
+| `backup verify --bootstrap` without `--compare`, on an empty cluster | Success, which looked like a verified restore | A warning. A refusal would break scripts that pass the option to every command |
+| `bench hot-log` at 400,000 appends/s | A p50 of 10 s, but no `GemlogOverload`: `hot-shard-window` has no metric | Only the runbook says so |
+| `append` of a file whose lines end with CR alone | One entry | None: CR is data unless LF follows |
