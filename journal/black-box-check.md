@@ -154,3 +154,11 @@ The patch did not check a shortened HTTP response that starts at entry 1, since 
 These faults do not force the interleaving of seed 1011305, which needs one write to be held in the network through two failovers. The simulator remains the test for that.
 
 **One error was in the test.** The first full run with floods reported 2 violations of `DURABILITY`. The check of a producer's duplicate required its entry in the final read, which was right while no log with HTTP users was ever deleted. Both entries were in the full read before an acknowledged delete, at the numbers that the answers allowed. The final read must now have the entry unless it is below the first entry number, as for any acknowledged append, and `REMOVAL` must explain that number. Somebody must still have read the entry, so a large log is deleted only after a successful full read.
+
+| Commit | Faults | Operations | Result |
+|---|---|---|---|
+| Before the first commit | The three with clock jumps, twice each | 379,455 | Passed |
+| The same, floods | 23, each once | Not recorded | Failed: the duplicates above |
+| `63b7942`, without and with floods | 23, each once | 1,059,199 and 2,030,403 | Passed |
+
+All ran on 9 busy cores with the data in memory. The additional fault and the large entries raise the test's run on 2 busy cores from 68 to 80 s to 83 to 89 s, in three runs each.
