@@ -77,6 +77,7 @@ Three servers with TLS, started from the archive's sample files under load, with
 |---|---|---|
 | Losing the disk of a sole member | 120 shards, each needing its own confirmed `salvage` | `--all`. It continues after a refusal, since a rerun would meet the same one first, and stops at a timeout |
 | Status with 120 blocked shards | 120 equal rows, which pushed the dashboard's servers four screens down. The summary read "120 with every member running, 120 degraded" | Rows are grouped, and the summary counts shards at full strength |
+| Status after `salvage --all` | Every shard at full strength, with no sign that they were read-only | The text of `admin status` lists sealed shards. The dashboard and the metrics do not |
 | `admin wait` while a server was down | "120 moving" until the limit, without a cause | It names the servers that are down or quarantined |
 | `cluster start` with every data directory emptied | One line, then silence | It prints what its health check waits for |
 | `DELETE ...?before=2` for a trim | The whole log was deleted | Refused. Other unknown parameters stay ignored, since clients add their own |

@@ -12,6 +12,7 @@ import io.gemlog.client.admin.ClusterReport.ServerRow;
 import io.gemlog.cluster.ClientOptions;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.DegradedShard;
+import io.gemlog.protocol.cluster.ClusterView;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,18 +37,34 @@ final class AdminStatusCommand extends Subcommand {
 
   @Override
   void run(StandardStreams streams) throws IOException {
-    ClusterReport report;
     try (AdminClient admin = clientOptions.connectAdmin()) {
-      report = admin.getReport().join();
-    }
-    streams.printLine(json ? Json.formatValue(report) : summarizeShards(report));
-    if (!json) {
+      ClusterReport report = admin.getReport().join();
+      if (json) {
+        streams.printLine(Json.formatValue(report));
+        return;
+      }
+      streams.printLine(summarizeShards(report));
+      printSealedShards(admin.getView().join(), streams);
       for (Table table : createTables(report)) {
         if (!table.isEmpty()) {
           streams.printLine("");
           table.printTo(streams);
         }
       }
+    }
+  }
+
+  private static void printSealedShards(ClusterView view, StandardStreams streams)
+      throws IOException {
+    List<Integer> shards =
+        IntStream.range(0, view.getShardCount())
+            .filter(shard -> view.getShard(shard).isSealed())
+            .boxed()
+            .toList();
+    if (!shards.isEmpty()) {
+      streams.printLine(
+          "%d shards are sealed, so their logs are read-only: %s"
+              .formatted(shards.size(), Table.abbreviateList(shards)));
     }
   }
 

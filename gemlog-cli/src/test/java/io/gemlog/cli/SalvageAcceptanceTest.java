@@ -48,6 +48,7 @@ final class SalvageAcceptanceTest {
     assertThat(append.exitStatus()).isEqualTo(1);
     assertThat(append.error()).contains("closed to writes");
 
+    waitForStatus("read-only: " + SHARD + "\n");
     waitForStatus(" 119 blocked");
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .endsWith("salvaged 119 shards\n");
