@@ -13,6 +13,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -31,6 +32,7 @@ import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
@@ -167,7 +169,14 @@ final class Leader {
    */
   private void handleRegister(Register register, Connection connection) {
     connection.send(leadership);
-    if (ServerRules.isAcceptable(state, register)) {
+    ServerInfo replaced = ServerRules.findReplacedServer(state, register);
+    if (replaced != null && liveness.isRunning(replaced.toMember())) {
+      connection.send(
+          new Goodbye(
+              "id=%d is in use by the server at %s: choose another id, or stop that server"
+                  .formatted(replaced.id(), replaced.location().address())));
+    } else if ((replaced == null || liveness.isWarm())
+        && ServerRules.isAcceptable(state, register)) {
       commands.submitCommand(new Request(register));
     }
   }

@@ -78,7 +78,7 @@ final class PendingResponses {
             bytes));
     addPendingBytes(bytes);
     context.admission().hotShards.recordWrite(replica.getShard(), recentBytes, bytes);
-    if (!limitedInTick && context.admission().needsShardWindow(recentBytes)) {
+    if (!limitedInTick && context.admission().tryLimitShard(recentBytes)) {
       limitClients();
     }
   }

@@ -30,6 +30,7 @@ final class WriteAdmission {
   private final long maxBytes;
   private final long windowBytes;
   private int wideTicks;
+  private boolean shardLimitedInTick;
   private long pendingBytes;
 
   /** The pending bytes of the shards that had stopped committing at the last tick. */
@@ -59,9 +60,14 @@ final class WriteAdmission {
         : null;
   }
 
-  /** Returns whether the clients of the shard that took {@code recentBytes} must be limited. */
-  boolean needsShardWindow(HotShardDetector.RecentBytes recentBytes) {
-    return wideTicks == 0 && hotShards.isHot(recentBytes);
+  /**
+   * Returns whether the clients of the shard that took {@code recentBytes} must be limited, and if
+   * so counts this tick as backlogged in the metrics.
+   */
+  boolean tryLimitShard(HotShardDetector.RecentBytes recentBytes) {
+    boolean limited = wideTicks == 0 && hotShards.isHot(recentBytes);
+    shardLimitedInTick |= limited;
+    return limited;
   }
 
   /** Stalled shards do not count, since clients must keep reaching the others. */
@@ -72,11 +78,12 @@ final class WriteAdmission {
 
   /** Starts an interval, before the shards report their stalls again. */
   void onTick(long intervalNanos) {
-    if (isBacklogged()) {
+    if (isBacklogged() || shardLimitedInTick) {
       metrics.add(
           Metric.BACKLOGGED_MILLISECONDS_TOTAL, TimeUnit.NANOSECONDS.toMillis(intervalNanos));
     }
     hotShards.onTick();
+    shardLimitedInTick = false;
     stalledBytes = 0;
     wideTicks = Math.max(0, wideTicks - 1);
   }

@@ -7,6 +7,8 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardVersion;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,16 @@ public final class ServerRules {
       return false;
     }
     return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation());
+  }
+
+  /** Returns the registered server whose id {@code request} takes from another machine, or null. */
+  public static @Nullable ServerInfo findReplacedServer(ClusterState state, Register request) {
+    ServerInfo previous = state.getView().findServer(request.serverId());
+    return previous == null
+            || previous.location().address().equals(request.location().address())
+            || Objects.equals(state.getServerDetails(previous.id()).diskId, request.disk().diskId())
+        ? null
+        : previous;
   }
 
   static void applyRegistration(ClusterState state, Register request) {

@@ -53,7 +53,12 @@ public final class ControllerLink {
   private long leaderTerm;
   private long pushedIndex;
   private long lastContactNanos;
-  private boolean everAccepted;
+  private boolean registered;
+
+  /** Why the last connection to each controller ended, since the last contact with a leader. */
+  private final Map<Address, String> failures = new LinkedHashMap<>();
+
+  private boolean outageLogged;
 
   public ControllerLink(NodeContext node, ViewTracker views) {
     this.node = node;
@@ -73,6 +78,11 @@ public final class ControllerLink {
 
   void setFloorHandler(Consumer<FloorsRaised> handler) {
     floorHandler = handler;
+  }
+
+  /** From now on, a controller's refusal does not stop this server. */
+  void markRegistered() {
+    registered = true;
   }
 
   public boolean hasLeader() {
@@ -111,7 +121,7 @@ public final class ControllerLink {
   private void maintainChannels() {
     long nowNanos = node.loop().getNanoTime();
     if (nowNanos - lastContactNanos > LEADER_TIMEOUT_NANOS) {
-      LOGGER.debug("No controller leader is reachable; reconnecting");
+      logOutage();
       lastContactNanos = nowNanos;
       List.copyOf(channels.values()).forEach(Channel::close);
     }
@@ -120,12 +130,24 @@ public final class ControllerLink {
     }
   }
 
+  private void logOutage() {
+    if (!outageLogged) {
+      outageLogged = true;
+      LOGGER.warn(
+          "No leader among controllers={} responds. They may be down, or waiting for `gemlog admin"
+              + " bootstrap`. Connection failures: {}",
+          configuredAddresses,
+          failures);
+    }
+  }
+
   private void onLeadership(Channel channel, long term) {
     if (leader != null && term < leaderTerm) {
       return;
     }
     lastContactNanos = node.loop().getNanoTime();
-    everAccepted = true;
+    failures.clear();
+    outageLogged = false;
     if (!channel.equals(leader) || term != leaderTerm) {
       LOGGER.info("Following the controller at {} in term={}", channel.address, term);
       leader = channel;
@@ -164,14 +186,16 @@ public final class ControllerLink {
         case FetchView fetch -> views.respondToFetch(connection, fetch);
         case FloorsRaised raised -> floorHandler.accept(raised);
         case Goodbye goodbye -> onRefusal(goodbye.reason());
-        default -> onRefusal("unexpected message " + message.getClass().getSimpleName());
+        default ->
+            onRefusal(
+                "it is not a controller, since it sent " + message.getClass().getSimpleName());
       }
     }
 
-    /** Before any controller has accepted this server, a refusal means that it is misconfigured. */
+    /** Before this server has registered, a refusal means that it is misconfigured. */
     private void onRefusal(String reason) {
       String description = "cannot use the controller at " + address + ": " + reason;
-      if (!everAccepted) {
+      if (!registered) {
         throw new NodeFailureException(description);
       }
       LOGGER.warn("{}", description);
@@ -180,6 +204,7 @@ public final class ControllerLink {
 
     @Override
     public void onClose(boolean refused, String reason) {
+      failures.put(address, reason);
       close();
     }
 

@@ -141,6 +141,7 @@ public final class Registration {
       LOGGER.warn(
           "The disk is new, old or damaged, and counts as lost until it has caught up: {}", disk);
     }
+    controllers.markRegistered();
     self = info.toMember();
     state = State.WRITING_INCARNATION;
     storage.writeIncarnation(self.incarnation());

@@ -1,5 +1,7 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.runtime.Settings;
@@ -52,6 +55,15 @@ final class BusyLogScenarioTest extends ClusterScenario {
       assertThat(writes.getSent().size() - answeredCount)
           .isLessThanOrEqualTo((256 << 10) / ENTRY_BYTES);
     }
+  }
+
+  @Test
+  void limitedFloodCountsAsBackloggedTime() {
+    awaitResult(client.append(otherLog, new byte[1]));
+
+    startFlood().forEach(this::awaitResult);
+
+    assertThat(fetchBackloggedMillis()).isPositive();
   }
 
   @Test
@@ -110,6 +122,12 @@ final class BusyLogScenarioTest extends ClusterScenario {
     return IntStream.range(0, 1000)
         .<CompletableFuture<?>>mapToObj(_ -> client.append(BUSY_LOG, new byte[ENTRY_BYTES]))
         .toList();
+  }
+
+  private long fetchBackloggedMillis() {
+    var results = messages.select(StatisticsResult.class).from(primary);
+    awaitResult(cluster.getAdmin().getReport());
+    return results.getSent().getLast().statistics().getValue(Metric.BACKLOGGED_MILLISECONDS_TOTAL);
   }
 
   private ClusterNode findPrimary(String log) {

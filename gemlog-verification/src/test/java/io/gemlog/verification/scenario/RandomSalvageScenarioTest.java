@@ -76,7 +76,7 @@ final class RandomSalvageScenarioTest extends ShardScenario {
   private void sealWithUnequalReplicas() {
     List<ClusterNode> others = listOtherServers(primary);
     others.stream().filter(server -> !getMembers().contains(server)).forEach(this::powerOff);
-        // Equal and adjacent commit points are the difficult cases.
+    // Equal and adjacent commit points are the difficult cases.
     int writeLimit = random.nextInt(4) == 0 ? 30 : 2;
     for (ClusterNode backup : List.of(backup2, backup1)) {
       writeLogs(random.nextInt(writeLimit));
