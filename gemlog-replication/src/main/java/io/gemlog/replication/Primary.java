@@ -21,6 +21,7 @@ import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,7 @@ public final class Primary implements ReplicaRole {
     if (isSealed()) {
       this.epochStartSequence = sealStorage(replica.getConfiguration().recovery());
     } else {
+      checkInheritedTail(replica.getConfiguration().recovery().tail());
       this.epochStartSequence = storage.getLastSequence() + 1;
       storage.appendRecord(new ShardRecord(epoch, epochStartSequence, null, Change.NONE));
     }
@@ -89,6 +91,19 @@ public final class Primary implements ReplicaRole {
     this.heldWrites = new HeldWrites(context);
     startReadLeaseWait();
     advanceCommit();
+  }
+
+  /**
+   * A salvage reopens a shard by a status, and the replica may since have been dropped under an
+   * older view. After the restart its tail is below the floor, so the status asks for a salvage.
+   */
+  private void checkInheritedTail(Position inheritedTail) {
+    Position tail = storage.getPosition(storage.getLastSequence());
+    if (tail.compareTo(inheritedTail) < 0) {
+      throw new NodeFailureException(
+          "shard=%d was reopened at %s, but this replica ends at %s: restart, and salvage it again"
+              .formatted(replica.getShard(), inheritedTail, tail));
+    }
   }
 
   /** The previous primary may still answer reads on a confirmation that this server gave it. */

@@ -1,7 +1,5 @@
 package io.gemlog.verification.scenario;
 
-import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
