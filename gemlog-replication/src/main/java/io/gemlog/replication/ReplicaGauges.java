@@ -35,6 +35,10 @@ final class ReplicaGauges {
                 && replica.getConfiguration().members().size()
                     < replica.getConfiguration().targets().size());
     setCount(
+        Metric.SEALED_SHARDS,
+        replicas,
+        replica -> replica.getRole() instanceof Primary && replica.getConfiguration().isSealed());
+    setCount(
         Metric.DAMAGED_SHARDS,
         replicas,
         replica -> !replica.getStorage().getDamagedRanges().isEmpty());

@@ -25,7 +25,8 @@ public enum Metric {
   CONTROLLER_CONNECTED("1 while the server follows a controller leader."),
   READY("1 once the server has an incarnation and may be a member."),
   UNREACHABLE_CONTROLLERS("Controllers to which the server has no connection."),
-  BACKLOGGED_MILLISECONDS_TOTAL("Time for which busy clients had to wait, in samples of a tick.");
+  BACKLOGGED_MILLISECONDS_TOTAL("Time for which busy clients had to wait, in samples of a tick."),
+  SEALED_SHARDS("Shards led by the server that a salvage has closed to writes.");
 
   private final String description;
 
