@@ -89,6 +89,8 @@ The whole-cluster simulation had passed 60,000 further seeds with the three olde
 
 A second independent tester found the same race in a salvage that *reopens*. A removed server with a delayed view reported its whole replica, deleted it as redundant, and then became an empty primary that reused entry numbers. A primary now checks that it holds the inherited tail, and otherwise stops the server. After the restart it is a sole member below its floor, a state that the status already reports. `StaleReopeningScenarioTest` fails without the check.
 
+That tester also lowered a last entry number from 13 to 3 with a disk stall and a power loss: a replica reported its merge before it was synced, and lost it after the second salvage had chosen it. A replica of a sealed shard now withholds its status until its commit point is durable (`UnsyncedMergeScenarioTest`).
+
 ## Damage on a sole member
 
 Repair read only from members, so a sole member with a damaged run refused its learners for ever (4 of 3,000 seeds). It now asks the members, the targets and then every other server, because the view does not say who holds a retired replica. In 2,000 seeds, 8 repaired from a non-member. In 2 more the flipped bit struck the only copy; the status now reports that after 10 s.

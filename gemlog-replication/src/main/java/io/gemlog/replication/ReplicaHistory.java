@@ -39,9 +39,12 @@ record ReplicaHistory(Member self, ShardConfiguration configuration, ShardStorag
 
   /** Returns whether this primary has reached the sealed position, but not yet durably. */
   private boolean isSealing() {
-    return configuration.isSealed()
-        && configuration.getPrimary().equals(self)
-        && storage.getDurableSequence() < storage.getCommitSequence();
+    return hasUnsyncedSealedCommit() && configuration.getPrimary().equals(self);
+  }
+
+  /** Returns whether the shard is sealed, and the commit point here is above the durable tail. */
+  boolean hasUnsyncedSealedCommit() {
+    return configuration.isSealed() && storage.getDurableSequence() < storage.getCommitSequence();
   }
 
   /** Returns whether catching up would make this replica equal to the members. */

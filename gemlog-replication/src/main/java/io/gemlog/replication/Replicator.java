@@ -147,10 +147,17 @@ public final class Replicator {
     return context.admission().isBacklogged();
   }
 
-  public ReplicaStatus inspectReplica(InspectReplica request) {
+  /**
+   * Returns null until a replica of a sealed shard has synced its commit point: a salvage that
+   * relied on a merge which a power loss then undid would lower entry numbers.
+   */
+  public @Nullable ReplicaStatus inspectReplica(InspectReplica request) {
     Replica replica = replicasByShard.get(request.shard());
     if (replica == null) {
       return new ReplicaStatus(request.requestId(), context.self(), Position.ZERO, Position.ZERO);
+    }
+    if (replica.getHistory().hasUnsyncedSealedCommit()) {
+      return null;
     }
 
     return new ReplicaStatus(

@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.ClientMessage.InspectReplica;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.ReplicaStatus;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
@@ -179,8 +180,13 @@ final class ClientSession implements ConnectionHandler {
     Replicator replicator = server.replicator().get();
     if (replicator == null) {
       refuseRequest(request.requestId(), RefusalCode.UNAVAILABLE, "the server is not ready");
+      return;
+    }
+    ReplicaStatus status = replicator.inspectReplica(request);
+    if (status == null) {
+      refuseRequest(request.requestId(), RefusalCode.UNAVAILABLE, "the replica is not synced yet");
     } else {
-      connection.send(replicator.inspectReplica(request));
+      connection.send(status);
     }
   }
 
