@@ -12,8 +12,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Access times are not replicated: a log that this primary has not seen counts as accessed when
  * the primary started, so a failover can extend a TTL but never shorten it. Each request tests its
- * own log. Timers only reclaim the logs that nobody requests, and a slow scan, which starts long
- * after the failover, finds the inherited ones.
+ * own log, and starts its timer. Timers delete the logs that get no further request, and a slow
+ * scan, which starts long after the failover, finds the inherited ones.
  */
 final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private static final long SCAN_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -32,20 +32,33 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private static final int SCAN_PAGE_NAMES = 256;
   private static final int MAX_TIMERS_PER_TICK = 256;
 
-  /** Bounds how late a timer notices that its log was recreated with an earlier expiry. */
+  /** Bounds how late a timer notices that the clock has jumped past an expiry. */
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private record Timer(long dueNanos, LogName name) {}
+  private static final class Timer {
+    final LogName name;
+    long accessNanos;
+
+    /** Changes only while the timer is not in {@link #timers}. */
+    long dueNanos = Long.MAX_VALUE;
+
+    Timer(LogName name, long accessNanos) {
+      this.name = name;
+      this.accessNanos = accessNanos;
+    }
+  }
 
   private final EventLoop loop;
   private final ShardStorage storage;
   private final long startNanos;
 
-  /** Has exactly the names that {@link #timers} has. */
-  private final Map<LogName, Long> accessNanos = new HashMap<>();
+  /** Has exactly the elements of {@link #timers}. */
+  private final Map<LogName, Timer> timersByName = new HashMap<>();
 
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final NavigableSet<Timer> timers =
+      new TreeSet<>(
+          Comparator.<Timer>comparingLong(timer -> timer.dueNanos)
+              .thenComparing(timer -> timer.name));
   private List<LogName> scannedNames = List.of();
   private @Nullable LogName scanCursor;
   private long nextScanNanos;
@@ -65,27 +78,37 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   }
 
   boolean isExpired(LogName name, LogState state) {
-    return canExpire(state) && getRemainingNanos(name, state) <= 0;
+    return canExpire(state) && getRemainingNanos(timersByName.get(name), state) <= 0;
   }
 
   /** Restarts the TTL of a log, if it has one. */
   void recordAccess(LogName name, LogState state) {
-    if (canExpire(state) && accessNanos.put(name, loop.getNanoTime()) == null) {
-      addTimer(name, state);
+    if (canExpire(state)) {
+      Timer timer = getTimer(name);
+      timer.accessNanos = loop.getNanoTime();
+      scheduleTimer(timer, state);
+    }
+  }
+
+  /** Starts the timer of a log that can expire, and does not restart its TTL. */
+  void watchLog(LogName name, LogState state) {
+    if (canExpire(state)) {
+      scheduleTimer(getTimer(name), state);
     }
   }
 
   /** Passes each log whose timer is due to {@code expirer}, which returns its resulting state. */
   void runTimers(long nowNanos, Function<LogName, LogState> expirer) {
     for (int count = 0;
-        count < MAX_TIMERS_PER_TICK && !timers.isEmpty() && timers.element().dueNanos() <= nowNanos;
+        count < MAX_TIMERS_PER_TICK && !timers.isEmpty() && timers.first().dueNanos <= nowNanos;
         count++) {
-      LogName name = timers.remove().name();
-      LogState state = expirer.apply(name);
+      Timer timer = timers.removeFirst();
+      timer.dueNanos = Long.MAX_VALUE;
+      LogState state = expirer.apply(timer.name);
       if (canExpire(state)) {
-        addTimer(name, state);
+        scheduleTimer(timer, state);
       } else {
-        accessNanos.remove(name);
+        timersByName.remove(timer.name);
       }
     }
     continueScan(nowNanos);
@@ -93,10 +116,7 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
 
   private void continueScan(long nowNanos) {
     for (LogName name : scannedNames) {
-      LogState state = storage.getLogState(name);
-      if (canExpire(state) && accessNanos.putIfAbsent(name, startNanos) == null) {
-        addTimer(name, state);
-      }
+      watchLog(name, storage.getLogState(name));
     }
     scannedNames = List.of();
     if (nowNanos >= nextScanNanos) {
@@ -122,16 +142,31 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     nextScanNanos = loop.getNanoTime() + SCAN_DELAY_NANOS;
   }
 
-  private void addTimer(LogName name, LogState state) {
-    long delayNanos = Math.clamp(getRemainingNanos(name, state), 1, MAX_TIMER_DELAY_NANOS);
-    timers.add(new Timer(loop.getNanoTime() + delayNanos, name));
+  private Timer getTimer(LogName name) {
+    Timer timer = timersByName.get(name);
+    if (timer == null) {
+      timer = new Timer(name, startNanos);
+      timersByName.put(name, timer);
+    }
+    return timer;
   }
 
-  private long getRemainingNanos(LogName name, LogState state) {
+  /** Only moves a timer to an earlier time. One that fires too early is scheduled again. */
+  private void scheduleTimer(Timer timer, LogState state) {
+    long delayNanos = Math.clamp(getRemainingNanos(timer, state), 1, MAX_TIMER_DELAY_NANOS);
+    long dueNanos = loop.getNanoTime() + delayNanos;
+    if (dueNanos < timer.dueNanos) {
+      timers.remove(timer);
+      timer.dueNanos = dueNanos;
+      timers.add(timer);
+    }
+  }
+
+  private long getRemainingNanos(@Nullable Timer timer, LogState state) {
     long remainingNanos = Long.MAX_VALUE;
     long ttlSeconds = getNumber(state, TTL_SECONDS);
     if (ttlSeconds >= 0) {
-      long idleNanos = loop.getNanoTime() - accessNanos.getOrDefault(name, startNanos);
+      long idleNanos = loop.getNanoTime() - (timer == null ? startNanos : timer.accessNanos);
       remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
     }
     long expiresAtMillis = getNumber(state, EXPIRES_AT_MILLIS);

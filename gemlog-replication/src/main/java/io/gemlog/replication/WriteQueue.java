@@ -183,6 +183,8 @@ final class WriteQueue {
     LogState state = deleteIfExpired(name);
     if (resetTtl) {
       expiry.recordAccess(name, state);
+    } else {
+      expiry.watchLog(name, state);
     }
     return !state.exists();
   }

@@ -3,6 +3,7 @@ package io.gemlog.server;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage;
@@ -151,7 +152,13 @@ final class ClientSession implements ConnectionHandler {
     }
     int shard = getShard(request.name());
     Primary primary = findPrimary(requestId, shard);
-    if (primary != null) {
+    if (primary == null) {
+      return;
+    }
+    LogState state = primary.getStorage().getLogState(request.name());
+    if (primary.expireIfDue(request.name(), state, /* resetTtl= */ false)) {
+      refuseRequest(requestId, RefusalCode.UNAVAILABLE, describeExpiry(request.name()));
+    } else {
       startSubscription(request, new Subscription(this, shard, primary.getStorage(), request));
     }
   }
@@ -221,6 +228,10 @@ final class ClientSession implements ConnectionHandler {
             RefusalCode.NOT_PRIMARY,
             view.getIndex(),
             "the server is not serving as the primary"));
+  }
+
+  static String describeExpiry(LogName name) {
+    return "log=" + name + " has expired, and its deletion is not yet committed";
   }
 
   void refuseRequest(long requestId, RefusalCode code, String message) {

@@ -133,8 +133,7 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
         storage.readEntries(
             request.name(), fromEntryNumber, throughEntryNumber, getMaxBytes(), this);
       } else {
-        onUnavailable(
-            "log=" + request.name() + " has expired, and its deletion is not yet committed");
+        onUnavailable(ClientSession.describeExpiry(request.name()));
       }
     }
 

@@ -60,6 +60,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
         || condition.isSatisfiedBy(storage.getLogState(name));
   }
 
+  boolean requiresAbsence() {
+    return condition.existence() == WriteCondition.Existence.ABSENT;
+  }
+
   void endWithConflict() {
     long lastEntryNumber = storage.getLogState(name).lastEntryNumber();
     String message = "log=" + name + " does not satisfy the condition of the subscription";

@@ -18,6 +18,10 @@ final class Subscriptions implements CommitListener {
   private final Int2ObjectHashMap<Map<LogName, List<Subscription>>> logsByShard =
       new Int2ObjectHashMap<>();
   private final Map<LogName, FanOut> fanOuts = new HashMap<>();
+
+  /** By log, the number of subscriptions that any append ends, because it creates the log. */
+  private final Map<LogName, Integer> absenceCounts = new HashMap<>();
+
   private final EventLoop loop;
   private final Quota quota;
   private final ServerMetrics metrics;
@@ -33,7 +37,7 @@ final class Subscriptions implements CommitListener {
     if (!quota.tryAcquire()) {
       return false;
     }
-    metrics.add(Metric.SUBSCRIPTIONS, 1);
+    countSubscription(subscription, 1);
     List<Subscription> subscriptions =
         logsByShard
             .computeIfAbsent(subscription.getShard(), (int _) -> new HashMap<>())
@@ -52,7 +56,7 @@ final class Subscriptions implements CommitListener {
   void remove(Subscription subscription) {
     subscription.markEnded();
     quota.release(1);
-    metrics.add(Metric.SUBSCRIPTIONS, -1);
+    countSubscription(subscription, -1);
     Map<LogName, List<Subscription>> logs = logsByShard.get(subscription.getShard());
     if (logs != null) {
       logs.computeIfPresent(
@@ -68,6 +72,14 @@ final class Subscriptions implements CommitListener {
     }
   }
 
+  private void countSubscription(Subscription subscription, int delta) {
+    metrics.add(Metric.SUBSCRIPTIONS, delta);
+    if (subscription.requiresAbsence()) {
+      absenceCounts.merge(
+          subscription.getName(), delta, (count, _) -> count + delta == 0 ? null : count + delta);
+    }
+  }
+
   @Override
   public void onCommit(int shard, LogChange change) {
     Map<LogName, List<Subscription>> logs = logsByShard.get(shard);
@@ -75,7 +87,8 @@ final class Subscriptions implements CommitListener {
     if (subscriptions == null) {
       return;
     }
-    if (!(change instanceof LogChange.Append append && append.propertyUpdates().isEmpty())) {
+    if (!(change instanceof LogChange.Append append && append.propertyUpdates().isEmpty())
+        || absenceCounts.containsKey(change.name())) {
       // The filtered list is a copy, because ending a subscription removes it.
       subscriptions.stream()
           .filter(subscription -> !subscription.isConditionSatisfied())
