@@ -44,7 +44,9 @@ final class AdminStatusCommand extends Subcommand {
         return;
       }
       streams.printLine(summarizeShards(report));
-      printSealedShards(admin.getView().join(), streams);
+      if (report.sealedShardCount() > 0) {
+        printSealedShards(admin.getView().join(), streams);
+      }
       for (Table table : createTables(report)) {
         if (!table.isEmpty()) {
           streams.printLine("");
@@ -61,11 +63,9 @@ final class AdminStatusCommand extends Subcommand {
             .filter(shard -> view.getShard(shard).isSealed())
             .boxed()
             .toList();
-    if (!shards.isEmpty()) {
-      streams.printLine(
-          "%d shards are sealed, so their logs are read-only: %s"
-              .formatted(shards.size(), Table.abbreviateList(shards)));
-    }
+    streams.printLine(
+        "%d shards are sealed, so their logs are read-only: %s"
+            .formatted(shards.size(), Table.abbreviateList(shards)));
   }
 
   private static String summarizeShards(ClusterReport report) {

@@ -49,6 +49,8 @@ final class SalvageAcceptanceTest {
     assertThat(append.error()).contains("closed to writes");
 
     waitForStatus("read-only: " + SHARD + "\n");
+    assertThat(CLUSTER.runCommand("admin", "status", "--json").assertSuccess())
+        .contains("\"sealedShardCount\":1");
     waitForStatus(" 119 blocked");
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .endsWith("salvaged 119 shards\n");

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster as an operator reads it, in {@code admin status} and on the dashboard. The
- * counts are those of {@link ClusterStatus}.
+ * counts are those of {@link ClusterStatus}, except that running primaries report the sealed
+ * shards.
  */
 public record ClusterReport(
     int shardCount,
     int expectedServerCount,
     int servingShardCount,
     int movingShardCount,
+    int sealedShardCount,
     List<ControllerRow> controllers,
     List<ServerRow> servers,
     List<DegradedShard> degradedShards,
@@ -74,6 +76,7 @@ public record ClusterReport(
         status.expectedServerCount(),
         status.servingShardCount(),
         status.movingShardCount(),
+        statistics.stream().mapToInt(server -> (int) server.getValue(Metric.SEALED_SHARDS)).sum(),
         status.controllers().stream().map(ClusterReport::createRow).toList(),
         status.servers().stream()
             .map(server -> createRow(server, loads.get(server.info().id())))

@@ -113,6 +113,7 @@ function summarizeReport({
   expectedServerCount,
   blockedShards,
   degradedShards,
+  sealedShardCount,
   controllers,
 }) {
   if (shardCount === 0)
@@ -129,6 +130,11 @@ function summarizeReport({
     ];
   if (controllers.some((/** @type {Row} */ row) => row.role === "unreachable"))
     return ["warning", "A controller is unreachable"];
+  if (sealedShardCount)
+    return [
+      "warning",
+      `${sealedShardCount} of ${shardCount} shards are sealed, so their logs are read-only`,
+    ];
   return ["good", `All ${shardCount} shards are at full strength`];
 }
 
