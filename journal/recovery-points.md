@@ -49,9 +49,9 @@ A model that wrote none of the code reviewed `ReplicaHistory.coversSequence`. **
 
 The opposite direction gave a wrong answer. A member that was sealed during a transfer repaired a chunk from the longer replica, and stored every change in the chunk's range, also those that it had never received. Its index ignored them, but its copies showed them, so a log's last entry number depended on the primary. `SealedRepairScenarioTest` reproduces that. A repair now restores nothing beyond a log's last change.
 
-Two limits remain, both found by reading:
+Two limits remain:
 
-- If such a repair meets entries that a lost trim or delete had removed, one side may lack them. Members can then differ in those entries, or fail to read them. Repairing only from equal replicas would close this, but would leave a damaged sole member without any source.
+- If such a repair meets entries that a lost trim or delete had removed, one side may lack them. Members can then differ in those entries, or fail to read them. A targeted schedule reproduces it in 59 of 78 seeds: a lagging replica repairs from a source that has reclaimed trimmed entries, and the shard is then sealed from it. Its copies can show that log as never written. Repairing only from equal replicas would leave a damaged sole member without any source. Waiting for the source's commit point, or asking it for later resets, is not enough either, since a transfer may have left the source itself with gaps whose trim it has not received.
 - The longer replica's damaged chunk also holds changes below the tail, which the members have but do not supply. After a second salvage, reads of them fail.
 
 ### A second seal that never gets copies

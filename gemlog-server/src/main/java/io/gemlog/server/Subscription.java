@@ -60,8 +60,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
         || condition.isSatisfiedBy(storage.getLogState(name));
   }
 
-  boolean requiresAbsence() {
-    return condition.existence() == WriteCondition.Existence.ABSENT;
+  /** Returns whether an append without property updates can make the condition false. */
+  boolean dependsOnAppends() {
+    return condition.existence() == WriteCondition.Existence.ABSENT
+        || condition.expectedLastEntryNumber() != WriteCondition.ANY_ENTRY_NUMBER;
   }
 
   void endWithConflict() {

@@ -19,8 +19,8 @@ final class Subscriptions implements CommitListener {
       new Int2ObjectHashMap<>();
   private final Map<LogName, FanOut> fanOuts = new HashMap<>();
 
-  /** By log, the number of subscriptions that any append ends, because it creates the log. */
-  private final Map<LogName, Integer> absenceCounts = new HashMap<>();
+  /** By log, the number of subscriptions whose condition must be tested at every append. */
+  private final Map<LogName, Integer> appendDependentCounts = new HashMap<>();
 
   private final EventLoop loop;
   private final Quota quota;
@@ -74,8 +74,8 @@ final class Subscriptions implements CommitListener {
 
   private void countSubscription(Subscription subscription, int delta) {
     metrics.add(Metric.SUBSCRIPTIONS, delta);
-    if (subscription.requiresAbsence()) {
-      absenceCounts.merge(
+    if (subscription.dependsOnAppends()) {
+      appendDependentCounts.merge(
           subscription.getName(), delta, (count, _) -> count + delta == 0 ? null : count + delta);
     }
   }
@@ -88,7 +88,7 @@ final class Subscriptions implements CommitListener {
       return;
     }
     if (!(change instanceof LogChange.Append append && append.propertyUpdates().isEmpty())
-        || absenceCounts.containsKey(change.name())) {
+        || appendDependentCounts.containsKey(change.name())) {
       // The filtered list is a copy, because ending a subscription removes it.
       subscriptions.stream()
           .filter(subscription -> !subscription.isConditionSatisfied())

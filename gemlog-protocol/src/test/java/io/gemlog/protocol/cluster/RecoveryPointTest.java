@@ -22,6 +22,14 @@ final class RecoveryPointTest {
   }
 
   @Test
+  void primaryBelowTheTailKeepsItsRecordCount() {
+    Position position = FIRST.getServingPosition(new Position(3, 38));
+
+    assertThat(FIRST.isExtendedBy(position)).isTrue();
+    assertThat(RecoveryPoint.getRecordSequence(position)).isEqualTo(38);
+  }
+
+  @Test
   void salvageFromAnExtenderAssignsANewPositionWithTheSameTail() {
     Position extended = FIRST.getExtendedPosition(new Position(3, 45));
 

@@ -30,6 +30,17 @@ final class LifecycleScenarioTest extends ShardScenario {
   }
 
   @Test
+  void subscriptionThatExpectsALastEntryNumberEndsAtTheNextAppend() {
+    Recorder recorder = new Recorder();
+    client.subscribeWhile(LOG, 1, WriteCondition.ofLastEntryNumber(1)).subscribe(recorder);
+    runFor(ofSeconds(1));
+    append("b");
+    runFor(ofSeconds(1));
+    assertThat(recorder.failure).isInstanceOf(ConflictException.class);
+    assertThat(decode(recorder.entries)).containsExactly("a");
+  }
+
+  @Test
   void subscriptionEndsWhenItsLogExpiresAfterAFailover() {
     setProperty(TTL_SECONDS, 5);
     Recorder recorder = subscribeWhile(LOG, Existence.PRESENT);
