@@ -70,10 +70,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
   }
 
   private static void compareStates(String log, LogState expected, LogState actual, boolean exact) {
-    boolean notBehind =
-        actual.firstEntryNumber() >= expected.firstEntryNumber()
-            && actual.lastEntryNumber() >= expected.lastEntryNumber();
-    if (exact ? !actual.equals(expected) : !notBehind) {
+    if (exact ? !actual.equals(expected) : LogCopier.isBehind(actual, expected)) {
       throw createDifference(
           "log=%s has %s in the cluster, but %s in the backup".formatted(log, actual, expected));
     }

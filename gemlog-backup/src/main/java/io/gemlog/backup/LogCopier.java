@@ -37,11 +37,21 @@ final class LogCopier {
     this.progress = progress;
   }
 
+  /** Returns whether {@code state} lacks an append, trim or delete of {@code exportedState}. */
+  static boolean isBehind(LogState state, LogState exportedState) {
+    return state.firstEntryNumber() < exportedState.firstEntryNumber()
+        || state.lastEntryNumber() < exportedState.lastEntryNumber();
+  }
+
   static IOException createRegressionError(LogImage previous, LogState state) {
     return new IOException(
-        "the cluster has lost data: log=%s has lastEntryNumber=%d, but %d in the backup; export to a new directory"
+        "the cluster has lost data: log=%s has firstEntryNumber=%d and lastEntryNumber=%d, but %d and %d in the backup; export to a new directory"
             .formatted(
-                previous.name(), state.lastEntryNumber(), previous.state().lastEntryNumber()));
+                previous.name(),
+                state.firstEntryNumber(),
+                state.lastEntryNumber(),
+                previous.state().firstEntryNumber(),
+                previous.state().lastEntryNumber()));
   }
 
   /** Starts to copy what the log has gained since {@code previous}. */
@@ -77,7 +87,7 @@ final class LogCopier {
     long copiedEntryNumber = pending.previous().state().lastEntryNumber();
     LogSlice page = pending.firstPage().join();
     LogState state = page.state();
-    if (state.lastEntryNumber() < copiedEntryNumber) {
+    if (isBehind(state, pending.previous().state())) {
       throw createRegressionError(pending.previous(), state);
     }
     List<LogImage.Extent> extents = new ArrayList<>(pending.previous().extents());

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -75,6 +76,14 @@ final class ClusterExtension
 
   CommandResult runCommand(byte[] input, String... arguments) {
     return CommandResult.runCommand(input, addDirectoryOption(arguments));
+  }
+
+  /** Polls {@code admin status} until its output contains a match of {@code regex}. */
+  void waitForStatus(String regex) throws InterruptedException {
+    Pattern pattern = Pattern.compile(regex);
+    while (!pattern.matcher(runCommand("admin", "status").assertSuccess()).find()) {
+      Thread.sleep(Duration.ofMillis(200));
+    }
   }
 
   @Override

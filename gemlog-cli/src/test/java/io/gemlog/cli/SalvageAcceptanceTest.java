@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.protocol.LogName;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,13 +30,13 @@ final class SalvageAcceptanceTest {
     CLUSTER.runCommand("cluster", "start", "--node=" + members.get(1)).assertSuccess();
     CLUSTER.runCommand("cluster", "start", "--node=" + members.get(2)).assertSuccess();
 
-    waitForStatus("gemlog admin declare-lost " + primary);
+    CLUSTER.waitForStatus("gemlog admin declare-lost " + primary);
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .isEqualTo("salvaged 0 shards\n");
-    waitForStatus("and [0-9]+ more +waiting for the disk of " + primary);
+    CLUSTER.waitForStatus("and [0-9]+ more +waiting for the disk of " + primary);
     CLUSTER.runCommand("admin", "declare-lost", primary.toString(), "--yes").assertSuccess();
-    waitForStatus("gemlog admin salvage " + SHARD + "\\b");
-    waitForStatus("(?s)(server-\\d +\\S+ +up .*){2}");
+    CLUSTER.waitForStatus("gemlog admin salvage " + SHARD + "\\b");
+    CLUSTER.waitForStatus("(?s)(server-\\d +\\S+ +up .*){2}");
 
     assertThat(
             CLUSTER.runCommand("admin", "salvage", String.valueOf(SHARD), "--yes").assertSuccess())
@@ -48,19 +46,12 @@ final class SalvageAcceptanceTest {
     assertThat(append.exitStatus()).isEqualTo(1);
     assertThat(append.error()).contains("closed to writes");
 
-    waitForStatus("read-only: " + SHARD + "\n");
+    CLUSTER.waitForStatus("read-only: " + SHARD + "\n");
     assertThat(CLUSTER.runCommand("admin", "status", "--json").assertSuccess())
         .contains("\"sealedShardCount\":1");
-    waitForStatus(" 119 blocked");
+    CLUSTER.waitForStatus(" 119 blocked");
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .endsWith("salvaged 119 shards\n");
-    waitForStatus(" 0 blocked");
-  }
-
-  private static void waitForStatus(String regex) throws InterruptedException {
-    Pattern pattern = Pattern.compile(regex);
-    while (!pattern.matcher(CLUSTER.runCommand("admin", "status").assertSuccess()).find()) {
-      Thread.sleep(Duration.ofMillis(200));
-    }
+    CLUSTER.waitForStatus(" 0 blocked");
   }
 }
