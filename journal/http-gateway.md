@@ -88,3 +88,9 @@ One log with 15,000 subscribers and 5 appends/s kept the HTTP thread at 98% of a
 | Two event loops, on that VM | 115, 100, 97 | 329, 330, 303 |
 
 The gain is more than double, probably because two loops finish a page before the next append, so no subscriber waits for the previous round. The prototype bound two listeners with `SO_REUSEPORT`, which divided the limits and would have let two servers share a port unnoticed. Now one loop accepts, the limits are atomic counters, and the second loop starts at 1,024 connections. An idle or lightly loaded server thus has no second client, with its connections to every other server.
+
+## When a tail is up to date
+
+A tail marked every page as up to date, although flow control cuts a delivery within a batch: after one append of 300 entries of 1 KB, live readers were told so at entry 254. A delivery does not carry the log's last entry number, so the tail now reads the state before it publishes a page of 64 KiB or more. That costs such a page one round trip, shared by its readers; the effect on throughput was not measured. Smaller pages are assumed to end a batch, which can be wrong while the server has almost used up the subscription's credit.
+
+Two options were rejected on reasoning. A read by each reader would multiply the cost by the fan-out, and a new field in deliveries would change the client protocol.

@@ -172,7 +172,8 @@ final class AppendRequest extends WriteRequest {
       last = Math.min(last, expectedLastEntryNumber + entries.size());
       StreamHeaders.addEntryRange(headers, expectedLastEntryNumber + 1, last);
     }
-    respond(NO_CONTENT, headers, last, LifecycleProperties.isClosed(state));
+    boolean endsClosedLog = LifecycleProperties.isClosed(state) && last == state.lastEntryNumber();
+    respond(NO_CONTENT, headers, last, endsClosedLog);
   }
 
   private void respond(

@@ -43,10 +43,10 @@ final class EventStream extends LiveReader {
     sending = true;
     // The callback must not retain the page, whose entries and body no budget counts.
     boolean closed = page.closed;
-    boolean upToDate = page.upToDate;
+    boolean followsTail = page.upToDate || isInTail();
     exchange.sendChunk(
         page.encodeEvents(exchange.getOffsets(), format, getStreamCursor()),
-        () -> continueAfterPage(closed, upToDate));
+        () -> continueAfterPage(closed, followsTail));
     if (sending) {
       leaveTail();
     }
@@ -62,11 +62,11 @@ final class EventStream extends LiveReader {
     exchange.startStreaming(headers);
   }
 
-  private void continueAfterPage(boolean closed, boolean upToDate) {
+  private void continueAfterPage(boolean closed, boolean followsTail) {
     sending = false;
     if (closed || overdue) {
       endResponse();
-    } else if (upToDate) {
+    } else if (followsTail) {
       joinTail(requireNonNull(contentType));
     } else {
       readPage();

@@ -92,6 +92,10 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
     }
   }
 
+  final boolean isInTail() {
+    return tail != null;
+  }
+
   final void joinTail(ContentType contentType) {
     if (tail == null && !ended) {
       moveToTail(readers.getTail(cursor.log, tailCondition, contentType, cursor.getPosition()));

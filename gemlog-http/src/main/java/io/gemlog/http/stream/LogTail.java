@@ -31,6 +31,12 @@ final class LogTail implements Flow.Subscriber<Entry> {
   /** At this size the tail publishes without yielding, which holds back the subscription. */
   private static final int MAX_UNPUBLISHED_BYTES = 256 << 10;
 
+  /**
+   * Flow control cuts a delivery at about twice this size or more, even within a batch. For such a
+   * page, the tail reads the log's state to learn whether the page is up to date.
+   */
+  private static final int LARGE_PAGE_BYTES = 64 << 10;
+
   private final LiveReaders owner;
   private final String log;
   private final WriteCondition condition;
@@ -48,6 +54,11 @@ final class LogTail implements Flow.Subscriber<Entry> {
 
   /** The number of the last entry of the latest page. */
   private long position;
+
+  /** The highest entry number that the log is known to have. */
+  private long lastEntryNumber;
+
+  private boolean readingState;
 
   private Flow.@Nullable Subscription subscription;
   private boolean stopped;
@@ -119,13 +130,32 @@ final class LogTail implements Flow.Subscriber<Entry> {
 
   @Override
   public void onNext(Entry entry) {
-    unpublished.add(entry);
-    unpublishedBytes += entry.getCostBytes();
+    lastEntryNumber = Math.max(lastEntryNumber, entry.number());
     if (unpublishedBytes >= MAX_UNPUBLISHED_BYTES) {
       publishEverything();
-    } else {
-      publishTask.request();
     }
+    unpublished.add(entry);
+    unpublishedBytes += entry.getCostBytes();
+    if (unpublishedBytes >= LARGE_PAGE_BYTES && !readingState) {
+      readState();
+    }
+    publishTask.request();
+  }
+
+  private void readState() {
+    readingState = true;
+    var _ =
+        owner
+            .client
+            .getState(log)
+            .whenComplete(
+                (state, failure) -> {
+                  readingState = false;
+                  if (failure == null) {
+                    lastEntryNumber = Math.max(lastEntryNumber, state.lastEntryNumber());
+                  }
+                  publishTask.request();
+                });
   }
 
   private void publishEverything() {
@@ -138,11 +168,15 @@ final class LogTail implements Flow.Subscriber<Entry> {
     return page != null || !unpublished.isEmpty();
   }
 
+  private boolean canPublishSlice() {
+    return page != null || (!unpublished.isEmpty() && !readingState);
+  }
+
   private void continuePublishing() {
-    if (hasPendingWork()) {
+    if (canPublishSlice()) {
       publishSlice();
     }
-    if (hasPendingWork()) {
+    if (canPublishSlice()) {
       publishTask.request();
     }
   }
@@ -150,8 +184,8 @@ final class LogTail implements Flow.Subscriber<Entry> {
   private void publishSlice() {
     if (page == null) {
       position = unpublished.getLast().number();
-      page =
-          new Page(contentType, unpublished, position, /* upToDate= */ true, /* closed= */ false);
+      boolean upToDate = !readingState && position == lastEntryNumber;
+      page = new Page(contentType, unpublished, position, upToDate, /* closed= */ false);
       recipients = List.copyOf(readers).iterator();
       unpublished = new ArrayList<>();
       unpublishedBytes = 0;

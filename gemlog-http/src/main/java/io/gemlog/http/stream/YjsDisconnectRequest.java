@@ -53,9 +53,10 @@ final class YjsDisconnectRequest extends WriteRequest {
   void handleState(LogState state) {
     StreamErrors.checkExists(log, state);
     Producer accepted = producer.findAccepted(state);
-    if (accepted == null
-        || accepted.epoch() > producer.epoch()
-        || LifecycleProperties.isClosed(state)) {
+    // An unknown producer with a sequence above 0 has sent an update that may still take effect.
+    boolean needsNewEpoch =
+        accepted == null ? producer.sequence() > 0 : accepted.epoch() <= producer.epoch();
+    if (!needsNewEpoch || LifecycleProperties.isClosed(state)) {
       respond(state.lastEntryNumber());
       return;
     }
