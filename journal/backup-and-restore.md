@@ -40,6 +40,14 @@ The export has only 256 logs in flight, which bounds its memory when entries hav
 
 An export was killed with SIGKILL after 45 MiB. The next one, during which a server was killed, completed and compared equal to the restored cluster. Power loss was not tested; the order of syncs is in `BackupDirectory`.
 
+## Independent check
+
+A model that wrote none of the code found one fault, by reading. The export assumed that only a log's last entry number can go backwards. A sealed shard that has lost a trim lowers the first, and the snapshot then claimed entries that no extent held. The export now refuses. Copying the log again would also work, but would make the state with lost writes the latest snapshot.
+
+A random test on real processes, which is not in the suite, found nothing else. Eight seeds compared 304 snapshots and 16 restores with a reference model, across 7,000 appends, trims, deletes and property updates, 70 failed exports and 305 write attempts between two pages of a log. A wrong guess was that compaction drops the name of a deleted log without entries: its last reset is always kept.
+
+An export cannot tell that a cluster has reused entry numbers. Comparing the last exported entry of each grown log would reread that log's last extent, since the index holds only its start, and would miss a log that ends at the same number. It was not built.
+
 ## What remains
 
 An HTTP offset was at first only an entry number, and the restored cluster answered an old offset with 200 and the same ETag. The unused first half of an offset now carries a checksum of the cluster id. Plain numbers are accepted as offsets too, and stay unprotected.
