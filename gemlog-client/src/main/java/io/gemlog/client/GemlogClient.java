@@ -153,9 +153,8 @@ public interface GemlogClient extends AutoCloseable {
   }
 
   /**
-   * Subscribes like {@link #subscribe}, and ends with a {@link ConflictException} once the log's
-   * existence or properties do not satisfy {@code condition}, even if entries remain to be
-   * delivered.
+   * Subscribes like {@link #subscribe}, and ends with a {@link ConflictException} once the log does
+   * not satisfy {@code condition}, even if entries remain to be delivered.
    */
   Flow.Publisher<Entry> subscribeWhile(String log, long fromEntryNumber, WriteCondition condition);
 

@@ -6,6 +6,7 @@ import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -164,6 +165,8 @@ final class AdminOperation<T> {
             (address, reply) -> {
               if (reply instanceof AdminResult answer) {
                 waitReasons.put(address, answer.text());
+              } else if (reply instanceof Refusal refusal) {
+                waitReasons.put(address, refusal.message());
               } else if (reply instanceof ViewUpdate update && update.delta().index() == 0) {
                 waitReasons.putIfAbsent(address, "has no view of the cluster yet");
               }

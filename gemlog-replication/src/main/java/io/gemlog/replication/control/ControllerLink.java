@@ -53,6 +53,7 @@ public final class ControllerLink {
   private long leaderTerm;
   private long pushedIndex;
   private long lastContactNanos;
+  private boolean everAccepted;
   private boolean registered;
 
   /** Why the last connection to each controller ended, since the last contact with a leader. */
@@ -80,7 +81,7 @@ public final class ControllerLink {
     floorHandler = handler;
   }
 
-  /** From now on, a controller's refusal does not stop this server. */
+  /** From now on, the leader's refusal does not stop this server. */
   void markRegistered() {
     registered = true;
   }
@@ -146,6 +147,7 @@ public final class ControllerLink {
       return;
     }
     lastContactNanos = node.loop().getNanoTime();
+    everAccepted = true;
     failures.clear();
     outageLogged = false;
     if (!channel.equals(leader) || term != leaderTerm) {
@@ -192,10 +194,13 @@ public final class ControllerLink {
       }
     }
 
-    /** Before this server has registered, a refusal means that it is misconfigured. */
+    /**
+     * A refusal means that this server is misconfigured if no leader has accepted its connection,
+     * or if the leader refuses its registration. Otherwise the refusing controller is at fault.
+     */
     private void onRefusal(String reason) {
       String description = "cannot use the controller at " + address + ": " + reason;
-      if (!registered) {
+      if (!everAccepted || (!registered && equals(leader))) {
         throw new NodeFailureException(description);
       }
       LOGGER.warn("{}", description);

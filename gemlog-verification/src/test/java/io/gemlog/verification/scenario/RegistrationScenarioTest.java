@@ -3,7 +3,9 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.controller.Controller;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedProcess;
@@ -44,6 +46,25 @@ final class RegistrationScenarioTest extends ShardScenario {
     runFor(ofSeconds(4));
 
     startOnNewMachine(backup2);
+
+    waitUntil(() -> getMembers().size() == 3);
+    assertThat(append("n").copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void serverRestartsWhileOneControllerHasAnotherClusterId() {
+    ClusterNode follower = findController(ControllerRole.FOLLOWER);
+    wipe(follower);
+    follower.endSupervision();
+    follower
+        .getMachine()
+        .startNode(
+            Controller::start, follower.getSettings().with(NodeSettings.CLUSTER_ID, "other"));
+    removeBackup2();
+
+    // Permits backup2 to stop itself if the refusal arrives before the leader's response.
+    backup2.markCorrupted();
+    backup2.setDowntime(ofSeconds(0));
 
     waitUntil(() -> getMembers().size() == 3);
     assertThat(append("n").copyCount()).isEqualTo(3);

@@ -2,6 +2,7 @@ package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
@@ -40,6 +41,20 @@ final class UnsyncedMergeScenarioTest extends ShardScenario {
     }
 
     assertThat(awaitResult(client.getLastEntryNumber(LOG))).isEqualTo(sealedLastEntryNumber);
+  }
+
+  @Test
+  void salvageThatTimesOutNamesTheServerWithTheStalledDisk() {
+    sealFromPartialTransfer();
+    waitForMembers(backup2, primary);
+    var fetches = messages.select(FetchChanges.class).from(backup1);
+    restart(backup1);
+    waitUntil(fetches::wasSent);
+    backup1.getDisk().stall(ofSeconds(60));
+    runFor(ofSeconds(5));
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().salvage(0)))
+        .hasMessageContaining(backup1.getAddress() + ": the replica is not synced yet");
   }
 
   /** Seals from backup2, which has later entries than backup1 but a lower commit point. */
