@@ -80,3 +80,7 @@ After the fixes, 10,000 mutations of each of five kinds of storage file and 5,00
 ## Speed
 
 1,000 seeds, 52,548 simulated seconds, took 19.8 s with 26 threads on a shared 32-core machine: about 100 simulated cluster-seconds per second and thread.
+
+## A stale status in the simulated operator
+
+Seed 3014251 failed `CONVERGENCE` at `8226330`, and the error was in the test. The status rightly named five shards for a salvage. While the operator salvaged the first four, a delayed command reopened the fifth, which regained three members. The operator then compared its old status with that configuration. It now checks all advice when the status arrives, which also covers the shards after one whose command fails.

@@ -95,30 +95,38 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   }
 
   private void runCommands(ClusterStatus status, boolean repairTimedOut) {
+    // While a server is still starting, the status cannot know what its disk holds.
+    List<BlockedShard> blockedShards =
+        status.servers().stream().allMatch(server -> server.live() && server.info().ready())
+            ? status.blockedShards()
+            : List.of();
+    // Before any time passes, since a command that is still in flight may recover a shard.
+    blockedShards.stream().filter(blocked -> !isDamaged(blocked)).forEach(this::checkSalvageAdvice);
     for (ServerStatus server : status.servers()) {
       if (server.drainState() != DrainState.ACTIVE) {
         awaitResult(cluster.getAdmin().undrain(server.info().id()));
       }
     }
-    // While a server is still starting, the status cannot know what its disk holds.
-    if (!status.servers().stream().allMatch(server -> server.live() && server.info().ready())) {
-      return;
-    }
-    for (BlockedShard blocked : status.blockedShards()) {
-      if (blocked.reason().contains("failed its checksum")) {
-        if (repairTimedOut) {
-          replaceDamagedDisk(blocked);
-          return;
-        }
-      } else {
-        CONVERGENCE.check(
-            budget.permitsSalvage(blocked.shard()) && blocked.command().contains("salvage"),
-            "a shard with an intact member needs an operator: %s",
-            blocked);
+    for (BlockedShard blocked : blockedShards) {
+      if (!isDamaged(blocked)) {
         LOGGER.debug(
             "Salvaged a shard: {}", awaitResult(cluster.getAdmin().salvage(blocked.shard())));
+      } else if (repairTimedOut) {
+        replaceDamagedDisk(blocked);
+        return;
       }
     }
+  }
+
+  private static boolean isDamaged(BlockedShard blocked) {
+    return blocked.reason().contains("failed its checksum");
+  }
+
+  private void checkSalvageAdvice(BlockedShard blocked) {
+    CONVERGENCE.check(
+        budget.permitsSalvage(blocked.shard()) && blocked.command().contains("salvage"),
+        "a shard with an intact member needs an operator: %s",
+        blocked);
   }
 
   /** Only a bit that was flipped in the last copy justifies this. */
