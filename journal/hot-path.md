@@ -71,10 +71,21 @@ The runs of `huge-entries` at 4/s were meant to be at 25/s. The generator drew i
 
 Under `gemline` a client sent nearly every request in a packet of its own, although a server's iteration over 64 connections takes 2 ms. A prototype (5b0170f) kept the iterations of the clients' loops 0.7 ms apart. At 140,000 appends/s, in three alternating pairs on a contended host, the clients used 10.7, 9.1 and 9.3 cores instead of 13.3, 10.8 and 11.2, and the save p50 was 565, 20 and 18 ms instead of 2,146, 53 and 26. A fixed interval would triple the latency of an idle cluster, so `Coalescer` takes an eighth of the response time, and starts at responses of 3.6 ms. Starting at 2 ms doubled the p50 of `append-only` at 160,000/s in one run.
 
+## Suspected regressions of the second pass
+
+Several figures looked worse after it, but came from different or contended hosts. 39a1f64 then alternated with e6d9b21 on one idle VM:
+
+| Measure | First impression | Before | After | Verdict |
+|---|---|---|---|---|
+| `trimming` at 150,000/s, p99 in ms | 15 to 58, over 10 minutes | 4.7, 4.6, 32 | 4.5, 7.3, 5.9 | No regression in runs of 130 s |
+| `mixed-sizes`, p99 in ms | 14 to 24 | 17, 6.6, 7.0 | 5.0, 5.5, 5.3 | Faster |
+| `mass-creation`, p99 in ms | 31 to 74, to 67 to 80 | 16, 9.4, 14 | 11, 10, 11 | No regression |
+| `gemlog append` of 255 MB, warm servers, in s | 3 to 6 | 2.5, 2.4, 2.5 | 2.7, 3.0, 3.0 | **10% to 28% slower**, cause not found |
+
+The longest reads during a [repair on starved servers](subscriber-lag.md) had risen from 0.6 to 1.7 s to between 1.8 and 3.1 s, and we suspected the read workers' nice 5. That was a wrong guess. On an idle VM they were 209, 218 and 272 ms with it, and 285, 330 and 165 ms without. The p99 of `gemline` was 172, 48 and 50 ms against 175, 45 and 34. On a busy machine, four runs each with nice 5, with `SCHED_BATCH` alone and with neither all spread over 1.6 to 10 s. The priority stays.
+
 ## What remains
 
-- Ten minutes with trimming at 150,000/s had a p99 of 58 ms after the second pass, and 15 ms before it. The median second's p99 fell from 9.9 to 5.0 ms. Each is one run, and the later one's host was contended. Whether the host or the merges at nice 5 explain the slow seconds is unknown.
 - The p50 at 1,000/s seemed to rise from 0.73 ms to between 0.81 and 0.90 ms with large sizes and `O_DSYNC`. Later runs gave 0.76, 0.83 and 1.36 ms, and BookKeeper's 0.78 to 0.96 ms, so the host's variation is enough to explain it.
-- On servers that are short of CPU, the longest reads during a repair rose from 0.6 to 1.7 s to between 1.8 and 3.1 s across the second pass. The read workers' nice 5 is the suspect, and was not isolated.
 - `gemline` saturates the loop, and the second core is mostly idle. Two event loops per server, each with half of the shards, were not built: each would need its own connections, and socket calls are the top cost already.
 - [Failover at peak load](failover-at-peak-load.md) continues with the code that a reconfiguration deoptimizes.

@@ -36,7 +36,7 @@ Longest wait in ms, on 8-vCPU VMs. Each row includes those above it. The first a
 
 The first step is most of the gain here, since it avoids the overload. The next two show when the server is overloaded anyway. Two further runs had saves of 3.5 and 7.1 s: with both steps the longest delivery equaled the longest save, and without them it took 17 s.
 
-The fifth step came from a run under the profiler, which still had reads of 8 s and deliveries of 13 s while the event loops used a tenth of a core. The read threads had just been given a lower priority, so the slots were held for longer. Equal bytes also made a subscription wait for 30 history reads per page, although threads were scarce and the link was not. Its own gain was measured only in the simulator, where a tail read now passes 40 reads of a slow disk. The row is worse than the one above it. We suspect the read threads' priority, which history reads and lagging subscriptions still depend on, and did not isolate it.
+The fifth step came from a run under the profiler, which still had reads of 8 s and deliveries of 13 s while the event loops used a tenth of a core. The read threads had just been given a lower priority, so the slots were held for longer. Equal bytes also made a subscription wait for 30 history reads per page, although threads were scarce and the link was not. Its own gain was measured only in the simulator, where a tail read now passes 40 reads of a slow disk. The row is worse than the one above it. We suspected the read threads' priority, but it [makes no difference by itself](hot-path.md#suspected-regressions-of-the-second-pass).
 
 The last step shortened the longest save in all three pairs. Its run with a read of 9.8 s had a p99 of 244 ms before the fault.
 
