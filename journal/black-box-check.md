@@ -162,3 +162,27 @@ These faults do not force the interleaving of seed 1011305, which needs one writ
 | `63b7942`, without and with floods | 23, each once | 1,059,199 and 2,030,403 | Passed |
 
 All ran on 9 busy cores with the data in memory. The additional fault and the large entries raise the test's run on 2 busy cores from 68 to 80 s to 83 to 89 s, in three runs each.
+
+## The final check
+
+A model that wrote none of the code listed the promises of the requirements, the README and `docs/guarantees.md` against the checker and the tests, and ran each check once.
+
+| Commit | Where | Faults | Operations | Result |
+|---|---|---|---|---|
+| `205631d`, earlier | Separate machines, floods | 19 | 1,780,418 | Passed |
+| `bbb18f8` to `8226330`, run by another model | One machine, clients of both builds | Rolling upgrade of 7 nodes | 1,587,091 | Passed, 19 of 22 promises |
+| `1852fab` | One machine, without and with floods | 23, each once | 1,278,916 and 2,022,746 | Passed, 22 of 22 |
+| `1852fab` | Separate machines, floods | 31, listed in [Verification](../docs/verification.md#results) | 2,653,146 | Passed, 19 of 22 |
+
+The first plan for separate machines had 20 faults. It never cut the power of the whole cluster or during a partition, emptied no controller's disk, and shifted only one controller's clock. It also emptied a server's disk 9 s after a partition, when that server might still have been a sole member, and a loss would then have been permitted. The run added those faults, and waited for full strength before emptying the disk.
+
+The faults had their effect. Entry timestamps were up to 600 s behind and 599 s ahead, the write-ahead logs were open with `O_DSYNC` and without `O_DIRECT`, and the server at 10 IOPS was suspected within a second. 1,568 entries above 100 kB were acknowledged. No node logged an error. The longest period of overlapping stalls was 14.8 s, at the power loss of the whole cluster. One of 7.2 s came before the first fault, and the servers used 86 to 95% of their cores when sampled, so this run says nothing about failover times.
+
+P1 to P5 and the README's guarantees each have a check. S1 to S3 have scenario tests, but only the failure benchmarks cover their sizes and times. No test asserts these:
+
+| Statement | What exists |
+|---|---|
+| `min-replicas` rejects appends | The simulation draws the setting, but no invariant requires a rejection. Tried once on real processes: with a value of 2 and two of three servers killed, an append was rejected and left no entry. |
+| Every acknowledgment reports the copy count | Scenarios assert 3 and 2, but nothing asserts 1 or compares the count with the configuration under random faults. Tried once: 3, 2 and 1 as servers were killed, and 3 after their return. |
+| A shard holds up to 1,024 clients that are dated far ahead | No test reaches the limit. |
+| Gemlog runs on macOS | Every run here was on Linux. |

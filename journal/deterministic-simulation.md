@@ -84,3 +84,16 @@ After the fixes, 10,000 mutations of each of five kinds of storage file and 5,00
 ## A stale status in the simulated operator
 
 Seed 3014251 failed `CONVERGENCE` at `8226330`, and the error was in the test. The status rightly named five shards for a salvage. While the operator salvaged the first four, a delayed command reopened the fifth, which regained three members. The operator then compared its old status with that configuration. It now checks all advice when the status arrives, which also covers the shards after one whose command fails.
+
+A model that wrote none of it reviewed the change (1852fab): **the test was wrong, and the new check is as strict.** In the replay, shard 7 had two members of which one had lost its disk, a state that permits a salvage. An injected `salvage` reopened it at 35.580 s, it had three members at 35.741 s, and the old check ran at 35.824 s. With the change, the trace is identical up to that point, and the seed passes.
+
+The condition is the same, and it now applies to every shard that the old code checked, and to some more. Both versions of the operator ran seeds 1 to 300 against three deliberate bugs, and failed on exactly the same seeds:
+
+| Bug in the controllers | Failed seeds, old and new |
+|---|--:|
+| None | 0 |
+| The last intact disk of three members needs a salvage | 46 |
+| In a third of the shards, two intact members need a salvage | 27 |
+| In a third of the shards, the status names the wrong command | 38 |
+
+A smaller race remains: a delayed command can still reopen a shard while the status is in transit. That would fail a seed wrongly, and hides no bug.
