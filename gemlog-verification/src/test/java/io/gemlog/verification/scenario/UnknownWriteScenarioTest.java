@@ -1,14 +1,18 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.OutcomeUnknownException;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.Network;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +105,46 @@ final class UnknownWriteScenarioTest extends ShardScenario {
 
     awaitResult(third);
     assertEntries("a", "second", "third");
+  }
+
+  @Test
+  void shardAcceptsWritesDatedFarAheadFrom1024Clients() {
+    var hellos = messages.select(Hello.class).to(primary);
+    Caller writer = connectToPrimary();
+    Hello hello = hellos.getSent().getLast();
+    var writes = messages.select(Write.class);
+    awaitResult(writer.client().append(LOG, encode("b")));
+    Write write = writes.getSent().getLast();
+    Write futureWrite =
+        new Write(
+            write.requestId(),
+            0,
+            0,
+            write.oldestRetainedId(),
+            write.createdMillis() + ofHours(1).toMillis(),
+            write.name(),
+            write.condition(),
+            write.operation());
+    var refusals = messages.select(Refusal.class);
+    Network senderNetwork = simulation.addMachine("senders").startProcess().getNetwork();
+
+    for (long clientId = 1; clientId <= 1025; clientId++) {
+      var connection = senderNetwork.connect(primary.getAddress(), null, new IgnoringHandler());
+      connection.send(
+          new Hello(
+              hello.protocolVersion(),
+              hello.clusterId(),
+              hello.role(),
+              clientId,
+              0,
+              hello.clockMillis(),
+              ""));
+      connection.send(futureWrite);
+    }
+    runFor(ofSeconds(1));
+
+    assertThat(refusals.getSent()).extracting(Refusal::code).containsExactly(RefusalCode.EXPIRED);
+    assertThat(append("c").lastEntryNumber()).isEqualTo(2 + 1024 + 1);
   }
 
   private static final class IgnoringHandler implements ConnectionHandler {
