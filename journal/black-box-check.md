@@ -186,3 +186,5 @@ P1 to P5 and the README's guarantees each have a check. S1 to S3 have scenario t
 | Every acknowledgment reports the copy count | Scenarios assert 3 and 2, but nothing asserts 1 or compares the count with the configuration under random faults. Tried once: 3, 2 and 1 as servers were killed, and 3 after their return. |
 | A shard holds up to 1,024 clients that are dated far ahead | No test reaches the limit. |
 | Gemlog runs on macOS | Every run here was on Linux. |
+
+`MinReplicasScenarioTest`, `CopyCountScenarioTest` and `UnknownWriteScenarioTest` now assert the first three.
