@@ -50,6 +50,12 @@ The old code did far better on this VM than the 1,090 and 275 ms that had been p
 
 At the `fleet` density on eight cores, a crash took 187, 196 and 229 ms before, and 185, 187 and 194 ms after. Planned changes got no work of their own: in a trace of `add-servers`, the compilers took about three of eight cores, and the longest save coincided with a collection of 73 ms.
 
+## On other machines
+
+Earlier builds, which were not measured again. With the whole cluster and its generator unpinned on 8 vCPUs at 175,000 appends/s, ten runs each, a crash took 137 ms in the median and 225 at worst, and a pause 602 and **797 ms**. The return delayed saves by up to 465 ms. On a third 32-vCPU VM at 250,000/s, a crash took 97, 192 and 121 ms, a pause 643, 556 and 506 ms, and the return up to 528 ms.
+
+With one server per machine, 1% loss of all packets for 5 minutes gave a longest save of 367 ms and no removal. Three rejoins of 3.2 GiB there ran at 71 to 80 MiB/s, where one TCP connection carried 54 MiB/s, with a p99 of 0.82 to 1.08 times its previous value.
+
 ## Tried and dropped
 
 Figures marked *noisy* are single runs on tmpfs, beside other work. Some such runs were seconds behind before the fault, so they show a direction only.

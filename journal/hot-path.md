@@ -77,12 +77,22 @@ Several figures looked worse after it, but came from different or contended host
 
 | Measure | First impression | Before | After | Verdict |
 |---|---|---|---|---|
-| `trimming` at 150,000/s, p99 in ms | 15 to 58, over 10 minutes | 4.7, 4.6, 32 | 4.5, 7.3, 5.9 | No regression in runs of 130 s |
+| `trimming` at 150,000/s, p99 in ms | 15 to 58, over 10 minutes | 4.7, 4.6, 32 | 4.5, 7.3, 5.9 | No regression in runs of 130 s; 6.8 over ten minutes later |
 | `mixed-sizes`, p99 in ms | 14 to 24 | 17, 6.6, 7.0 | 5.0, 5.5, 5.3 | Faster |
 | `mass-creation`, p99 in ms | 31 to 74, to 67 to 80 | 16, 9.4, 14 | 11, 10, 11 | No regression |
 | `gemlog append` of 255 MB, warm servers, in s | 3 to 6 | 2.5, 2.4, 2.5 | 2.7, 3.0, 3.0 | **10% to 28% slower**, cause not found |
 
 The longest reads during a [repair on starved servers](subscriber-lag.md) had risen from 0.6 to 1.7 s to between 1.8 and 3.1 s, and we suspected the read workers' nice 5. That was a wrong guess. On an idle VM they were 209, 218 and 272 ms with it, and 285, 330 and 165 ms without. The p99 of `gemline` was 172, 48 and 50 ms against 175, 45 and 34. On a busy machine, four runs each with nice 5, with `SCHED_BATCH` alone and with neither all spread over 1.6 to 10 s. The priority stays.
+
+The figures of 1852fab on 8-vCPU VMs were again worse than those of ad65a1c on other such VMs: a crash took 209 ms against 151 in the median, and all nine planned changes missed 100 ms against four. So bbb18f8 alternated with 1852fab on eight cores of one machine, with no difference beyond the spread:
+
+| Measure, ms | bbb18f8 | 1852fab |
+|---|---|---|
+| Crash, longest save | 306, 252, 258 | 275, 308, 228 |
+| Drain, longest save | 157, 120, 176 | 113, 89, 199 |
+| `append-only`, p99 | 21, 26, 22 | 28, 67, 13 |
+| `mass-creation`, p99 | 136, 122, 122 | 103, 87, 121 |
+| `gemline` at the full rate on the idle 32-vCPU VM, p99 | 128, 32, 28 | 56, 66, 23 |
 
 ## What remains
 

@@ -94,3 +94,7 @@ The gain is more than double, probably because two loops finish a page before th
 A tail marked every page as up to date, although flow control cuts a delivery within a batch: after one append of 300 entries of 1 KB, live readers were told so at entry 254. A delivery does not carry the log's last entry number, so the tail now reads the state before it publishes a page of 64 KiB or more. That costs such a page one round trip, shared by its readers; the effect on throughput was not measured. Smaller pages are assumed to end a batch, which can be wrong while the server has almost used up the subscription's credit.
 
 Two options were rejected on reasoning. A read by each reader would multiply the cost by the fan-out, and a new field in deliveries would change the client protocol.
+
+## A larger generator
+
+HTTP/1.1 reached 70,000 to 74,000 appends/s with a generator that shared two cores. On 16 cores of the 32-vCPU machine, with `--set threads=6`, the same build reached the same rate, so the servers are the limit.

@@ -84,3 +84,11 @@ The reads of a shard have a guard of their own, which orders them by arrival, si
 A generator that offers 400,000 appends/s and holds a million of them needs more than the five cores that three pinned servers leave. Its own collector then stalls it, and the figures show the generator. The published runs therefore put all three servers on one core.
 
 That is harsh in its own way: with a third of a core, a loop paused for 563 ms and its server was removed. Four of four such runs had a removal, and none of the runs with a core per server.
+
+## A client that only rejects
+
+This is **not fixed**. An earlier build completed 248,000 of 360,000 appends/s with a core per server, with no removal and a rejection p99 of 20 ms. At 1852fab on a faster VM, the search found a higher peak, so the scenario offered 748,000/s to four client threads. The cluster then completed 25,000/s. The earlier build was not run at that rate.
+
+A repetition on another machine showed servers at a tenth of a core, and a client thread at 100%. It spent 53% of its time in `WriteRequest.abort`: the exception, its stack trace and the generator's callback. With 12 threads the cluster completed 386,000 of 644,000/s. That run lost 86 memberships on a contended host, and was not repeated.
+
+The rejection happens on the event loop, which also has to send the accepted writes. Rejecting on the caller's thread, while a shard is known to be overloaded, would slow the caller instead. It has not been built.
