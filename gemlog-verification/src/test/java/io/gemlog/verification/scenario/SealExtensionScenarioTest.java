@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.message.AdminMessage.Salvage;
-import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.replication.ReplicationSettings;
@@ -58,16 +57,7 @@ final class SealExtensionScenarioTest extends ShardScenario {
   void runningExtenderKeepsItsLastRecordAfterAStaleSalvage() {
     var fetches = messages.select(FetchChanges.class).drop();
     sealOneRecordBelowBackup1();
-    var salvages = messages.select(Salvage.class).drop();
-    var salvage = cluster.getAdmin().salvage(0);
-    waitUntil(salvages::wasSent);
-    var proposals = messages.select(Propose.class).drop();
-    fetches.stopDropping();
-    waitUntil(proposals::wasSent);
-    wipe(backup2);
-    restart(backup2);
-    runFor(ofSeconds(1));
-    messages.stopDropping();
+    var salvage = beginStaleSalvage(fetches, backup2);
     assertThat(awaitResult(salvage)).contains("at sequence=0");
 
     restart(backup1);
@@ -168,12 +158,6 @@ final class SealExtensionScenarioTest extends ShardScenario {
     restart(primary, backup2);
     salvageAsAdvised();
     assertEntries("a", "b");
-  }
-
-  private void salvageUntilUnblocked() {
-    for (runFor(ofSeconds(5)); !getBlockedShards().isEmpty(); runFor(ofSeconds(5))) {
-      salvageAsAdvised();
-    }
   }
 
   private List<Long> readLastEntryNumberOfEachMember() {

@@ -12,8 +12,10 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -145,6 +147,33 @@ abstract class ShardScenario extends ClusterScenario {
     runFor(ofSeconds(1));
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
     awaitResult(cluster.getAdmin().salvage(0));
+  }
+
+  final void salvageUntilUnblocked() {
+    for (runFor(ofSeconds(5)); !getBlockedShards().isEmpty(); runFor(ofSeconds(5))) {
+      salvageAsAdvised();
+    }
+  }
+
+  /**
+   * Starts a salvage whose status shows a learner as empty. It reaches the controllers after that
+   * learner has copied the seal without joining, and {@code soleMember} has lost its disk.
+   *
+   * @param droppedFetches has kept the learner from copying so far
+   */
+  final CompletableFuture<String> beginStaleSalvage(
+      MessageScript.Selection<FetchChanges> droppedFetches, ClusterNode soleMember) {
+    var salvages = messages.select(Salvage.class).drop();
+    var salvage = cluster.getAdmin().salvage(0);
+    waitUntil(salvages::wasSent);
+    var proposals = messages.select(Propose.class).drop();
+    droppedFetches.stopDropping();
+    waitUntil(proposals::wasSent);
+    wipe(soleMember);
+    restart(soleMember);
+    runFor(ofSeconds(1));
+    messages.stopDropping();
+    return salvage;
   }
 
   final void assertEntryNumber(CompletableFuture<Acknowledgment> append, long expectedNumber) {

@@ -3,8 +3,6 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
-import io.gemlog.protocol.message.AdminMessage.Salvage;
-import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,16 +25,7 @@ final class StaleSalvageRestartScenarioTest extends ShardScenario {
     wipe(primary);
     restart(primary, backup2);
     salvageAsAdvised();
-    var salvages = messages.select(Salvage.class).drop();
-    cluster.getAdmin().salvage(0);
-    waitUntil(salvages::wasSent);
-    var proposals = messages.select(Propose.class).drop();
-    fetches.stopDropping();
-    waitUntil(proposals::wasSent);
-    wipe(backup2);
-    restart(backup2);
-    runFor(ofSeconds(1));
-    messages.stopDropping();
+    var _ = beginStaleSalvage(fetches, backup2);
   }
 
   @ParameterizedTest

@@ -36,9 +36,7 @@ final class UnsyncedMergeScenarioTest extends ShardScenario {
     awaitResult(cluster.getAdmin().salvage(0));
     powerOff(backup1);
     restart(backup1);
-    for (runFor(ofSeconds(5)); !getBlockedShards().isEmpty(); runFor(ofSeconds(5))) {
-      salvageAsAdvised();
-    }
+    salvageUntilUnblocked();
 
     assertThat(awaitResult(client.getLastEntryNumber(LOG))).isEqualTo(sealedLastEntryNumber);
   }
