@@ -26,3 +26,15 @@ The rules and the metrics had never met Prometheus. Its `promtool` 2.42, and wri
 | Controllers export nothing, so the loss of one was silent until a second restarted and could not vote | Servers count the controllers that they cannot reach. A paused controller keeps its connection and is not counted; `admin status` shows it |
 
 A real Prometheus then scraped four servers through TLS and a token, started with the unit's command line from the sample files. After SIGKILL of one server and one controller, `GemlogServerDown` and `GemlogControllerDown` fired, `GemlogShardsDegraded` was pending until the repair, and all cleared after the restarts. `systemd-analyze verify` accepts the unit, which has not run under systemd itself.
+
+## A server with a used id
+
+The sample configuration has `id = 1`. An independent operator started a second machine with it: the healthy server stopped, and its disk counted as lost.
+
+| Option | Verdict |
+|---|---|
+| Refuse another disk until the old one is declared lost | It would break the documented replacement of a machine. |
+| Let the new server wait until the old one is silent | It would take over at the old server's next restart. |
+| The leader refuses another disk at another address while the old server reports, and the new one stops | Chosen. It changes no replicated rule, so old logs replay as before. A supervisor that restarts the duplicate can still let it in while the old server is down. |
+
+The first version made every controller's refusal fatal until the registration. A reviewer showed that one controller with a wrong `cluster-id` then kept all servers from starting: 0 of 3 starts succeeded, against 2 of 3 before. Only the leader's refusal is now fatal in that period.
