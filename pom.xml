@@ -18,21 +18,21 @@
   </licenses>
 
   <modules>
-    <module>gemlog-protocol</module>
-    <module>gemlog-runtime</module>
-    <module>gemlog-simulation</module>
-    <module>gemlog-client</module>
-    <module>gemlog-storage</module>
-    <module>gemlog-replication</module>
-    <module>gemlog-controller</module>
-    <module>gemlog-server</module>
-    <module>gemlog-http</module>
-    <module>gemlog-backup</module>
-    <module>gemlog-cluster</module>
-    <module>gemlog-bench</module>
-    <module>gemlog-check</module>
-    <module>gemlog-verification</module>
-    <module>gemlog-cli</module>
+    <module>core/protocol</module>
+    <module>core/runtime</module>
+    <module>testing/simulator</module>
+    <module>client/java</module>
+    <module>server/storage</module>
+    <module>server/replication</module>
+    <module>server/controller</module>
+    <module>server/service</module>
+    <module>server/http</module>
+    <module>tools/backup</module>
+    <module>tools/local-cluster</module>
+    <module>benchmarks/load</module>
+    <module>testing/black-box</module>
+    <module>testing/simulation-tests</module>
+    <module>tools/cli</module>
   </modules>
 
   <properties>
@@ -151,6 +151,11 @@
         <version>10.10</version>
       </dependency>
       <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.agrona</groupId>
         <artifactId>agrona</artifactId>
         <version>2.6.0</version>
@@ -203,6 +208,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- One JVM for each eight cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
@@ -260,7 +267,7 @@
     <profile>
       <id>peers</id>
       <modules>
-        <module>gemlog-peers</module>
+        <module>benchmarks/comparison</module>
       </modules>
     </profile>
     <!-- When Maven runs on an older JDK, compiles and tests with an installed JDK 25. -->

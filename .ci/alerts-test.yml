@@ -1,5 +1,5 @@
 # Unit tests of the alert rules, at the longest supported scrape interval. Run by test-monitoring.
-rule_files: [../gemlog-cli/src/distribution/alerts.yml]
+rule_files: [../tools/cli/src/distribution/alerts.yml]
 evaluation_interval: 1m
 tests:
   - name: one server is down and one has not registered
@@ -94,6 +94,58 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "Most servers cannot reach one or more controllers" }
 
+  - name: a certificate alerts from 14 days before its expiry until it is renewed
+    interval: 1m
+    input_series:
+      - { series: 'gemlog_certificate_expiry_timestamp_seconds{instance="a"}', values: 1209780x6 31536000x2 }
+      - { series: 'gemlog_certificate_expiry_timestamp_seconds{instance="b"}', values: +Inf +Inf +Inf +Inf +Inf }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: GemlogCertificateExpiry }
+      - eval_time: 4m
+        alertname: GemlogCertificateExpiry
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The certificate of a, or its CA, expires within 14 days" }
+      - { eval_time: 8m, alertname: GemlogCertificateExpiry }
+
+  - name: a log index above 80% alerts
+    interval: 1m
+    input_series:
+      - { series: 'gemlog_log_index_bytes{instance="a"}', values: 80 81 }
+      - { series: 'gemlog_log_index_limit_bytes{instance="a"}', values: 100 100 }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: GemlogLogIndexAlmostFull }
+      - eval_time: 1m
+        alertname: GemlogLogIndexAlmostFull
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a will soon refuse new logs: add memory or servers" }
+
+  - name: a filling disk, a full disk and overdue erasure alert
+    interval: 1m
+    input_series:
+      - { series: 'gemlog_disk_headroom_bytes{instance="a"}', values: 1000-10x40 }
+      - { series: 'gemlog_disk_headroom_bytes{instance="b"}', values: 0x40 }
+      - { series: 'gemlog_disk_headroom_bytes{instance="c"}', values: 1000-1x40 }
+      - { series: 'gemlog_erasure_lag_seconds{instance="a"}', values: 86000+60x40 }
+      - { series: 'gemlog_erasure_lag_seconds{instance="b"}', values: 43000+60x40 }
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: GemlogDiskAlmostFull
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The disk of a will be full within 6 hours" }
+      - eval_time: 40m
+        alertname: GemlogDiskFull
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b }
+            exp_annotations: { summary: "The disk of b has no room for appends" }
+      - eval_time: 40m
+        alertname: GemlogErasureOverdue
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a has not erased deleted entries for 24 hours" }
+
   - name: disk faults and overload alert only if they persist
     interval: 1m
     input_series:
@@ -110,7 +162,7 @@ tests:
         alertname: GemlogSlowDisk
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
-            exp_annotations: { summary: "a is quarantined for a slow disk" }
+            exp_annotations: { summary: "a is quarantined for a slow or full disk" }
       - eval_time: 6m
         alertname: GemlogDamagedData
         exp_alerts:

@@ -12,14 +12,22 @@ paths:
   /v1/stream/{name}:
     parameters:
       - $ref: "#/components/parameters/name"
+      - name: awareness
+        in: query
+        description: Address the Yjs awareness log of this name instead of the document's log.
+        schema: { type: string }
     put:
       operationId: createLog
       summary: Create a log, or confirm that it has this media type, expiry and closure
       parameters:
         - $ref: "#/components/parameters/streamClosed"
+        - name: If-None-Match
+          in: header
+          description: Fail with 412 if the log exists.
+          schema: { type: string, enum: ["*"] }
         - name: Stream-TTL
           in: header
-          description: Delete the log after this many seconds without a write or a GET.
+          description: Delete the log after this many seconds without a write, a GET or an open live read.
           schema: { $ref: "#/components/schemas/Number" }
         - name: Stream-Expires-At
           in: header
@@ -35,10 +43,15 @@ paths:
       summary: Append atomically, close the log, or both
       description: >-
         The status is 204, except that new entries from a producer get 200.
-        The three producer headers must be given together.
+        The three producer headers must be given together. With them, a denial gets 401 instead of 403.
       parameters:
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/streamClosed"
+        - $ref: "#/components/parameters/absent"
+        - name: format
+          in: query
+          description: The body has up to 10,000 entries, each after its length in 4 big-endian bytes.
+          schema: { type: string, enum: [length-prefixed] }
         - name: Stream-Seq
           in: header
           description: Must sort bytewise above the log's previous value.
@@ -67,7 +80,7 @@ paths:
           in: query
           description: >-
             Read after this offset or entry number. -1, the default, is the start, and now is the
-            end. A live read needs offset or last.
+            end. A position beyond the end is refused. A live read needs offset or last.
           schema: { type: string }
         - name: last
           in: query
@@ -80,6 +93,7 @@ paths:
           in: query
           description: Return an array of Entry objects, whatever the log's type.
           schema: { type: string, enum: [entries] }
+        - $ref: "#/components/parameters/absent"
         - name: cursor
           in: query
           description: The Stream-Cursor of the previous live response.
@@ -177,12 +191,32 @@ paths:
         - name: prefix
           in: query
           schema: { type: string, default: "" }
+        - name: after
+          in: query
+          description: Only names that follow this one in the order of their UTF-8 bytes.
+          schema: { type: string, default: "" }
+        - name: limit
+          in: query
+          description: The size of a page. Without it, all names are streamed.
+          schema: { type: integer, minimum: 1, maximum: 10000 }
       responses:
         "200":
-          description: The names.
+          description: The names. A failure while they are streamed aborts the response.
+          headers:
+            Link:
+              description: The next page, as rel="next", unless this is the last.
+              schema: { type: string }
           content:
             application/json:
               schema: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/socket:
+    get:
+      operationId: openSocket
+      summary: Open a WebSocket that carries further requests, as http.md specifies
+      security: []
+      responses:
+        "101": { description: The connection is now a WebSocket. }
         default: { $ref: "#/components/responses/Error" }
 components:
   securitySchemes:
@@ -197,10 +231,15 @@ components:
       required: true
       description: Up to 512 bytes of UTF-8. A slash may be literal or percent-encoded.
       schema: { type: string }
+    absent:
+      name: absent
+      in: query
+      description: Treat an absent log as an empty one of type application/octet-stream, which an append creates.
+      schema: { type: string, enum: [empty] }
     ifMatch:
       name: If-Match
       in: header
-      description: The offset or entry number at which the log must end, in double quotes.
+      description: The offset or entry number at which the log must end, in double quotes, or an ETag.
       schema: { type: string }
     streamClosed:
       name: Stream-Closed
@@ -223,7 +262,8 @@ components:
       schema: { $ref: "#/components/schemas/Number" }
   requestBodies:
     Entries:
-      description: One entry, or one per element of a JSON array. The media type must be the log's.
+      description: >-
+        Up to 10 MiB: one entry, or one per element of a JSON array. The media type must be the log's.
       content:
         application/json:
           schema: {}
@@ -243,9 +283,9 @@ components:
       description: |
         | Status | Codes |
         |---|---|
-        | 400 | invalid, unsupported |
-        | 401 | unauthorized |
-        | 403 | forbidden, origin-not-allowed, stale-epoch |
+        | 400 | invalid, offset-beyond-end, unsupported |
+        | 401 | unauthorized; with producer headers, also the first three codes of 403 |
+        | 403 | forbidden, host-not-allowed, origin-not-allowed, stale-epoch |
         | 404 | not-found, unknown-path |
         | 405 | method-not-allowed |
         | 408 | slow-sender |
@@ -258,6 +298,7 @@ components:
         | 500 | internal (outcome unknown) |
         | 503 | overloaded, unavailable |
         | 504 | outcome-unknown |
+        | 507 | storage-full |
       headers:
         Gemlog-Outcome:
           schema: { $ref: "#/components/schemas/Outcome" }

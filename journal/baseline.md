@@ -1,6 +1,6 @@
 # Baseline
 
-Later versions are measured against commit `775c01aaa75f794e84728f97328e7bce3fcad228`, tagged `baseline`. It is the first that runs the whole main job, before any tuning.
+Later versions are measured against commit `775c01aaa75f794e84728f97328e7bce3fcad228`. It is the first that runs the whole main job, before any tuning.
 
 One 20 s run each, on a 32-vCPU machine that was also running builds:
 

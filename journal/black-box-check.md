@@ -30,12 +30,12 @@ Each promise has a violating history in `HistoryCheckerTest`. For the power loss
 
 ## Runs
 
-Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines were 5 servers with 2 cores, three of which also ran a controller, and a client with 6. [The manual](../docs/verification.md#results) has the latest runs.
+Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines were 5 servers with 2 cores, three of which also ran a controller, and a client with 6. [The manual](../docs/verification.md) has the latest runs.
 
 | Commit | Where | Faults | Operations | Writes hit per fault | Result |
 |---|---|---|---|---|---|
 | Before the first commit, on `bfbbec0` | Local | 17, each once | 659,443 | 36 to 127 in flight | Passed |
-| `09c708c`, before a rebase | Local | Drains and overlapping faults, 16 in all | 1,192,825 | 45 to 108 in flight | Passed |
+| One that a rebase replaced | Local | Drains and overlapping faults, 16 in all | 1,192,825 | 45 to 108 in flight | Passed |
 | `683be03` | Separate machines | 4 power losses, 5 partitions | 514,542 | 78 to 484 stalled | Passed |
 | `683be03` | Separate machines, disks capped at 400 IOPS | 4 power losses of the whole cluster: one during recovery, one just after two single ones | 111,341 | 167 to 805 stalled | Passed |
 | First with HTTP users | Local | 20, each once | 780,881 | 31 to 119 in flight | Failed, see above |
@@ -172,7 +172,7 @@ A model that wrote none of the code listed the promises of the requirements, the
 | `205631d`, earlier | Separate machines, floods | 19 | 1,780,418 | Passed |
 | `bbb18f8` to `8226330`, run by another model | One machine, clients of both builds | Rolling upgrade of 7 nodes | 1,587,091 | Passed, 19 of 22 promises |
 | `1852fab` | One machine, without and with floods | 23, each once | 1,278,916 and 2,022,746 | Passed, 22 of 22 |
-| `1852fab` | Separate machines, floods | 31, listed in [Verification](../docs/verification.md#results) | 2,653,146 | Passed, 19 of 22 |
+| `1852fab` | Separate machines, floods | 31, listed in [the last runs of release 0.1.0](#the-last-runs-of-release-010) | 2,653,146 | Passed, 19 of 22 |
 
 The first plan for separate machines had 20 faults. It never cut the power of the whole cluster or during a partition, emptied no controller's disk, and shifted only one controller's clock. It also emptied a server's disk 9 s after a partition, when that server might still have been a sole member, and a loss would then have been permitted. The run added those faults, and waited for full strength before emptying the disk.
 
@@ -188,3 +188,50 @@ P1 to P5 and the README's guarantees each have a check. S1 to S3 have scenario t
 | Gemlog runs on macOS | Every run here was on Linux. |
 
 `MinReplicasScenarioTest`, `CopyCountScenarioTest` and `UnknownWriteScenarioTest` now assert the first three.
+
+## The last runs of release 0.1.0
+
+The first three runs are of commit `1852fab`, on AMD EPYC virtual machines. All four passed. Acknowledged writes are appends, trims and deletes.
+
+| Run | Hardware | Promises | Operations | Acknowledged writes | Rejected for overload | Delivered entries |
+|---|---|--:|--:|--:|--:|--:|
+| `gemlog verify`: 23 faults, each with 29 to 102 writes in flight | 8 cores | 22 | 1,278,916 | 560,535 | 0 | 2,740,362 |
+| `gemlog verify --floods`: the same faults, with 40 to 117 | 8 cores | 22 | 2,022,746 | 1,153,825 | 29,271 | 3,015,376 |
+| `gemlog verify --floods --logs 48 --duration 510 --bootstrap ...`, with the faults below | Separate machines: 5 servers with 2 cores, 3 controllers with 1, and a client with 8 | 19 | 2,653,146 | 1,441,024 | 28,681 | 4,480,095 |
+| Rolling upgrade from `bbb18f8` to `8226330`, under `gemlog verify --duration` of both builds at once | One machine: 4 servers and 3 controllers | 19 | 1,587,091 | | | |
+
+The second run set `memtable-size` and `tail-cache-size` to 256 KiB and `compaction-fan-in` to 4, so that flushes, merges and reads from disk never stop. In the third, three servers had similarly small sizes, `reclaim-interval` was 5 s, and `repair-delay` 15 s. Afterwards, `gemlog admin wait` found every shard at full strength.
+
+| Fault in the third run | Count |
+|---|--:|
+| Power loss of all servers, also with slow disks, a partition, shifted clocks or a recently emptied disk | 6 |
+| Power loss of all controllers, once with the servers | 2 |
+| Power loss of one server or controller; one of each returned with an empty disk | 5 |
+| Partition of 4 to 22 s; 3 were one-way | 7 |
+| A node's clock shifted for 70 s: two servers by +10 and -10 minutes, the controllers by -40, -10 and +20 | 5 |
+| Pause of a server for 4 s, or SIGTERM | 3 |
+| Slow disks: one at 10 IOPS, or all at 400 | 2 |
+| 3% loss for 15 s, with duplication and reordering, on all servers | 1 |
+
+These power losses drop unsynced writes in the page cache, but keep `O_DIRECT` writes, which the write-ahead log uses. The servers therefore ran with `O_DIRECT` removed through `LD_PRELOAD`, which tests `O_DSYNC`. With `O_DSYNC` removed too, one power loss caused 194 violations at commit `ad65a1c`. No run covers a drive's volatile cache or a torn block.
+
+## Slow servers on separate machines
+
+A model that wrote none of the code checked `8bb1a03` once, with default settings and without `O_DIRECT`. Six servers with 4 cores and three controllers with 2 held 240 shards. `gemlog verify --duration 285` ran beside the driver of the [staggered cuts](staggered-power-cuts.md). The network is tunneled, and processor speeds vary between machines.
+
+| Fault | Count |
+|---|--:|
+| One slow server for 8 to 15 s: 40 and 150 IOPS, 15% and 30% packet loss, 50 and 200 ms of delay, 10 Mbit/s, and twice stopped for 120 of every 200 ms | 9 |
+| Power loss of all nodes while a slow server was removed; once, another returned with an empty disk | 2 |
+| Power loss of one server: with an empty disk, and during the 30% loss of another | 2 |
+| Pause of 3 s: one server, and all controllers | 2 |
+| Partition of 5 to 6 s: two servers with a controller, and one server in one direction | 2 |
+
+`gemlog verify` passed with 1,383,756 operations and 20 of 23 promises. The driver found no violation in 1,362,833 acknowledgments. Two of them had two copies, just after a restart of all nodes, and the rest three or four. The cluster ended at full strength.
+
+Each slow server was removed, and named in the status. Two results fall short of the goals for [slow servers](failure-detection.md), and neither cause was established:
+
+- **Servers without an injected fault were removed too.** One was reported slow for about 15 s around the 15% loss of another. In that time, 50 of the driver's appends ended as unknown at a timeout of 500 ms. The cluster of the staggered cuts had at least three such removals. The busiest servers used about 75% of their cores when sampled, so they may have been slow.
+- **The start of the 50 ms delay stalled writes for a period of 1.2 s.** At 10 Mbit/s, stalls of up to 323 ms recurred until the cap ended.
+
+Latency percentiles were not recorded.

@@ -22,6 +22,10 @@ The first plan chose them on the loop. That has a race: the conflict of one appe
 
 A smaller race remains in any implicit rule: the future can fail between the application's check and its next call. `AppendPipeline` names the predecessor explicitly and closes it.
 
+## Only a pipeline names a predecessor
+
+The implicit rule above was later removed. With two editors on one client, `appendIf(k)` was chained to the other editor's stale `appendIf(k - 1)`, and reported a conflict at entry `k`. The calls are identical to those of one writer whose first append lost to a rival, so no rule can tell them apart. We considered chaining by thread, which fails for callbacks because all run on the loop, and not chaining after the client has reported `k`, which fails when the number arrives by another path. Either would keep neither guarantee fully. Plain conditional appends still apply in call order.
+
 ## Successors of a write that timed out
 
 Failing every later write to the log would not prevent gaps, since the application can submit another just after the failure, and it would harm unrelated users of a shared client. So unconditional successors proceed. A conditional one keeps naming its predecessor, whose receipt stays retained, and the primary decides.

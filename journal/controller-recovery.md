@@ -26,6 +26,6 @@ Two of the first 500 fault seeds left a learner outside the group for good. The 
 
 ## What remains
 
-With five controllers, the four that answer may exclude a candidate that holds a forgotten vote. Closing that needs vectors of process ids on every message, and is not built. With three, the candidate is always among those that answer.
+With five controllers, the four that answer may exclude a candidate that holds a forgotten vote. With three, the candidate is always among those that answer. [Arbiters](controller-arbiters.md) later closed that gap, and lowered the count to a majority.
 
 When more than one disk is old, the servers are the last defense. A leader that sees a higher view index from a server commits only a barrier, and stops serving if that commits.

@@ -4,7 +4,7 @@
 
 The server was written quickly, and features such as expiry, imports, quotas and alerts were each added to the nearest class. This review, by a model that wrote none of the code, followed one append from the socket to the disk and to a subscriber. It allowed only changes that preserve behavior.
 
-It read all of `gemlog-server`, the write, read and role classes of `gemlog-replication`, and `ShardStorage`, `DiskShard`, `GroupCommit` and `WriteAheadLog`. It did not read the peer, control and transfer packages, `MembershipPolicy`, cold recovery or the sorted runs. It found no correctness bug in what it read.
+It read all of `server/service`, the write, read and role classes of `server/replication`, and `ShardStorage`, `DiskShard`, `GroupCommit` and `WriteAheadLog`. It did not read the peer, control and transfer packages, `MembershipPolicy`, cold recovery or the sorted runs. It found no correctness bug in what it read.
 
 The path itself has no detour: see the table under "Writes" in `docs/architecture.md`, which the review added.
 
@@ -62,7 +62,7 @@ A third model read the network runtime, the checker, the peer drivers, and the b
 
 ## Storage
 
-A fourth model read all of `gemlog-storage`. It found no wrong answer or lost data, and one fault, in the scrub.
+A fourth model read all of `server/storage`. It found no wrong answer or lost data, and one fault, in the scrub.
 
 | Finding | Change |
 |---|---|
@@ -89,7 +89,7 @@ The transfer looked slower, which the 21 passes did not confirm. One async-profi
 | Left as it is | Why |
 |---|---|
 | `Prefetcher` computes each fingerprint, and `ShardLogs` again | In those profiles, the second computation of a commit is 0.04% to 0.06% of the servers' CPU, and all hashing at most 0.25%. Today a fault in the prefetcher costs only time. Passing its results on would let it update the wrong log. |
-| `SpareArrays` is another pool | It holds network frames in `gemlog-runtime`, and storage does not use it |
+| `SpareArrays` is another pool | It holds network frames in `core/runtime`, and storage does not use it |
 | A read of a short log from runs allocates 46 KiB | Not profiled. It decodes a whole chunk directory, and every key before its own in a block. |
 
 ## Not fixed

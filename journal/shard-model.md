@@ -2,7 +2,7 @@
 
 ## Problem
 
-The protocol departs from the starting design in five places: the view rule, Raft-like stream matching, proposals without replies, a cap at the proposed floor instead of a freeze, and a rolled-back disk that keeps its data as a learner. Earlier drafts had been wrong in these areas, and none of the five had been checked. `model/` checks them with Spin 6.5.2.
+The protocol departs from the starting design in five places: the view rule, Raft-like stream matching, proposals without replies, a cap at the proposed floor instead of a freeze, and a rolled-back disk that keeps its data as a learner. Earlier drafts had been wrong in these areas, and none of the five had been checked. `testing/model/` checks them with Spin 6.5.2.
 
 ## What it found
 
@@ -14,13 +14,13 @@ The protocol departs from the starting design in five places: the view rule, Raf
 4. B truncates (1,1), stores (2,1), and acknowledges it, because sequence 1 is within the cap. C commits.
 5. B's disk is lost. A's tail (1,1) reaches the floor, so salvage reopens the shard without (2,1).
 
-With a cap on positions, the same bounds pass (2,535,758 states). `model/check CAP_BY_POSITION` replays a counterexample.
+With a cap on positions, the same bounds pass (2,535,758 states). `testing/model/check CAP_BY_POSITION` replays a counterexample.
 
 **The floor must not fall within an epoch.** A is sole and records floor 1, then adds B. B proposes its own removal, with its own lower tail as the first floor. A, sole again, commits up to the floor that it remembers. Servers never propose their own removal, but validation as documented allows it, so the controllers must take the maximum (`MONOTONIC_FLOOR`).
 
 **The view rule is needed for acknowledgments too.** A wrong guess of ours: the first model delivered acknowledgments without it, as a harmless over-approximation. It failed after 2.5 million states. A backup proposed to leave one member, saw the outcome, lifted its cap and, now a learner, acknowledged to a primary with a stale view, which committed above the floor. The marker in front of that acknowledgment is what prevents this.
 
-**P1 cannot hold exactly as worded.** `model/README.md` states three exclusions, each with a counterexample. We considered extending the settled report to every configuration size, which would close the third. It gains little, because the replaced server deletes its replica at full strength anyway.
+**P1 cannot hold exactly as worded.** `testing/model/README.md` states three exclusions, each with a counterexample. We considered extending the settled report to every configuration size, which would close the third. It gains little, because the replaced server deletes its replica at full strength anyway.
 
 **A sealed shard's end must be recorded.** This came from comparing the code with the model, not from Spin. A sealed primary took its end from its commit point, which a restart may move back, and it writes no record that would restore it. Entries that were read after the salvage could disappear.
 

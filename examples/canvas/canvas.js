@@ -1,66 +1,63 @@
-import { YjsProvider } from "@durable-streams/y-durable-streams";
+import { GemlogClient } from "@gemlog/client";
+import { GemlogProvider } from "@gemlog/client/yjs";
 import * as Y from "yjs";
+import { bindDrawing, getElement } from "./drawing.js";
 
-/** @typedef {[x: number, y: number]} Point */
-/** @typedef {{ from: Point, to: Point, color: string }} Segment */
-
+/** @type {string[]} */
+// @ts-expect-error The bundler in site.js defines it.
+const defaultUrls = DEFAULT_SERVER_URLS;
 const parameters = new URLSearchParams(location.search);
-const serverUrl = parameters.get("server") ?? "http://127.0.0.1:7401";
 
-const drawing = new Y.Doc();
-/** @type {Y.Array<Segment>} */
-const segments = drawing.getArray("segments");
-const provider = new YjsProvider({
-  doc: drawing,
-  baseUrl: `${serverUrl}/v1/stream/canvas`,
-  docId: parameters.get("name") ?? "default",
-});
-
-const canvas = /** @type {HTMLCanvasElement} */ (
-  document.querySelector("canvas")
-);
-const context = /** @type {CanvasRenderingContext2D} */ (
-  canvas.getContext("2d")
-);
-const color = `hsl(${drawing.clientID % 360} 70% 40%)`;
-/** @type {Point | null} */
-let previousPoint = null;
-
-/**
- * @param {string} id
- * @param {unknown} value
- */
-function showValue(id, value) {
-  document.getElementById(id)?.replaceChildren(String(value));
+async function fetchToken() {
+  const response = await fetch(
+    parameters.has("view") ? "viewer-token" : "editor-token",
+  );
+  const text = await response.text();
+  if (!response.ok) throw new Error(text);
+  return text;
 }
 
-/** Redraws everything, because a remote segment may belong before those already drawn. */
-function drawSegments() {
-  context.clearRect(0, 0, canvas.width, canvas.height);
-  context.lineWidth = 3;
-  context.lineCap = "round";
-  for (const segment of segments) {
-    context.strokeStyle = segment.color;
-    context.beginPath();
-    context.moveTo(...segment.from);
-    context.lineTo(...segment.to);
-    context.stroke();
+/** @param {string} state @param {string} problem */
+function showStatus(state, problem) {
+  Object.assign(getElement("#status"), {
+    className: state,
+    textContent: state,
+  });
+  getElement("#problem").textContent = problem;
+}
+
+/** @param {GemlogProvider} provider */
+function showSaveState({ saveState, error, hasUnsavedChanges }) {
+  if (error) {
+    const warning = hasUnsavedChanges
+      ? "Some strokes are not saved yet. Keep this page open.\n"
+      : "";
+    showStatus(saveState, warning + error.message);
+  } else {
+    showStatus(saveState === "offline" ? "connecting" : saveState, "");
   }
-  showValue("count", segments.length);
 }
 
-canvas.addEventListener("pointerdown", (event) => {
-  canvas.setPointerCapture(event.pointerId);
-  previousPoint = [event.offsetX, event.offsetY];
-});
-canvas.addEventListener("pointermove", (event) => {
-  if (previousPoint === null) return;
-  /** @type {Point} */
-  const point = [event.offsetX, event.offsetY];
-  segments.push([{ from: previousPoint, to: point, color }]);
-  previousPoint = point;
-});
-canvas.addEventListener("lostpointercapture", () => (previousPoint = null));
+function openDrawing() {
+  const client = new GemlogClient({
+    urls: parameters.has("server") ? parameters.getAll("server") : defaultUrls,
+    getToken: fetchToken,
+  });
+  const doc = new Y.Doc();
+  const log = `canvas/docs/${parameters.get("name") ?? "default"}`;
+  const provider = new GemlogProvider(client, log, doc);
 
-segments.observe(drawSegments);
-provider.on("status", (status) => showValue("status", status));
+  provider.on("save-state", () => showSaveState(provider));
+  doc.on("update", () => showSaveState(provider));
+  provider.on("error", console.error);
+  addEventListener("beforeunload", (event) => {
+    if (provider.hasUnsavedChanges) event.preventDefault();
+  });
+  bindDrawing(doc, provider.awareness, { editable: !parameters.has("view") });
+}
+
+try {
+  openDrawing();
+} catch (error) {
+  showStatus("offline", /** @type {Error} */ (error).message);
+}

@@ -1,0 +1,20 @@
+package io.gemlog.bench.result;
+
+/** The quantities that an {@link Interval} sums. */
+public enum Counter {
+  ACKNOWLEDGED_APPENDS,
+  /** Appends acknowledged on fewer than three copies. */
+  UNDER_REPLICATED_APPENDS,
+  CONFLICTS,
+  /** Conflicts of editing sessions, which retry. */
+  EDIT_CONFLICTS,
+  REJECTED_APPENDS,
+  UNKNOWN_OUTCOMES,
+  /** Failed reads, trims and subscriptions. */
+  OTHER_ERRORS,
+  /** CPU time of the generator's process, with the pacers. */
+  PROCESS_CPU_NANOS,
+  /** CPU time of the threads that issue operations, which includes spinning until one is due. */
+  PACER_CPU_NANOS,
+  SERVER_CPU_NANOS
+}

@@ -1,0 +1,130 @@
+import { toError } from "./errors.js";
+import {
+  MAX_BODY_ENTRIES,
+  parseEntryRange,
+  type EncodedEntries,
+} from "./http-api.js";
+import { concatenateBytes } from "./messages.js";
+import type { Producer } from "./producer.js";
+import { Attempts } from "./requester.js";
+import { addAbortListener } from "./timing.js";
+import type { EntryRange } from "./types.js";
+
+export interface Append extends EncodedEntries {
+  expectedLastEntryNumber?: number;
+}
+
+interface QueuedAppend extends Append {
+  resolve(range: EntryRange | undefined): void;
+  reject(error: Error): void;
+}
+
+interface Batch {
+  /** The appends that are not aborted. */
+  awaited: Set<QueuedAppend>;
+  attempts: Attempts;
+  controller: AbortController;
+}
+
+const MAX_BATCH_BYTES = 256 << 10;
+
+/** The incomplete appends to one log, in call order. Those that arrive during one write form the next. */
+export class AppendQueue {
+  private readonly appends = new Set<QueuedAppend>();
+  private batch?: Batch;
+  private running = false;
+
+  constructor(
+    private readonly producer: Producer,
+    private readonly onIdle: () => void,
+  ) {}
+
+  addAppend(
+    append: Append,
+    signal: AbortSignal,
+  ): Promise<EntryRange | undefined> {
+    return new Promise((resolve, reject) => {
+      const queued = { ...append, resolve, reject };
+      this.appends.add(queued);
+      addAbortListener(signal, (reason) => this.abortAppend(queued, reason));
+      if (!this.running) {
+        this.running = true;
+        queueMicrotask(() => void this.sendBatches());
+      }
+    });
+  }
+
+  /** A batch that may take effect must keep its content. Any other is rebuilt without `append`. */
+  private abortAppend(append: QueuedAppend, reason: Error): void {
+    this.appends.delete(append);
+    if (!this.batch?.awaited.delete(append)) {
+      return append.reject(reason);
+    }
+    const { awaited, attempts, controller } = this.batch;
+    append.reject(attempts.getOutcome(reason));
+    if (awaited.size === 0 || !attempts.mayTakeEffect()) {
+      awaited.clear();
+      controller.abort(reason);
+    }
+  }
+
+  private async sendBatches(): Promise<void> {
+    while (this.appends.size > 0) {
+      await this.sendBatch(this.selectBatch());
+    }
+    this.batch = undefined;
+    this.running = false;
+    this.onIdle();
+  }
+
+  /** A conditional append is a batch of its own. */
+  private selectBatch(): QueuedAppend[] {
+    const selected: QueuedAppend[] = [];
+    let sizeBytes = 0;
+    let entryCount = 0;
+    let conditional = false;
+    for (const append of this.appends) {
+      sizeBytes += append.body.length;
+      entryCount += append.entryCount;
+      conditional ||= append.expectedLastEntryNumber !== undefined;
+      if (
+        selected.length > 0 &&
+        (conditional ||
+          sizeBytes > MAX_BATCH_BYTES ||
+          entryCount > MAX_BODY_ENTRIES)
+      ) {
+        break;
+      }
+      selected.push(append);
+    }
+    return selected;
+  }
+
+  private async sendBatch(appends: QueuedAppend[]): Promise<void> {
+    this.batch = {
+      awaited: new Set(appends),
+      attempts: new Attempts(),
+      controller: new AbortController(),
+    };
+    const { awaited, attempts, controller } = this.batch;
+    try {
+      const response = await this.producer.sendWrite({
+        body: concatenateBytes(appends.map(({ body }) => body)),
+        expectedLastEntryNumber: appends[0]?.expectedLastEntryNumber,
+        signal: controller.signal,
+        attempts,
+      });
+      let entryIndex = 0;
+      for (const append of appends) {
+        append.resolve(
+          parseEntryRange(response, entryIndex, append.entryCount),
+        );
+        entryIndex += append.entryCount;
+      }
+    } catch (error) {
+      const outcome = attempts.getOutcome(toError(error));
+      awaited.forEach((append) => append.reject(outcome));
+    }
+    awaited.forEach((append) => this.appends.delete(append));
+  }
+}

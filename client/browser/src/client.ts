@@ -1,0 +1,268 @@
+import type { Append } from "./append-queue.js";
+import { AppendQueues } from "./append-queues.js";
+import { Connector } from "./connector.js";
+import { checkInteger, hasCode, RejectedError, toError } from "./errors.js";
+import {
+  createReadRequest,
+  createTrimRequest,
+  encodeEntries,
+  formatTarget,
+  parseEntryRange,
+  parsePage,
+  type HttpRequest,
+  type HttpResponse,
+} from "./http-api.js";
+import { LogFollower } from "./log-follower.js";
+import { Operations } from "./operations.js";
+import { Attempts, Requester } from "./requester.js";
+import { StatusTracker } from "./status-tracker.js";
+import { addAbortListener, sleep } from "./timing.js";
+import { TokenCache } from "./token-cache.js";
+import type {
+  AppendData,
+  ClientOptions,
+  ClientStatus,
+  EntryRange,
+  LogAddress,
+  Page,
+  ReadOptions,
+  RequestOptions,
+  SubscribeOptions,
+  Subscription,
+} from "./types.js";
+
+const DEFAULT_MAX_QUEUED_BYTES = 32 << 20;
+const DEFAULT_MAX_QUEUED_REQUESTS = 100_000;
+const MAX_SUBSCRIPTIONS = 1000;
+const PROBE_INTERVAL_MILLIS = 5000;
+
+/**
+ * A client of one Gemlog cluster. All of its requests and subscriptions share one WebSocket, and
+ * continue on another server when that one fails or is slow.
+ *
+ * A write resolves once it is durable, or fails with `ConflictError`, `RejectedError` or
+ * `OutcomeUnknownError`.
+ */
+export class GemlogClient {
+  private readonly lifetime = new AbortController();
+  private readonly statusTracker = new StatusTracker();
+  private readonly followedLogs = new Map<AbortSignal, LogAddress>();
+  private readonly requests: Operations;
+  private readonly subscriptions: Operations;
+  private readonly requester: Requester;
+  private readonly appendQueues: AppendQueues;
+
+  constructor({
+    urls,
+    getToken,
+    maxQueuedBytes = DEFAULT_MAX_QUEUED_BYTES,
+    maxQueuedRequests = DEFAULT_MAX_QUEUED_REQUESTS,
+  }: ClientOptions) {
+    const { signal } = this.lifetime;
+    const createLimit = (name: string, value: number) => ({
+      name,
+      value: checkInteger(name, value, 1),
+    });
+    this.requests = new Operations(
+      signal,
+      createLimit("maxQueuedRequests", maxQueuedRequests),
+      createLimit("maxQueuedBytes", maxQueuedBytes),
+    );
+    this.subscriptions = new Operations(
+      signal,
+      createLimit("the limit of subscriptions", MAX_SUBSCRIPTIONS),
+    );
+    const connector = new Connector(
+      urls,
+      (status) => this.statusTracker.setConnectionStatus(status),
+      this.lifetime,
+    );
+    const tokens = new TokenCache(
+      getToken,
+      (error) => this.statusTracker.setTokenError(error),
+      this.lifetime,
+    );
+    this.requester = new Requester(connector, tokens);
+    this.appendQueues = new AppendQueues(this.requester);
+    addAbortListener(signal, (error) =>
+      this.statusTracker.setConnectionStatus({ state: "closed", error }),
+    );
+    void this.probeCluster();
+  }
+
+  /**
+   * Appends exactly once, after this client's earlier appends to `log`, and creates an absent log.
+   * The result is undefined if the entries are stored, but the response with their numbers was lost.
+   */
+  async append(
+    log: LogAddress,
+    data: AppendData,
+    options?: RequestOptions,
+  ): Promise<EntryRange | undefined> {
+    return this.queueAppend(log, encodeEntries(data), options);
+  }
+
+  /** Like {@link append}, but only if `log` ends at `expectedLastEntryNumber`, which is 0 for a new log. */
+  async appendIf(
+    log: LogAddress,
+    expectedLastEntryNumber: number,
+    data: AppendData,
+    options?: RequestOptions,
+  ): Promise<EntryRange> {
+    checkInteger("expectedLastEntryNumber", expectedLastEntryNumber, 0);
+    const entries = encodeEntries(data);
+    await this.queueAppend(
+      log,
+      { ...entries, expectedLastEntryNumber },
+      options,
+    );
+    return {
+      firstEntryNumber: expectedLastEntryNumber + 1,
+      lastEntryNumber: expectedLastEntryNumber + entries.entryCount,
+    };
+  }
+
+  private queueAppend(
+    log: LogAddress,
+    append: Append,
+    options?: RequestOptions,
+  ): Promise<EntryRange | undefined> {
+    return this.requests.runOperation(
+      (signal) => this.appendQueues.getQueue(log).addAppend(append, signal),
+      options?.signal,
+      append.body.length,
+    );
+  }
+
+  /** Reads one page, which reflects every acknowledged write. An absent log reads as empty. */
+  async read(log: LogAddress, options?: ReadOptions): Promise<Page> {
+    const request = createReadRequest(log, options?.from ?? "start");
+    return parsePage(await this.sendRead(request, options));
+  }
+
+  private sendRead(
+    request: HttpRequest,
+    options?: RequestOptions,
+  ): Promise<HttpResponse> {
+    return this.requests.runOperation(
+      (signal) =>
+        this.requester.fetchSuccess({ createRequest: () => request, signal }),
+      options?.signal,
+    );
+  }
+
+  /** Returns the number of the first retained entry, or undefined if `log` is empty or absent. */
+  async findFirstEntryNumber(
+    log: string,
+    options?: RequestOptions,
+  ): Promise<number | undefined> {
+    try {
+      const response = await this.sendRead(
+        { method: "HEAD", target: formatTarget(log) },
+        options,
+      );
+      return parseEntryRange(response, 0, 1)?.firstEntryNumber;
+    } catch (error) {
+      if (hasCode(error, "not-found")) {
+        return undefined;
+      }
+      throw error;
+    }
+  }
+
+  async getLastEntryNumber(
+    log: LogAddress,
+    options?: RequestOptions,
+  ): Promise<number> {
+    const page = await this.read(log, { ...options, from: "end" });
+    return page.nextEntryNumber - 1;
+  }
+
+  /** Removes the entries below `beforeEntryNumber`. It does not wait for incomplete appends. */
+  async trim(
+    log: string,
+    beforeEntryNumber: number,
+    options?: RequestOptions,
+  ): Promise<void> {
+    checkInteger("beforeEntryNumber", beforeEntryNumber, 1);
+    // With a number beyond the end, a delayed attempt would remove later entries.
+    const nextEntryNumber = (await this.getLastEntryNumber(log, options)) + 1;
+    const request = createTrimRequest(
+      log,
+      Math.min(beforeEntryNumber, nextEntryNumber),
+    );
+    const attempts = new Attempts();
+    try {
+      await this.requests.runOperation(
+        (signal) =>
+          this.requester.fetchSuccess({
+            createRequest: () => request,
+            signal,
+            attempts,
+          }),
+        options?.signal,
+      );
+    } catch (error) {
+      throw attempts.getOutcome(toError(error));
+    }
+  }
+
+  /** Follows `log`, which need not exist yet, until `cancel`, an error or the end of a closed log. */
+  subscribe(
+    log: LogAddress,
+    { from = "start", onPage, onError }: SubscribeOptions,
+  ): Subscription {
+    const controller = new AbortController();
+    const follower = new LogFollower(this.requester, log, from, onPage);
+    const cancel = () => {
+      this.followedLogs.delete(controller.signal);
+      controller.abort();
+    };
+    this.followedLogs.set(controller.signal, log);
+    void this.subscriptions
+      .runOperation((signal) => follower.followLog(signal), controller.signal)
+      .catch((error) => controller.signal.aborted || onError(toError(error)))
+      .finally(cancel);
+    return { cancel };
+  }
+
+  /**
+   * A server that is cut off from its cluster answers pings, and its subscriptions look idle. It
+   * cannot answer a read, which makes the connection's monitor leave it.
+   */
+  private async probeCluster(): Promise<void> {
+    while (!this.lifetime.signal.aborted) {
+      await sleep(PROBE_INTERVAL_MILLIS, this.lifetime.signal);
+      const followed = [...this.followedLogs][
+        Math.floor(Math.random() * this.followedLogs.size)
+      ];
+      if (followed) {
+        const [signal, log] = followed;
+        await this.requester
+          .fetchResponse({
+            createRequest: () => createReadRequest(log, "end"),
+            signal,
+            background: true,
+          })
+          .catch(() => undefined); // The subscription has ended.
+      }
+    }
+  }
+
+  getStatus(): ClientStatus {
+    return this.statusTracker.status;
+  }
+
+  /** Calls `listener` after each change of the status. The result removes the listener. */
+  addStatusListener(listener: (status: ClientStatus) => void): () => void {
+    this.statusTracker.listeners.add(listener);
+    return () => void this.statusTracker.listeners.delete(listener);
+  }
+
+  /** Fails incomplete requests and subscriptions with the code `client-closed`, or as unknown. */
+  close(): void {
+    this.lifetime.abort(
+      new RejectedError("client-closed", "the client is closed"),
+    );
+  }
+}

@@ -1,0 +1,218 @@
+import { toError } from "./errors.js";
+import { HealthMonitor, type MonitoredConnection } from "./health-monitor.js";
+import type { HttpRequest, HttpResponse } from "./http-api.js";
+import {
+  concatenateBytes,
+  decodeMessage,
+  encodeMessage,
+  MAX_PART_BYTES,
+  MessageKind,
+  type Head,
+  type Message,
+} from "./messages.js";
+import { raceAbort } from "./timing.js";
+
+/** Identifies the server's cluster. One that is below feature level 2 has no `bootstrapId`. */
+export interface Hello {
+  clusterTag?: string;
+  bootstrapId?: string;
+}
+
+export type ChunkHandler = (chunk: Uint8Array) => void;
+
+interface OpenRequest {
+  head?: Head;
+  parts: Uint8Array[];
+  onChunk?: ChunkHandler;
+  resolve(response?: HttpResponse): void;
+}
+
+const MAX_REQUEST_ID = 2 ** 32 - 1;
+
+/** One WebSocket, which carries any number of concurrent HTTP requests. */
+export class Connection implements MonitoredConnection {
+  /** Rejects if the connection closes before the server's greeting. */
+  readonly hello: Promise<Hello>;
+  readonly closed: Promise<Error>;
+  private readonly lifetime = new AbortController();
+  private readonly requests = new Map<number, OpenRequest>();
+  private readonly unansweredIds = new Set<number>();
+  private readonly pongHandlers: ((() => void) | undefined)[] = [];
+  private readonly monitor: HealthMonitor;
+  private resolveHello?: (hello: Hello) => void;
+  private lastRequestId = 0;
+
+  constructor(
+    readonly url: string,
+    private readonly socket: WebSocket & { terminate?(): void },
+    timeoutFactor: number,
+  ) {
+    const { signal } = this.lifetime;
+    this.monitor = new HealthMonitor(this, timeoutFactor);
+    this.hello = raceAbort(
+      new Promise((resolve) => (this.resolveHello = resolve)),
+      signal,
+    );
+    this.closed = new Promise(
+      (resolve) => (signal.onabort = () => resolve(toError(signal.reason))),
+    );
+    socket.binaryType = "arraybuffer";
+    socket.onclose = ({ code }) =>
+      this.close(`the connection closed with code=${code}`);
+    socket.onerror = (event) => this.close(describeFailure(event));
+    socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
+      try {
+        this.handleMessage(decodeMessage(data));
+      } catch (error) {
+        this.close(`a message is invalid: ${toError(error).message}`);
+      }
+    };
+  }
+
+  isOpen(): boolean {
+    return !this.lifetime.signal.aborted;
+  }
+
+  /**
+   * Resolves to undefined if the connection closes, or the server aborts the response. It throws
+   * synchronously if it has sent nothing.
+   */
+  sendRequest(
+    request: HttpRequest,
+    signal: AbortSignal,
+    onChunk?: ChunkHandler,
+  ): Promise<HttpResponse | undefined> {
+    const requestId = (this.lastRequestId % MAX_REQUEST_ID) + 1;
+    this.lastRequestId = requestId;
+    this.writeRequest(requestId, request);
+    this.unansweredIds.add(requestId);
+    const response = new Promise<HttpResponse | undefined>((resolve) =>
+      this.requests.set(requestId, { parts: [], onChunk, resolve }),
+    );
+    return raceAbort(response, signal).finally(() => {
+      this.unansweredIds.delete(requestId);
+      if (this.requests.delete(requestId) && this.isOpen()) {
+        this.socket.send(encodeMessage(MessageKind.Abort, requestId));
+      }
+      this.closeIfDrained();
+    });
+  }
+
+  private writeRequest(
+    requestId: number,
+    { method, target, headers, body = new Uint8Array() }: HttpRequest,
+  ): void {
+    const head = { ":method": method, ":path": target, ...headers };
+    for (let offset = 0; ; offset += MAX_PART_BYTES) {
+      const endOffset = offset + MAX_PART_BYTES;
+      const kind = endOffset < body.length ? MessageKind.Part : MessageKind.End;
+      const part = body.subarray(offset, endOffset);
+      this.socket.send(
+        encodeMessage(kind, requestId, offset === 0 ? head : undefined, part),
+      );
+      if (kind === MessageKind.End) {
+        return;
+      }
+      this.sendPing(); // The replies show that a long upload makes progress.
+    }
+  }
+
+  sendPing(onPong?: () => void): void {
+    this.pongHandlers.push(onPong);
+    this.socket.send(encodeMessage(MessageKind.Ping));
+  }
+
+  findOldestUnansweredId(): number | undefined {
+    const [requestId] = this.unansweredIds;
+    return requestId;
+  }
+
+  /** Marks the connection as one that a user is waiting on. */
+  recordActivity(): void {
+    this.monitor.recordActivity();
+  }
+
+  private handleMessage(message: Message): void {
+    this.monitor.recordInput();
+    switch (message.kind) {
+      case MessageKind.Hello:
+        this.monitor.start();
+        return this.resolveHello?.(message.head ?? {});
+      case MessageKind.Ping:
+        return this.pongHandlers.shift()?.();
+      case MessageKind.Draining:
+        // The open requests complete here, while the client connects to another server.
+        this.endLifetime("the server is stopping");
+        return this.closeIfDrained();
+      default:
+        return this.handleResponsePart(message);
+    }
+  }
+
+  private handleResponsePart({ kind, requestId, head, body }: Message): void {
+    const request = this.requests.get(requestId);
+    if (!request) {
+      return;
+    }
+    this.unansweredIds.delete(requestId);
+    request.head ??= head;
+    request.parts.push(body);
+    if (kind === MessageKind.ChunkEnd) {
+      request.onChunk?.(concatenateBytes(request.parts.splice(0)));
+    } else if (kind !== MessageKind.Part) {
+      this.requests.delete(requestId);
+      const { head: headers = {}, parts } = request;
+      request.resolve(
+        kind === MessageKind.End
+          ? {
+              status: Number(headers[":status"]),
+              headers,
+              body: concatenateBytes(parts),
+            }
+          : undefined,
+      );
+    }
+  }
+
+  private closeIfDrained(): void {
+    if (!this.isOpen() && this.unansweredIds.size === 0) {
+      this.closeSocket();
+    }
+  }
+
+  close(reason: string): void {
+    this.endLifetime(reason);
+    this.closeSocket();
+  }
+
+  private endLifetime(reason: string): void {
+    this.lifetime.abort(new Error(`url=${this.url}: ${reason}`));
+  }
+
+  private closeSocket(): void {
+    if (!this.socket.onmessage) {
+      return;
+    }
+    this.monitor.stop();
+    this.socket.onmessage = null;
+    // In Node.js, a closing handshake with a paused server would keep the process running.
+    if (this.socket.terminate) {
+      this.socket.terminate();
+    } else {
+      this.socket.close();
+    }
+    this.requests.forEach((request) => request.resolve());
+  }
+}
+
+/** A browser hides from the page why a WebSocket failed. */
+function describeFailure(event: Event & { message?: string }): string {
+  const origin =
+    typeof location === "undefined"
+      ? ""
+      : `its cors-origins lacks ${location.origin}, `;
+  return (
+    event.message ||
+    `the server is unreachable, ${origin}or a proxy does not forward WebSockets`
+  );
+}

@@ -1,0 +1,129 @@
+import type { Connection, Hello } from "./connection.js";
+import { dialServers, formatSocketUrl } from "./dial.js";
+import { checkInteger, RejectedError, toError } from "./errors.js";
+import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
+import type { ClientStatus } from "./types.js";
+
+const FIRST_DIAL_TIMEOUT_MILLIS = 1000;
+/** After many failures, Chromium delays a handshake by up to 5 s. */
+const MAX_DIAL_TIMEOUT_MILLIS = 8000;
+const LOSS_WINDOW_MILLIS = 30_000;
+/** More losses than this within the window suggest that no server is at fault, so moving cannot help. */
+const TOLERATED_LOSS_COUNT = 2;
+const MAX_TIMEOUT_FACTOR = 16;
+const MIN_DIAL_INTERVAL_MILLIS = 25;
+
+/** Keeps one connection open, to whichever server of the original cluster works, until `lifetime` aborts. */
+export class Connector {
+  /** In the order of the next attempts. */
+  private urls: readonly string[];
+  private connection?: Connection;
+  private readonly waiters = new Set<(connection: Connection) => void>();
+  private knownCluster: Hello = {};
+  private lossTimesMillis: number[] = [];
+
+  constructor(
+    urls: readonly string[],
+    private readonly onStatus: (status: ClientStatus) => void,
+    private readonly lifetime: AbortController,
+  ) {
+    checkInteger("urls.length", urls.length, 1);
+    urls.forEach(formatSocketUrl);
+    this.urls = rotateLeft(urls, Math.floor(Math.random() * urls.length));
+    lifetime.signal.addEventListener("abort", () =>
+      this.connection?.close("the client is closed"),
+    );
+    void this.maintainConnection();
+  }
+
+  async getConnection(signal: AbortSignal): Promise<Connection> {
+    if (this.connection?.isOpen()) {
+      return this.connection;
+    }
+    let waiter: (connection: Connection) => void;
+    const connected = new Promise<Connection>((resolve) =>
+      this.waiters.add((waiter = resolve)),
+    );
+    return raceAbort(connected, signal).finally(() =>
+      this.waiters.delete(waiter),
+    );
+  }
+
+  /** Closes the client, so that nothing continues in another history, and returns the reason. */
+  reportHistoryChange(evidence: string): Error {
+    const error = new RejectedError(
+      "history-changed",
+      `the cluster was recreated or rolled back (${evidence}): discard stored entry numbers, and create a new client`,
+    );
+    this.lifetime.abort(error);
+    return error;
+  }
+
+  private async maintainConnection(): Promise<void> {
+    for (let failureCount = 0; !this.lifetime.signal.aborted;) {
+      const timeoutFactor = this.getTimeoutFactor();
+      const timeoutMillis = Math.min(
+        FIRST_DIAL_TIMEOUT_MILLIS * 2 ** failureCount,
+        MAX_DIAL_TIMEOUT_MILLIS,
+      );
+      try {
+        const connection = await dialServers(this.urls, {
+          timeoutMillis,
+          timeoutFactor,
+          signal: this.lifetime.signal,
+        });
+        failureCount = 0;
+        await Promise.all([
+          this.useConnection(connection),
+          sleep(MIN_DIAL_INTERVAL_MILLIS * timeoutFactor, this.lifetime.signal),
+        ]);
+      } catch (error) {
+        this.onStatus({ state: "offline", error: toError(error) });
+        await sleep(getBackoffMillis(++failureCount), this.lifetime.signal);
+      }
+    }
+  }
+
+  /** Resolves when `connection` has closed. */
+  private async useConnection(connection: Connection): Promise<void> {
+    this.checkCluster(connection.url, await connection.hello);
+    if (this.lifetime.signal.aborted) {
+      return connection.close("the client is closed");
+    }
+    this.connection = connection;
+    this.urls = rotateLeft(this.urls, this.urls.indexOf(connection.url) + 1);
+    this.waiters.forEach((resolve) => resolve(connection));
+    this.onStatus({ state: "connected", url: connection.url });
+    connection.recordActivity();
+    const error = await connection.closed;
+    this.lossTimesMillis.push(performance.now());
+    this.onStatus({ state: "connecting", error });
+  }
+
+  private checkCluster(url: string, hello: Hello): void {
+    for (const field of ["bootstrapId", "clusterTag"] as const) {
+      const expected = (this.knownCluster[field] ??= hello[field]);
+      if (hello[field] !== undefined && hello[field] !== expected) {
+        this.reportHistoryChange(
+          `url=${url} has ${field}=${hello[field]} instead of ${expected}`,
+        );
+      }
+    }
+  }
+
+  private getTimeoutFactor(): number {
+    const windowStartMillis = performance.now() - LOSS_WINDOW_MILLIS;
+    this.lossTimesMillis = this.lossTimesMillis.filter(
+      (millis) => millis > windowStartMillis,
+    );
+    const excessCount = Math.max(
+      0,
+      this.lossTimesMillis.length - TOLERATED_LOSS_COUNT,
+    );
+    return Math.min(2 ** excessCount, MAX_TIMEOUT_FACTOR);
+  }
+}
+
+function rotateLeft<T>(elements: readonly T[], count: number): T[] {
+  return [...elements.slice(count), ...elements.slice(0, count)];
+}

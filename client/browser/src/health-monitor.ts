@@ -1,0 +1,143 @@
+export interface MonitoredConnection {
+  sendPing(onPong: () => void): void;
+  findOldestUnansweredId(): number | undefined;
+  close(reason: string): void;
+}
+
+const TICK_MILLIS = 50;
+const IDLE_TICK_MILLIS = 1500;
+const ACTIVITY_WINDOW_MILLIS = 30_000;
+const SILENT_TICKS_BEFORE_PING = 2;
+const PING_TIMEOUT_MILLIS = 200;
+const RESPONSE_TIMEOUT_MILLIS = 750;
+const MAX_ROUND_TRIP_MILLIS = 1000;
+
+/**
+ * Closes a connection whose server is silent, or answers pings but not a request. It counts silence
+ * in timer ticks, so that a blocked or suspended page does not blame its server. See
+ * journal/browser-failover.md.
+ */
+export class HealthMonitor {
+  private readonly createdMillis = performance.now();
+  private timer?: ReturnType<typeof setTimeout>;
+  private activeUntilMillis = 0;
+  private roundTripMillis = 0;
+  private awaitingPong = false;
+  /** The ticks since the last input or ping. */
+  private silentTickCount = 0;
+  private oldestRequestId?: number;
+  private oldestRequestTickCount = 0;
+  /** When a pong first proved that the server has that request. */
+  private oldestReceivedMillis?: number;
+
+  constructor(
+    private readonly connection: MonitoredConnection,
+    private readonly timeoutFactor: number,
+  ) {}
+
+  /** The duration of the handshake stands for the round trip until the first pong. */
+  start(): void {
+    this.roundTripMillis = performance.now() - this.createdMillis;
+    this.sendPing();
+    this.scheduleTick();
+  }
+
+  stop(): void {
+    clearTimeout(this.timer);
+    this.timer = undefined;
+  }
+
+  recordInput(): void {
+    this.silentTickCount = 0;
+  }
+
+  recordActivity(): void {
+    const wasIdle = this.isIdle();
+    this.activeUntilMillis = performance.now() + ACTIVITY_WINDOW_MILLIS;
+    if (wasIdle && this.timer !== undefined) {
+      this.scheduleTick();
+    }
+  }
+
+  private isIdle(): boolean {
+    return (
+      !this.awaitingPong &&
+      this.oldestRequestId === undefined &&
+      performance.now() >= this.activeUntilMillis
+    );
+  }
+
+  private scheduleTick(): void {
+    clearTimeout(this.timer);
+    this.timer = setTimeout(
+      () => this.handleTick(),
+      this.isIdle() ? IDLE_TICK_MILLIS : TICK_MILLIS,
+    );
+  }
+
+  private handleTick(): void {
+    this.silentTickCount++;
+    this.trackOldestRequest();
+    if (this.awaitingPong) {
+      const silentMillis = this.silentTickCount * TICK_MILLIS;
+      if (silentMillis >= this.scaleTimeout(PING_TIMEOUT_MILLIS)) {
+        return this.connection.close(
+          `the server did not answer a ping within ${silentMillis} ms`,
+        );
+      }
+    } else if (
+      Math.max(this.silentTickCount, this.oldestRequestTickCount) >=
+      SILENT_TICKS_BEFORE_PING
+    ) {
+      this.sendPing();
+    }
+    this.scheduleTick();
+  }
+
+  private trackOldestRequest(): void {
+    const requestId = this.connection.findOldestUnansweredId();
+    if (requestId !== undefined && requestId === this.oldestRequestId) {
+      this.oldestRequestTickCount++;
+    } else {
+      this.oldestRequestId = requestId;
+      this.oldestRequestTickCount = 0;
+      this.oldestReceivedMillis = undefined;
+    }
+  }
+
+  private sendPing(): void {
+    const sentMillis = performance.now();
+    const requestId = this.oldestRequestId;
+    this.awaitingPong = true;
+    this.silentTickCount = 0;
+    this.oldestRequestTickCount = 0;
+    this.connection.sendPing(() => {
+      this.awaitingPong = false;
+      this.roundTripMillis = performance.now() - sentMillis;
+      if (
+        requestId !== undefined &&
+        requestId === this.connection.findOldestUnansweredId()
+      ) {
+        this.checkResponseDelay(sentMillis);
+      }
+    });
+  }
+
+  /** Pings queue with requests and responses, so the time between two excludes every transfer. */
+  private checkResponseDelay(pingSentMillis: number): void {
+    this.oldestReceivedMillis ??= performance.now();
+    const delayMillis = Math.round(pingSentMillis - this.oldestReceivedMillis);
+    if (delayMillis >= this.scaleTimeout(RESPONSE_TIMEOUT_MILLIS)) {
+      this.connection.close(
+        `the server did not answer a request within ${delayMillis} ms`,
+      );
+    }
+  }
+
+  private scaleTimeout(baseMillis: number): number {
+    return (
+      this.timeoutFactor * baseMillis +
+      2 * Math.min(this.roundTripMillis, MAX_ROUND_TRIP_MILLIS)
+    );
+  }
+}

@@ -1,0 +1,227 @@
+/** Builds the requests of the HTTP API, and parses its responses. */
+
+import {
+  checkInteger,
+  ConflictError,
+  RejectedError,
+  TrimmedError,
+  type GemlogError,
+} from "./errors.js";
+import {
+  concatenateBytes,
+  decodeText,
+  encodeText,
+  type Head,
+} from "./messages.js";
+import type {
+  AppendData,
+  Entry,
+  EntryRange,
+  LogAddress,
+  Page,
+  StartPosition,
+} from "./types.js";
+
+export interface HttpRequest {
+  method: "GET" | "HEAD" | "POST";
+  target: string;
+  headers?: Head;
+  body?: Uint8Array;
+}
+
+export interface HttpResponse {
+  status: number;
+  headers: Head;
+  body: Uint8Array;
+}
+
+/** Entries in `format=length-prefixed`. The concatenation of two such bodies is a third. */
+export interface EncodedEntries {
+  body: Uint8Array;
+  entryCount: number;
+}
+
+export const MAX_BODY_ENTRIES = 10_000;
+const MAX_BODY_BYTES = 10 << 20;
+const LENGTH_PREFIX_BYTES = 4;
+
+function encodeName(parameter: string, name: string): string {
+  if (typeof name !== "string" || name === "" || /\p{Surrogate}/u.test(name)) {
+    throw new RejectedError(
+      "invalid",
+      `${parameter}=${JSON.stringify(name)} is not a nonempty Unicode string`,
+    );
+  }
+  return encodeURIComponent(name);
+}
+
+/** Returns the path of `address`, and the start of a query. */
+export function formatTarget(address: LogAddress): string {
+  return typeof address === "object"
+    ? `${formatTarget(address.log)}&awareness=${encodeName("awareness", address.awareness)}`
+    : `/v1/stream/${encodeName("log", address)}?absent=empty`;
+}
+
+function formatPosition(from: StartPosition): string {
+  if (typeof from === "object") {
+    return `last=${checkInteger("last", from.last, 0)}`;
+  }
+  if (from === "start" || from === "end") {
+    return from === "start" ? "offset=-1" : "offset=now";
+  }
+  return `offset=${checkInteger("from", from, 1) - 1}`;
+}
+
+export function createReadRequest(
+  address: LogAddress,
+  from: StartPosition,
+  live?: "sse",
+): HttpRequest {
+  const target = `${formatTarget(address)}&format=entries&${formatPosition(from)}`;
+  return { method: "GET", target: live ? `${target}&live=${live}` : target };
+}
+
+export function createTrimRequest(
+  log: string,
+  beforeEntryNumber: number,
+): HttpRequest {
+  return {
+    method: "POST",
+    target: `/v1/trim/${encodeName("log", log)}?before=${beforeEntryNumber}`,
+  };
+}
+
+/** Copies `data`, so that the caller may reuse its arrays. */
+export function encodeEntries(data: AppendData): EncodedEntries {
+  const entries = [data].flat();
+  if (entries.length === 0 || entries.length > MAX_BODY_ENTRIES) {
+    throw new RejectedError(
+      "invalid",
+      `entries=${entries.length} is not between 1 and ${MAX_BODY_ENTRIES}`,
+    );
+  }
+  const body = concatenateBytes(entries.flatMap(prefixWithLength));
+  if (body.length > MAX_BODY_BYTES) {
+    throw new RejectedError(
+      "too-large",
+      `bytes=${body.length}, including ${LENGTH_PREFIX_BYTES} per entry, exceeds the limit of ${MAX_BODY_BYTES}`,
+    );
+  }
+  return { body, entryCount: entries.length };
+}
+
+function prefixWithLength(entry: Uint8Array | string): Uint8Array[] {
+  const bytes = typeof entry === "string" ? encodeText(entry) : entry;
+  // instanceof would refuse the arrays of another frame.
+  if (!ArrayBuffer.isView(bytes) || bytes.BYTES_PER_ELEMENT !== 1) {
+    throw new RejectedError(
+      "invalid",
+      `an entry of type=${typeof entry} is neither a Uint8Array nor a string`,
+    );
+  }
+  const prefix = new Uint8Array(LENGTH_PREFIX_BYTES);
+  new DataView(prefix.buffer).setUint32(0, bytes.length);
+  return [prefix, bytes];
+}
+
+/** Returns the number of the last entry before `offset`. */
+function parseOffset(offset: string | undefined): number {
+  return Number(offset?.split("_")[1]);
+}
+
+export function decodeBase64(text: string): Uint8Array {
+  const characters = atob(text);
+  const bytes = new Uint8Array(characters.length);
+  for (let index = 0; index < bytes.length; index++) {
+    bytes[index] = characters.charCodeAt(index);
+  }
+  return bytes;
+}
+
+function parseEntries(json: string): Entry[] {
+  const entries = JSON.parse(json) as (Omit<Entry, "data"> & {
+    base64: string;
+  })[];
+  return entries.map(({ number, timestampMillis, base64 }) => ({
+    number,
+    timestampMillis,
+    data: decodeBase64(base64),
+  }));
+}
+
+export function parsePage({ headers, body }: HttpResponse): Page {
+  return {
+    entries: parseEntries(decodeText(body)),
+    nextEntryNumber: parseOffset(headers["stream-next-offset"]) + 1,
+    upToDate: "stream-up-to-date" in headers,
+    closed: "stream-closed" in headers,
+  };
+}
+
+/** Parses one chunk of a live read: a data event if it has entries, then a control event. */
+export function parseEvents(chunk: Uint8Array): Page {
+  const [controlJson = "", entriesJson = "[]"] = decodeText(chunk)
+    .split("\n")
+    .filter((line) => line.startsWith("data:"))
+    .map((line) => line.slice("data:".length))
+    .reverse();
+  const control = JSON.parse(controlJson) as { streamNextOffset: string };
+  return {
+    entries: parseEntries(entriesJson),
+    nextEntryNumber: parseOffset(control.streamNextOffset) + 1,
+    upToDate: "upToDate" in control,
+    closed: "streamClosed" in control,
+  };
+}
+
+/** Returns the numbers of `entryCount` entries at `entryIndex` of an append, if its response has them. */
+export function parseEntryRange(
+  { headers }: HttpResponse,
+  entryIndex: number,
+  entryCount: number,
+): EntryRange | undefined {
+  const header = headers["gemlog-first-entry"];
+  if (header === undefined) {
+    return undefined;
+  }
+  const firstEntryNumber = Number(header) + entryIndex;
+  return {
+    firstEntryNumber,
+    lastEntryNumber: firstEntryNumber + entryCount - 1,
+  };
+}
+
+/** The response to a HEAD request has no body. */
+const CODES_BY_STATUS: Record<number, string> = {
+  401: "unauthorized",
+  403: "forbidden",
+  404: "not-found",
+};
+
+export function parseError({
+  status,
+  headers,
+  body,
+}: HttpResponse): GemlogError {
+  if (body.length === 0) {
+    return new RejectedError(
+      CODES_BY_STATUS[status] ?? "invalid",
+      `the server responded with status=${status}`,
+    );
+  }
+  const { code, message } = JSON.parse(decodeText(body)) as {
+    code: string;
+    message: string;
+  };
+  switch (code) {
+    case "precondition-failed":
+      return new ConflictError(
+        message,
+        parseOffset(headers["stream-next-offset"]),
+      );
+    case "trimmed":
+      return new TrimmedError(message, Number(headers["gemlog-first-entry"]));
+    default:
+      return new RejectedError(code, message);
+  }
+}

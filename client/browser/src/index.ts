@@ -1,0 +1,10 @@
+export { GemlogClient } from "./client.js";
+export {
+  ConflictError,
+  GemlogError,
+  OutcomeUnknownError,
+  RejectedError,
+  TrimmedError,
+  type RejectionCode,
+} from "./errors.js";
+export type * from "./types.js";

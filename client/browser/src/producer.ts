@@ -1,0 +1,125 @@
+import { ConflictError, hasCode } from "./errors.js";
+import { parseError, type HttpRequest, type HttpResponse } from "./http-api.js";
+import { isSuccess, type Attempts, type Requester } from "./requester.js";
+
+/** The producer id of one client, and its epochs, which rise over all logs. */
+export class ProducerIdentity {
+  // randomUUID is missing from pages without TLS.
+  readonly id = btoa(
+    String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))),
+  );
+  private lastEpoch = 0;
+
+  createEpoch(): number {
+    return ++this.lastEpoch;
+  }
+}
+
+export interface Write {
+  body: Uint8Array;
+  expectedLastEntryNumber?: number;
+  signal: AbortSignal;
+  attempts: Attempts;
+}
+
+/**
+ * Applies one write at a time to one log, exactly once.
+ *
+ * Each epoch starts with an empty append, and entries follow from sequence 1. That fences the
+ * attempts of earlier epochs. It also makes a log that has forgotten the producer, by a delete or an
+ * eviction, refuse a repeated write, which it would store again at sequence 0.
+ */
+export class Producer {
+  private epoch = 0;
+  /** That of the next write, or 0 if it needs a new epoch. */
+  private sequence = 0;
+
+  constructor(
+    private readonly requester: Requester,
+    private readonly identity: ProducerIdentity,
+    private readonly target: string,
+  ) {}
+
+  /** Returns the acknowledgment. After an exception, `write.attempts` has the outcome. */
+  async sendWrite(write: Write): Promise<HttpResponse> {
+    try {
+      for (;;) {
+        if (this.sequence === 0) {
+          await this.startEpoch(write);
+        }
+        const request = { ...this.createRequest(write), body: write.body };
+        const response = await this.requester.fetchResponse({
+          ...write,
+          createRequest: () => request,
+        });
+        if (isSuccess(response)) {
+          this.sequence++;
+          return response;
+        }
+        this.handleRefusal(response, write);
+      }
+    } catch (error) {
+      if (write.attempts.mayTakeEffect()) {
+        this.sequence = 0;
+      }
+      throw error;
+    }
+  }
+
+  /** Each attempt has an epoch of its own, so that a delayed one cannot reopen an epoch that has entries. */
+  private async startEpoch(write: Write): Promise<void> {
+    await this.requester.fetchSuccess({
+      signal: write.signal,
+      createRequest: () => {
+        this.epoch = this.identity.createEpoch();
+        return this.createRequest(write);
+      },
+    });
+    this.sequence = 1;
+  }
+
+  /** Throws, unless the write may be sent again in a new epoch. */
+  private handleRefusal(
+    response: HttpResponse,
+    { attempts, expectedLastEntryNumber = Infinity }: Write,
+  ): void {
+    const error = parseError(response);
+    if (error instanceof ConflictError) {
+      // The server has found no duplicate, and a log's end never returns to a number that it has passed.
+      if (error.lastEntryNumber > expectedLastEntryNumber) {
+        attempts.unrejectedCount = 0;
+      }
+      throw error;
+    }
+    this.sequence = 0;
+    // After a delete or an eviction, the log knows no epoch, or one whose start was delayed.
+    if (response.headers["producer-expected-seq"] !== "0") {
+      throw hasCode(error, "sequence-gap")
+        ? this.requester.connector.reportHistoryChange(
+            `an acknowledged append is missing: ${error.message}`,
+          )
+        : error;
+    }
+    if (attempts.mayTakeEffect()) {
+      throw new Error(
+        "the log was deleted, or has evicted this client, since the first attempt",
+      );
+    }
+  }
+
+  private createRequest({ expectedLastEntryNumber }: Write): HttpRequest {
+    return {
+      method: "POST",
+      target: `${this.target}&format=length-prefixed`,
+      headers: {
+        "producer-id": this.identity.id,
+        "producer-epoch": String(this.epoch),
+        "producer-seq": String(this.sequence),
+        "if-match":
+          expectedLastEntryNumber === undefined
+            ? undefined
+            : `"${expectedLastEntryNumber}"`,
+      },
+    };
+  }
+}

@@ -1,0 +1,50 @@
+import { toError } from "./errors.js";
+
+const FIRST_BACKOFF_MILLIS = 25;
+const MAX_BACKOFF_MILLIS = 2000;
+
+/** Runs `listener` when `signal` aborts, or now if it has. The result removes the listener. */
+export function addAbortListener(
+  signal: AbortSignal,
+  listener: (reason: Error) => void,
+): () => void {
+  const notifyListener = () => listener(toError(signal.reason));
+  if (signal.aborted) {
+    notifyListener();
+  }
+  signal.addEventListener("abort", notifyListener);
+  return () => signal.removeEventListener("abort", notifyListener);
+}
+
+/** Settles like `promise`, or rejects with the reason of `signal`. */
+export function raceAbort<T>(
+  promise: Promise<T>,
+  signal: AbortSignal,
+): Promise<T> {
+  return new Promise((resolve, reject) => {
+    void promise
+      .then(resolve, reject)
+      .finally(addAbortListener(signal, reject));
+  });
+}
+
+/** Resolves after `delayMillis`, or as soon as `signal` aborts. */
+export async function sleep(
+  delayMillis: number,
+  signal = new AbortController().signal,
+): Promise<void> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const elapsed = new Promise(
+    (resolve) => (timer = setTimeout(resolve, delayMillis)),
+  );
+  await raceAbort(elapsed, signal).catch(() => clearTimeout(timer));
+}
+
+/** The jitter keeps the clients of a failed server from retrying together. */
+export function getBackoffMillis(failureCount: number): number {
+  const limitMillis = Math.min(
+    FIRST_BACKOFF_MILLIS * 2 ** failureCount,
+    MAX_BACKOFF_MILLIS,
+  );
+  return (limitMillis * (1 + Math.random())) / 2;
+}

@@ -1,0 +1,78 @@
+export interface ClientOptions {
+  /** The `http:` or `https:` URLs of servers or proxies of one cluster. The client starts at a random one. */
+  urls: readonly string[];
+  /** Returns a new access token. It is called at first use, after a refusal, and again if it throws. */
+  getToken?: () => string | Promise<string>;
+  /** The limit on the bytes of incomplete appends. The default is 32 MiB. */
+  maxQueuedBytes?: number;
+  /** The limit on incomplete appends, reads and trims. The default is 100,000. */
+  maxQueuedRequests?: number;
+}
+
+/**
+ * A log's name, or a log for presence data that belongs to the log `log`. That one needs
+ * only the permissions of `log`, and expires an hour after its last use.
+ */
+export type LogAddress = string | { log: string; awareness: string };
+
+/** One entry, or several that are appended atomically. A string is stored as UTF-8. */
+export type AppendData = Uint8Array | string | readonly (Uint8Array | string)[];
+
+export interface RequestOptions {
+  /** Ends the retries, as with `AbortSignal.timeout(5000)`. By default, a request waits out any outage. */
+  signal?: AbortSignal;
+}
+
+/** An entry number, the first retained entry, the next new entry, or the last `last` entries. */
+export type StartPosition = number | "start" | "end" | { last: number };
+
+export interface ReadOptions extends RequestOptions {
+  /** The default is `"start"`. */
+  from?: StartPosition;
+}
+
+export interface EntryRange {
+  firstEntryNumber: number;
+  lastEntryNumber: number;
+}
+
+export interface Entry {
+  /** The entries of a log have consecutive numbers, from 1. */
+  number: number;
+  timestampMillis: number;
+  data: Uint8Array;
+}
+
+/** Consecutive entries: at most 10,000, ending with the one that reaches 1 MiB. */
+export interface Page {
+  entries: Entry[];
+  /** The `from` that continues after this page. */
+  nextEntryNumber: number;
+  /** Whether the page reaches the end of the log. */
+  upToDate: boolean;
+  /** Whether the log is closed, and has no entry after this page. */
+  closed: boolean;
+}
+
+export interface SubscribeOptions {
+  /** The default is `"start"`. */
+  from?: StartPosition;
+  /** Receives each entry once and in order. The first page, and one that changes a flag, may be empty. */
+  onPage: (page: Page) => void;
+  /** Ends the subscription with a `TrimmedError`, a `RejectedError`, or what `onPage` threw. */
+  onError: (error: Error) => void;
+}
+
+export interface Subscription {
+  /** No callback runs after this. */
+  cancel(): void;
+}
+
+export interface ClientStatus {
+  /** `offline` means that every URL or `getToken` has failed. The client keeps trying until it is `closed`. */
+  state: "connecting" | "connected" | "offline" | "closed";
+  /** The element of `urls` that is in use, while `connected`. */
+  url?: string;
+  /** Why the client is `offline` or `closed`, or why it is `connecting` again. */
+  error?: Error;
+}

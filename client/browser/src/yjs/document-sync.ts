@@ -1,0 +1,114 @@
+import * as Y from "yjs";
+import { toError, TrimmedError } from "../errors.js";
+import { addAbortListener, sleep } from "../timing.js";
+import type { Page } from "../types.js";
+import { Compactor } from "./compactor.js";
+import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
+import { followLog } from "./follow-log.js";
+import { StoredDocument } from "./stored-document.js";
+import { UpdateSender } from "./update-sender.js";
+
+/** The state of one gapless read of the log, from its first retained entry. */
+interface LogRead {
+  context: Context;
+  controller: AbortController;
+  stored: StoredDocument;
+  compactor: Compactor;
+  /** Exists once the read has reached the end of the log. */
+  sender?: UpdateSender;
+}
+
+/** Exchanges updates between a document and its log. After any gap, it reads the whole log again. */
+export class DocumentSync {
+  private read?: LogRead;
+  private readError?: Error;
+  /** Whether, before the latest page, the document had deletions of content that it lacked. */
+  private hadPendingDeletions = false;
+
+  constructor(private readonly context: Context) {
+    void this.readRepeatedly();
+  }
+
+  isLoaded(): boolean {
+    return this.read?.sender !== undefined;
+  }
+
+  getError(): Error | undefined {
+    return this.readError ?? this.read?.sender?.error;
+  }
+
+  /** An update from the log may also integrate changes from another provider that were waiting for it. */
+  isStored(transaction: Y.Transaction): boolean {
+    return (
+      transaction.origin === this.context.origin &&
+      this.read?.stored.hasInsertions(transaction) === true &&
+      (!this.hadPendingDeletions ||
+        this.read.stored.hasDeletions(transaction.deleteSet))
+    );
+  }
+
+  addUpdate(update: Uint8Array): void {
+    this.read?.sender?.addUpdate(update);
+  }
+
+  async compactLog(): Promise<void> {
+    await this.read?.compactor.compactLog();
+  }
+
+  private async readRepeatedly(): Promise<void> {
+    const { signal, onStateChange } = this.context;
+    while (!signal.aborted) {
+      const error = await this.readUntilError();
+      this.readError = error instanceof TrimmedError ? undefined : error;
+      onStateChange();
+      if (this.readError) {
+        await sleep(RETRY_DELAY_MILLIS, signal);
+      }
+    }
+  }
+
+  private async readUntilError(): Promise<Error> {
+    const controller = new AbortController();
+    const removeListener = addAbortListener(this.context.signal, () =>
+      controller.abort(),
+    );
+    const context = { ...this.context, signal: controller.signal };
+    const stored = new StoredDocument(context.doc);
+    const read = {
+      context,
+      controller,
+      stored,
+      compactor: new Compactor(this.context, stored),
+    };
+    this.read = read;
+    const error = await followLog(context, context.log, "start", (page) =>
+      this.handlePage(read, page),
+    );
+    this.read = undefined;
+    removeListener();
+    controller.abort();
+    return error;
+  }
+
+  private handlePage(read: LogRead, page: Page): void {
+    const { doc, origin, onError, onStateChange } = this.context;
+    const updates = read.stored.applyPage(page, onError);
+    this.hadPendingDeletions = doc.store.pendingDs !== null;
+    try {
+      doc.transact(
+        () => updates.forEach((update) => Y.applyUpdate(doc, update)),
+        origin,
+      );
+    } catch (observerError) {
+      onError(toError(observerError));
+    }
+    page.entries.forEach(({ data }) => read.compactor.recordEntry(data));
+    if (page.upToDate) {
+      read.sender ??= new UpdateSender(read.context, read.stored, (error) =>
+        read.controller.abort(error),
+      );
+    }
+    this.readError = undefined;
+    onStateChange();
+  }
+}

@@ -1,0 +1,2 @@
+export { GemlogProvider } from "./provider.js";
+export type * from "./types.js";

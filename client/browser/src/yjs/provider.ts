@@ -1,0 +1,231 @@
+import { ObservableV2 } from "lib0/observable";
+import { Awareness } from "y-protocols/awareness";
+import type * as Y from "yjs";
+import type { GemlogClient } from "../client.js";
+import { checkInteger, RejectedError } from "../errors.js";
+import { AwarenessSync } from "./awareness-sync.js";
+import type { Context } from "./context.js";
+import { DocumentSync } from "./document-sync.js";
+import { SaveProgress } from "./save-progress.js";
+import type {
+  ConnectionStatus,
+  ProviderEvents,
+  ProviderOptions,
+  SaveState,
+} from "./types.js";
+
+const DEFAULT_COMPACTION_THRESHOLD_BYTES = 128 << 10;
+
+/** Keeps a Yjs document in the log `log`. Its interface follows that of y-websocket's provider. */
+export class GemlogProvider extends ObservableV2<ProviderEvents> {
+  readonly awareness: Awareness;
+  private readonly ownsAwareness: boolean;
+  private readonly compactionThresholdBytes: number;
+  private readonly progress = new SaveProgress();
+  private readonly removeStatusListener: () => void;
+  private connection?: { controller: AbortController; sync: DocumentSync };
+  /** Why the provider will never save again. */
+  private finalError?: Error;
+  /** Whether a local transaction or its observers are running, which precede its update event. */
+  private inTransaction = false;
+  private emitted: Pick<
+    GemlogProvider,
+    "status" | "synced" | "saveState" | "error"
+  > = {
+    status: "disconnected",
+    synced: false,
+    saveState: "offline",
+    error: undefined,
+  };
+
+  constructor(
+    readonly client: GemlogClient,
+    readonly log: string,
+    readonly doc: Y.Doc,
+    {
+      awareness,
+      connect = true,
+      compactionThresholdBytes = DEFAULT_COMPACTION_THRESHOLD_BYTES,
+    }: ProviderOptions = {},
+  ) {
+    super();
+    if (compactionThresholdBytes !== Infinity) {
+      checkInteger("compactionThresholdBytes", compactionThresholdBytes, 1);
+    }
+    this.compactionThresholdBytes = compactionThresholdBytes;
+    this.awareness = awareness ?? new Awareness(doc);
+    this.ownsAwareness = !awareness;
+    if (doc.store.clients.size > 0) {
+      this.progress.recordChange();
+    }
+    doc.on("beforeTransaction", this.handleTransactionStart);
+    doc.on("afterAllTransactions", this.handleTransactionsEnd);
+    doc.on("update", this.handleUpdate);
+    doc.on("destroy", this.handleDocumentDestroy);
+    this.removeStatusListener = client.addStatusListener(() =>
+      this.handleClientStatus(),
+    );
+    this.handleClientStatus();
+    if (connect) {
+      this.connect();
+    }
+  }
+
+  get status(): ConnectionStatus {
+    const { state } = this.client.getStatus();
+    return !this.connection || state === "offline" || state === "closed"
+      ? "disconnected"
+      : state;
+  }
+
+  /** Whether the document has been loaded from the log. An outage does not reset it. */
+  get synced(): boolean {
+    return this.connection?.sync.isLoaded() ?? false;
+  }
+
+  get saveState(): SaveState {
+    if (!this.synced || this.error) {
+      return "offline";
+    }
+    return this.hasUnsavedChanges ? "saving" : "saved";
+  }
+
+  /** Whether closing the page now may lose an edit. */
+  get hasUnsavedChanges(): boolean {
+    return this.inTransaction || this.progress.hasUnsavedChanges();
+  }
+
+  /** Why the provider is `offline`. It is undefined while loading, and after `disconnect`. */
+  get error(): Error | undefined {
+    if (!this.connection) {
+      return this.finalError;
+    }
+    return this.status === "disconnected"
+      ? this.client.getStatus().error
+      : this.connection.sync.getError();
+  }
+
+  connect(): void {
+    if (this.connection || this.finalError) {
+      return;
+    }
+    const controller = new AbortController();
+    const context: Context = {
+      client: this.client,
+      log: this.log,
+      doc: this.doc,
+      origin: this,
+      progress: this.progress,
+      compactionThresholdBytes: this.compactionThresholdBytes,
+      signal: controller.signal,
+      onStateChange: () => this.scheduleEvents(),
+      onError: (error) => queueMicrotask(() => this.emit("error", [error])),
+    };
+    this.connection = { controller, sync: new DocumentSync(context) };
+    new AwarenessSync(context, this.awareness);
+    this.scheduleEvents();
+  }
+
+  /** Stops at once. Unsaved changes stay in the document, and `connect` sends them. */
+  disconnect(): void {
+    this.connection?.controller.abort();
+    this.connection = undefined;
+    this.scheduleEvents();
+  }
+
+  /** Resolves once every change so far is durable. It waits out any outage, until `destroy` or the client's `close`. */
+  async flush(): Promise<void> {
+    if (this.inTransaction) {
+      await Promise.resolve(); // A transaction ends before the next microtask.
+    }
+    if (this.finalError) {
+      throw this.finalError;
+    }
+    await this.progress.waitUntilSaved();
+  }
+
+  /** Replaces the entries that the provider has read with a snapshot. The token needs `manage`. */
+  async compact(): Promise<void> {
+    if (!this.connection?.sync.isLoaded()) {
+      throw new RejectedError("invalid", `log=${this.log} is not synced`);
+    }
+    await this.connection.sync.compactLog();
+  }
+
+  /** Leaves the client open. It does not wait for unsaved changes, which `flush` does. */
+  override destroy(): void {
+    this.stopPermanently(
+      new Error(`the provider of log=${this.log} is destroyed`),
+    );
+    this.removeStatusListener();
+    this.doc.off("beforeTransaction", this.handleTransactionStart);
+    this.doc.off("afterAllTransactions", this.handleTransactionsEnd);
+    this.doc.off("update", this.handleUpdate);
+    this.doc.off("destroy", this.handleDocumentDestroy);
+    if (this.ownsAwareness) {
+      this.awareness.destroy();
+    }
+    super.destroy();
+  }
+
+  private readonly handleDocumentDestroy = () => this.destroy();
+
+  private readonly handleTransactionStart = ({ origin }: Y.Transaction) => {
+    this.inTransaction ||= origin !== this;
+  };
+
+  private readonly handleTransactionsEnd = () => {
+    this.inTransaction = false;
+  };
+
+  private readonly handleUpdate = (
+    update: Uint8Array,
+    _origin: unknown,
+    _doc: Y.Doc,
+    transaction: Y.Transaction,
+  ): void => {
+    if (!this.connection?.sync.isStored(transaction)) {
+      this.progress.recordChange();
+      this.connection?.sync.addUpdate(update);
+      this.scheduleEvents();
+    }
+  };
+
+  private handleClientStatus(): void {
+    const { state, error } = this.client.getStatus();
+    if (state === "closed" && error) {
+      this.stopPermanently(error);
+    }
+    this.scheduleEvents();
+  }
+
+  private stopPermanently(error: Error): void {
+    this.finalError ??= error;
+    this.progress.rejectWaiters(error);
+    this.disconnect();
+  }
+
+  /** In a microtask, a listener sees a consistent state, and its exception interrupts nothing. */
+  private scheduleEvents(): void {
+    queueMicrotask(() => this.emitChanges());
+  }
+
+  private emitChanges(): void {
+    const { emitted, status, synced, saveState, error } = this;
+    this.emitted = { status, synced, saveState, error };
+    // This event is first, because a listener of the others may edit the document.
+    if (saveState !== emitted.saveState || error !== emitted.error) {
+      this.emit("save-state", [{ state: saveState, error }]);
+    }
+    if (error && error !== emitted.error) {
+      this.emit("connection-error", [error]);
+    }
+    if (status !== emitted.status) {
+      this.emit("status", [{ status }]);
+    }
+    if (synced !== emitted.synced) {
+      this.emit("synced", [synced]);
+      this.emit("sync", [synced]);
+    }
+  }
+}

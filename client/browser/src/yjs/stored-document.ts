@@ -1,0 +1,80 @@
+import * as Y from "yjs";
+import { toError } from "../errors.js";
+import type { Page } from "../types.js";
+import {
+  decodeEntry,
+  encodeSnapshotEntry,
+  isSnapshotEntry,
+} from "./entry-format.js";
+
+/** The content of a log's entries below `nextEntryNumber`, without any local edit. */
+export class StoredDocument {
+  nextEntryNumber = 1;
+  /** The latest snapshot, or else the first entry. A trim may remove only the entries below it. */
+  baseEntryNumber?: number;
+  /** Describes the first entry that is not a sequence of Yjs updates. */
+  formatError?: Error;
+  private readonly doc: Y.Doc;
+
+  constructor({ gc, gcFilter }: Y.Doc) {
+    this.doc = new Y.Doc({ gc, gcFilter });
+  }
+
+  /** Returns the updates of the valid entries. */
+  applyPage(page: Page, onError: (error: Error) => void): Uint8Array[] {
+    this.nextEntryNumber = page.nextEntryNumber;
+    return this.doc.transact(() =>
+      page.entries.flatMap(({ number, data }) => {
+        if (this.baseEntryNumber === undefined || isSnapshotEntry(data)) {
+          this.baseEntryNumber = number;
+        }
+        try {
+          const updates = decodeEntry(data);
+          updates.forEach((update) => Y.applyUpdate(this.doc, update));
+          return updates;
+        } catch (cause) {
+          const error = new Error(
+            `entryNumber=${number} is not a Yjs update: ${toError(cause).message}`,
+          );
+          this.formatError ??= error;
+          onError(error);
+          return [];
+        }
+      }),
+    );
+  }
+
+  /** Returns whether the log has everything that `transaction` of another document has inserted. */
+  hasInsertions({ beforeState, afterState }: Y.Transaction): boolean {
+    return [...afterState].every(
+      ([client, clock]) =>
+        clock === beforeState.get(client) || this.hasClock(client, clock),
+    );
+  }
+
+  /** Takes time in proportion to the document's size. */
+  hasDeletions(deletions: Y.Snapshot["ds"]): boolean {
+    const stored = Y.snapshot(this.doc).ds;
+    return Y.equalDeleteSets(stored, Y.mergeDeleteSets([stored, deletions]));
+  }
+
+  /** Returns an update with what `local` has and the log lacks, if there is anything. */
+  findMissingUpdate(local: Y.Doc): Uint8Array | undefined {
+    const { sv: clocks, ds: deletions } = Y.snapshot(local);
+    const complete =
+      [...clocks].every(([client, clock]) => this.hasClock(client, clock)) &&
+      this.hasDeletions(deletions);
+    return complete
+      ? undefined
+      : Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
+  }
+
+  private hasClock(client: number, clock: number): boolean {
+    return clock <= Y.getState(this.doc.store, client);
+  }
+
+  /** The entry includes the updates that still wait for a predecessor. */
+  encodeSnapshot(): Uint8Array {
+    return encodeSnapshotEntry(Y.encodeStateAsUpdate(this.doc));
+  }
+}

@@ -1,0 +1,181 @@
+package io.gemlog.client;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The client's state machine. Requests enter through the {@link Inbox}; everything after that runs
+ * on the event loop, and takes time and randomness from it alone.
+ */
+final class ClientEngine implements ServerConnection.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientEngine.class);
+  private static final String CLOSE_MESSAGE = "the client is closed";
+
+  /** A request that survives this many ticks suggests that the followed servers are stale. */
+  private static final int STALL_TICKS = 5;
+
+  final EventLoop loop;
+  final ClientOptions options;
+  final Inbox inbox;
+  final Router router;
+
+  private final ClusterView view = new ClusterView();
+  private final RequestTable table = new RequestTable();
+  private final ConnectionPool pool;
+  private final ViewFollower follower;
+  private final RequestTimer timer;
+  private final Coalescer coalescer;
+  private final Alarm tickAlarm;
+  private long tickCount;
+  private boolean stalled;
+  private @Nullable String closeMessage;
+
+  ClientEngine(EventLoop loop, Network network, ClientOptions options) {
+    this.loop = loop;
+    this.options = options;
+    this.pool = new ConnectionPool(loop, network, options, view, this);
+    this.router = new Router(pool, view, table);
+    this.follower = new ViewFollower(pool, view, options.bootstrapAddresses());
+    this.timer = new RequestTimer(loop, router, this::describeWaitReason);
+    this.coalescer = new Coalescer(loop);
+    this.tickAlarm = new Alarm(loop, this::handleTick);
+    this.inbox = new Inbox(loop, options, router, this::startRequest);
+  }
+
+  /** Returns the id of the cluster that has answered. Only the loop may call this. */
+  String getClusterId() {
+    return pool.getClusterId();
+  }
+
+  private void startRequest(Request request) {
+    if (closeMessage != null) {
+      request.abort(Reason.CLOSED, closeMessage);
+      return;
+    }
+    if (!tickAlarm.isSet()) {
+      handleTick();
+    }
+    router.routeRequest(request);
+    if (request instanceof Subscription subscription) {
+      subscription.start();
+    } else {
+      timer.watchDeadline(request.deadlineNanos);
+      coalescer.onRequestStarted(request);
+    }
+  }
+
+  private void handleTick() {
+    tickAlarm.setNoLaterThan(loop.getNanoTime() + ServerConnection.TICK_NANOS);
+    pool.handleTick();
+    follower.handleTick();
+    if (++tickCount % STALL_TICKS == 0 && inbox.hasTimedRequests()) {
+      rotateIfStalled();
+    }
+  }
+
+  private void rotateIfStalled() {
+    stalled = false;
+    router.forEachTimedList(
+        list -> {
+          Request oldest = list.getFirst();
+          if (oldest != null) {
+            stalled |= oldest.seenByStallCheck;
+            oldest.seenByStallCheck = true;
+          }
+        });
+    if (stalled) {
+      follower.rotateServers();
+    }
+  }
+
+  private String describeWaitReason(Request request) {
+    return request.queue == null
+        ? follower.describeWaitReason()
+        : request.queue.describeWaitReason();
+  }
+
+  @Override
+  public void onReady(ServerConnection connection) {
+    follower.handleReady(connection);
+    router.handleReady(connection);
+  }
+
+  @Override
+  public void onMessage(ServerConnection connection, Message message) {
+    if (message instanceof ClientMessage answer) {
+      table.dispatchResponse(connection, answer);
+      coalescer.onAnswerHandled();
+      if (answer instanceof Refusal refusal && refusal.code() == RefusalCode.NOT_PRIMARY) {
+        fetchViewIfBehind(connection, refusal.value());
+      }
+    } else if (message instanceof Pong pong) {
+      fetchViewIfBehind(connection, pong.viewIndex());
+    } else if (message instanceof ViewUpdate update) {
+      applyDelta(update.delta());
+      fetchViewIfBehind(connection, update.delta().index());
+    }
+  }
+
+  private void fetchViewIfBehind(ServerConnection connection, long serverViewIndex) {
+    if (serverViewIndex > view.getIndex()) {
+      connection.fetchView(view.getIndex());
+    }
+  }
+
+  private void applyDelta(ClusterDelta delta) {
+    boolean bootstrapping = view.getShardCount() == 0;
+    if (view.applyDelta(delta)) {
+      router.handleViewChange(delta);
+      if (bootstrapping && view.getShardCount() > 0) {
+        follower.leaveBootstrap();
+      }
+    }
+  }
+
+  @Override
+  public void onLoss(ServerConnection connection) {
+    if (connection.hasFailed()) {
+      LOGGER.debug("The connection to {}", connection.describeWaitReason());
+    }
+    router.handleLoss(connection);
+    Reason rejection = view.getShardCount() == 0 ? follower.findBootstrapRejection() : null;
+    if (rejection != null) {
+      router.abortRequests(rejection, follower.describeWaitReason());
+    }
+    follower.handleLoss(connection);
+  }
+
+  /** Any thread may call this. */
+  void close() {
+    inbox.close(CLOSE_MESSAGE);
+    loop.execute(() -> stop(CLOSE_MESSAGE));
+  }
+
+  /** Fails everything after {@code cause} has stopped the loop, on the loop's thread. */
+  void abort(Throwable cause) {
+    LOGGER.error("The client's event loop failed", cause);
+    String message = "the client's event loop failed: " + cause;
+    inbox.close(message);
+    stop(message);
+  }
+
+  private void stop(String message) {
+    closeMessage = message;
+    tickAlarm.cancel();
+    router.abortRequests(Reason.CLOSED, message);
+    inbox.drainRequests();
+    pool.close();
+  }
+}

@@ -1,0 +1,18 @@
+package io.gemlog.client;
+
+/** The write had no effect: its condition was false, or its {@link AppendPipeline} had failed. */
+public final class ConflictException extends GemlogException {
+  private static final long serialVersionUID = 1;
+
+  private final long lastEntryNumber;
+
+  public ConflictException(String message, long lastEntryNumber) {
+    super(message);
+    this.lastEntryNumber = lastEntryNumber;
+  }
+
+  /** Returns the log's last entry number when the condition was tested. */
+  public long getLastEntryNumber() {
+    return lastEntryNumber;
+  }
+}

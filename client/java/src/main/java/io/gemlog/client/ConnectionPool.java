@@ -1,0 +1,125 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import io.gemlog.runtime.security.ClientTls;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.collections.MutableInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The client's connections, one per address, and the identity that they present. */
+final class ConnectionPool {
+  final EventLoop loop;
+  final Network network;
+  final @Nullable ClientTls tls;
+  final ServerConnection.Listener listener;
+  final ClusterView view;
+  final AtomicInteger sheddingCount = new AtomicInteger();
+  final MutableInteger queuedRequestCount = new MutableInteger();
+
+  /** More unsent bytes than this cannot all belong to incomplete requests. */
+  final long maxQueuedBytes;
+
+  private final Map<Address, ServerConnection> connections = new LinkedHashMap<>();
+  private final TokenSource tokens;
+  private String clusterId;
+
+  /** Drawn on the loop, at the first connection. */
+  private long clientId;
+
+  ConnectionPool(
+      EventLoop loop,
+      Network network,
+      ClientOptions options,
+      ClusterView view,
+      ServerConnection.Listener listener) {
+    this.loop = loop;
+    this.network = network;
+    this.listener = listener;
+    this.view = view;
+    this.tls = options.tls();
+    this.tokens = new TokenSource(options.tokenSupplier());
+    this.clusterId = options.clusterId();
+    long queryCount = (long) options.maxPendingRequests() + options.maxSubscriptions();
+    this.maxQueuedBytes =
+        2 * (Math.min(options.maxPendingBytes(), 1L << 60) + queryCount * Limits.MAX_NAME_BYTES);
+  }
+
+  ServerConnection getConnection(Address address) {
+    return connections.computeIfAbsent(address, key -> new ServerConnection(this, key));
+  }
+
+  ServerConnection getConnection(ClusterView view, Member member) {
+    return getConnection(view.getServer(member.serverId()).location().address());
+  }
+
+  /** Returns a random server that answers directly and could relay to {@code target}, or null. */
+  @Nullable Address findRelay(ServerConnection target) {
+    List<ServerConnection> relays =
+        connections.values().stream()
+            .filter(
+                relay ->
+                    relay.isReady()
+                        && !relay.isRelayed()
+                        && !relay.isSuspected()
+                        && !relay.equals(target))
+            .toList();
+    return relays.isEmpty()
+        ? null
+        : relays.get(loop.getRandom().nextInt(relays.size())).getAddress();
+  }
+
+  boolean isAnyServerInDoubt() {
+    return connections.values().stream().anyMatch(ServerConnection::isInDoubt);
+  }
+
+  Hello createHello() {
+    while (clientId == 0) {
+      clientId = loop.getRandom().nextLong();
+    }
+    return new Hello(
+        SessionMessage.PROTOCOL_VERSION,
+        clusterId,
+        Role.CLIENT,
+        clientId,
+        0,
+        loop.getClockMillis(),
+        tokens.getToken());
+  }
+
+  /** Returns why the sender is unusable, or null. The first usable sender fixes the cluster id. */
+  @Nullable String acceptHello(Hello hello) {
+    if (hello.role() != Role.SERVER) {
+      return "role=" + hello.role() + " is not a data server";
+    }
+    String expectedClusterId = clusterId.isEmpty() ? hello.clusterId() : clusterId;
+    String incompatibility = hello.findIncompatibility(expectedClusterId);
+    if (incompatibility == null) {
+      clusterId = expectedClusterId;
+    }
+    return incompatibility;
+  }
+
+  void handleTick() {
+    // A copy, since the loss of one connection may add another.
+    List.copyOf(connections.values()).forEach(ServerConnection::handleTick);
+  }
+
+  void close() {
+    connections.values().forEach(ServerConnection::close);
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+}

@@ -1,0 +1,242 @@
+package io.gemlog.client;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.ClientMessage.Read;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and encodes each call on the caller's thread, and submits it to the engine. */
+final class DefaultClient implements BackupClient {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
+
+  private final ClientEngine engine;
+  private final long timeoutNanos;
+  private final Runnable loopCloser;
+
+  DefaultClient(ClientEngine engine, Duration timeout, Runnable loopCloser) {
+    this.engine = engine;
+    this.timeoutNanos = timeout.toNanos();
+    this.loopCloser = loopCloser;
+  }
+
+  static void checkTimeout(Duration timeout) {
+    checkArgument(
+        timeout.compareTo(Duration.ZERO) > 0 && timeout.compareTo(MAX_TIMEOUT) <= 0,
+        "timeout=%s is not positive and at most %d days",
+        timeout,
+        MAX_TIMEOUT.toDays());
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> appendBatchIf(
+      String log, WriteCondition condition, List<byte[]> entries, LogProperties propertyUpdates) {
+    return rejectIfInvalid(
+        () ->
+            submitWrite(
+                log,
+                condition,
+                new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates)));
+  }
+
+  @Override
+  public AppendPipeline createPipeline(String log, long expectedLastEntryNumber) {
+    checkMinimum("expectedLastEntryNumber", expectedLastEntryNumber, 0);
+    return new AppendPipeline(this, LogName.of(log), expectedLastEntryNumber);
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> trimIf(
+      String log, WriteCondition condition, long beforeEntryNumber) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("beforeEntryNumber", beforeEntryNumber, 0);
+          return submitWrite(log, condition, new WriteOperation.Trim(beforeEntryNumber));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> deleteIf(String log, WriteCondition condition) {
+    return rejectIfInvalid(() -> submitWrite(log, condition, new WriteOperation.Delete()));
+  }
+
+  private CompletableFuture<Acknowledgment> submitWrite(
+      String log, WriteCondition condition, WriteOperation operation) {
+    WriteRequest write = createWrite(LogName.of(log), condition, operation);
+    submitRequest(write);
+    return write.future;
+  }
+
+  WriteRequest createWrite(LogName name, WriteCondition condition, WriteOperation operation) {
+    return new WriteRequest(engine.inbox, computeDeadline(), name, condition, operation);
+  }
+
+  boolean submitRequest(Request request) {
+    return engine.inbox.submitRequest(request);
+  }
+
+  @Override
+  public CompletableFuture<LogSlice> read(String log, long fromEntryNumber, int maxEntries) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("fromEntryNumber", fromEntryNumber, 1);
+          return submitRead(log, fromEntryNumber, maxEntries);
+        });
+  }
+
+  @Override
+  public CompletableFuture<LogSlice> readLast(String log, int maxEntries) {
+    return rejectIfInvalid(() -> submitRead(log, ReadQuery.FROM_END, maxEntries));
+  }
+
+  @Override
+  public CompletableFuture<LogSlice> readWithProperties(
+      String log, long fromEntryNumber, int maxEntries, int maxBytes, List<String> propertyKeys) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("fromEntryNumber", fromEntryNumber, ReadQuery.FROM_END);
+          checkMinimum("maxBytes", maxBytes, 1);
+          List<String> keys = List.copyOf(propertyKeys);
+          Limits.checkLimit("property keys", keys.size(), Read.MAX_KEY_COUNT);
+          Limits.checkLimit(
+              "property key characters",
+              keys.stream().mapToLong(String::length).sum(),
+              Read.MAX_KEY_CHARACTERS);
+          return submitRead(log, new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, keys));
+        });
+  }
+
+  private CompletableFuture<LogSlice> submitRead(String log, long fromEntryNumber, int maxEntries) {
+    int maxBytes = engine.options.maxResultBytes();
+    return submitRead(log, new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, null));
+  }
+
+  private CompletableFuture<LogSlice> submitRead(String log, ReadQuery.Range range) {
+    checkMinimum("maxEntries", range.maxEntries(), 0);
+    ReadQuery query = new ReadQuery(engine, computeDeadline(), LogName.of(log), range);
+    submitRequest(query);
+    return query.future;
+  }
+
+  @Override
+  public Flow.Publisher<Entry> subscribeWhile(
+      String log, long fromEntryNumber, WriteCondition condition) {
+    try {
+      checkMinimum("fromEntryNumber", fromEntryNumber, 1);
+      LogName name = LogName.of(log);
+      return subscriber ->
+          submitRequest(
+              new Subscription(
+                  engine, name, fromEntryNumber, condition, requireNonNull(subscriber)));
+    } catch (IllegalArgumentException invalid) {
+      var failure = new RejectedException(Reason.INVALID, String.valueOf(invalid.getMessage()));
+      return subscriber -> Subscription.rejectSubscriber(requireNonNull(subscriber), failure);
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<String>> list(String prefix) {
+    return rejectIfInvalid(
+        () ->
+            submitListing(Listing.ofAllNames(engine, computeDeadline(), checkNameOrEmpty(prefix))));
+  }
+
+  @Override
+  public CompletableFuture<LogPage> listPage(String prefix, String afterName, int maxNames) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("maxNames", maxNames, 1);
+          return submitListing(
+              Listing.ofPage(
+                  engine,
+                  computeDeadline(),
+                  checkNameOrEmpty(prefix),
+                  checkNameOrEmpty(afterName),
+                  maxNames));
+        });
+  }
+
+  private <T> CompletableFuture<T> submitListing(Listing<T> listing) {
+    submitRequest(listing.firstQuery);
+    return listing.future;
+  }
+
+  private static String checkNameOrEmpty(String text) {
+    return text.isEmpty() ? text : LogName.of(text).toString();
+  }
+
+  @Override
+  public CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName) {
+    NamePageQuery query = new NamePageQuery(engine, computeDeadline(), shard, afterName);
+    submitRequest(query);
+    return query.future;
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> importEntries(
+      String log, long firstEntryNumber, long timestampMillis, List<byte[]> entries) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("firstEntryNumber", firstEntryNumber, 1);
+          return submitWrite(
+              log,
+              WriteCondition.NONE,
+              new WriteOperation.Import(firstEntryNumber, timestampMillis, EntryBatch.of(entries)));
+        });
+  }
+
+  @Override
+  public GemlogClient withTimeout(Duration timeout) {
+    checkTimeout(timeout);
+    return new DefaultClient(engine, timeout, loopCloser);
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return engine.router.featureLevel;
+  }
+
+  @Override
+  public long getBootstrapId() {
+    return engine.router.bootstrapId;
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+    loopCloser.run();
+  }
+
+  private long computeDeadline() {
+    return engine.loop.getNanoTime() + timeoutNanos;
+  }
+
+  /** Turns an {@link IllegalArgumentException} of {@code submission} into a failed future. */
+  static <T> CompletableFuture<T> rejectIfInvalid(Supplier<CompletableFuture<T>> submission) {
+    try {
+      return submission.get();
+    } catch (IllegalArgumentException invalid) {
+      return RejectedException.createInvalidFuture(String.valueOf(invalid.getMessage()));
+    }
+  }
+
+  private static void checkMinimum(String parameter, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          parameter + "=" + value + " is below the minimum of " + minimum);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.gemlog.client;
+
+import io.gemlog.client.RejectedException.Reason;
+import java.util.concurrent.CompletableFuture;
+
+/** A query that ends with one result or one failure, and then frees its share of the limits. */
+abstract sealed class FutureQuery<T> extends Query permits ReadQuery, NamePageQuery {
+  final CompletableFuture<T> future;
+
+  private final Inbox inbox;
+
+  FutureQuery(Inbox inbox, long deadlineNanos) {
+    super(deadlineNanos);
+    this.inbox = inbox;
+    this.future = new ClientFuture<>(inbox);
+  }
+
+  final void complete(T result) {
+    release();
+    future.complete(result);
+  }
+
+  @Override
+  final void abort(Reason reason, String message) {
+    fail(new RejectedException(reason, message));
+  }
+
+  final void fail(RejectedException rejection) {
+    release();
+    reportFailure(rejection);
+  }
+
+  @Override
+  final void reportFailure(GemlogException failure) {
+    future.completeExceptionally(failure);
+  }
+
+  private void release() {
+    withdraw();
+    inbox.releaseRequest(this);
+  }
+}

@@ -1,0 +1,156 @@
+package io.gemlog.client;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.agrona.collections.MutableInteger;
+
+/**
+ * Decides when the client rejects new writes and reads for one server. Bursts and outages keep
+ * their whole timeout. Once a backlog has kept growing for most of that timeout, or until it
+ * threatens it, or has filled the client's buffer, only what the server completes in one interval
+ * may wait.
+ *
+ * <p>Callers reject on their own threads, since the loop must send the accepted requests. The loop
+ * owns everything else. See journal/flow-control.md.
+ */
+final class LoadShedder {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * Shedding starts after this many saturated intervals, and ends after as many without a
+   * rejection.
+   */
+  private static final int DECISION_INTERVALS = 4;
+
+  private static final double MAX_TIMEOUT_SHARE = 0.75;
+  private static final double MIN_INTERVAL_GROWTH = 1.005;
+  private static final double MIN_TOTAL_GROWTH = 1.25;
+  private static final double DECAY_FACTOR = 0.75;
+  private static final int MIN_LIMIT_COUNT = 8;
+  private static final int UNLIMITED = Integer.MAX_VALUE;
+
+  /** The length of one queue at its latest result, and the interval of that. */
+  static final class Progress {
+    private long intervalStartNanos;
+    private int length;
+  }
+
+  private final LongSupplier nanoClock;
+  private final AtomicInteger sheddingCount;
+  private final MutableInteger totalCount;
+  private volatile int limitCount = UNLIMITED;
+  private volatile boolean rejectedInInterval;
+
+  // Other threads read these without synchronization, since a recent value suffices.
+  private int requestCount;
+  private int nonEmptyQueueCount;
+
+  private long latestDeadlineNanos;
+  private long intervalStartNanos;
+  private int intervalStartCount;
+  private int resultCount;
+
+  /** The requests in the queues that had a result in this interval. The others are in an outage. */
+  private int advancingCount;
+
+  private int saturatedIntervals;
+  private int saturationStartCount;
+  private int saturationPeakCount;
+  private int calmIntervals;
+
+  // Decaying sums over the saturated intervals.
+  private double recentResults;
+  private double recentNanos;
+
+  /**
+   * {@code sheddingCount} counts the shedders of one client that have a limit, and {@code
+   * totalCount} their requests.
+   */
+  LoadShedder(LongSupplier nanoClock, AtomicInteger sheddingCount, MutableInteger totalCount) {
+    this.totalCount = totalCount;
+    this.sheddingCount = sheddingCount;
+    this.nanoClock = nanoClock;
+  }
+
+  /**
+   * Returns whether a request must not join a shard's queue of {@code queueLength}. A short queue
+   * passes a flooded one. Any thread may call this.
+   */
+  boolean rejectsRequest(int queueLength) {
+    int limit = limitCount;
+    return limit != UNLIMITED
+        && requestCount >= limit
+        && queueLength >= limit / Math.max(1, nonEmptyQueueCount);
+  }
+
+  /** Any thread may call this. */
+  void recordRejection() {
+    rejectedInInterval = true;
+  }
+
+  void recordDeadline(long deadlineNanos) {
+    latestDeadlineNanos = Math.max(latestDeadlineNanos, deadlineNanos);
+  }
+
+  void recordQueueLength(int oldLength, int newLength) {
+    requestCount += newLength - oldLength;
+    totalCount.value += newLength - oldLength;
+    nonEmptyQueueCount += Integer.signum(newLength) - Integer.signum(oldLength);
+  }
+
+  void recordResult(Progress queue, int queueLength) {
+    resultCount++;
+    advancingCount +=
+        queueLength - (queue.intervalStartNanos == intervalStartNanos ? queue.length : 0);
+    queue.intervalStartNanos = intervalStartNanos;
+    queue.length = queueLength;
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      endInterval(nowNanos);
+    }
+  }
+
+  private void endInterval(long nowNanos) {
+
+    saturatedIntervals =
+        resultCount <= intervalStartCount && limitCount == UNLIMITED ? saturatedIntervals + 1 : 0;
+    // The first saturated interval may contain an outage, and understate the rate.
+    double weight = saturatedIntervals > 2 || limitCount != UNLIMITED ? DECAY_FACTOR : 0;
+    recentResults = weight * recentResults + resultCount;
+    recentNanos = weight * recentNanos + (double) (nowNanos - intervalStartNanos);
+    double resultsPerNano = recentResults / recentNanos;
+    saturationStartCount = saturatedIntervals == 0 ? totalCount.value : saturationStartCount;
+    calmIntervals = rejectedInInterval || limitCount == UNLIMITED ? 0 : calmIntervals + 1;
+    boolean shedding =
+        limitCount == UNLIMITED
+            ? saturatedIntervals >= DECISION_INTERVALS
+                && (rejectedInInterval || isOverloaded(resultsPerNano, nowNanos))
+            : calmIntervals < DECISION_INTERVALS;
+    sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
+    limitCount =
+        shedding
+            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * INTERVAL_NANOS))
+            : UNLIMITED;
+    saturationPeakCount =
+        Math.max(totalCount.value, saturatedIntervals == 0 ? 0 : saturationPeakCount);
+    rejectedInInterval = false;
+    intervalStartNanos = nowNanos;
+    intervalStartCount = requestCount;
+    resultCount = 0;
+    advancingCount = 0;
+  }
+
+  /** A total that does not grow belongs to a caller with a window of its own. */
+  private boolean isOverloaded(double resultsPerNano, long nowNanos) {
+    double waitNanos = advancingCount / resultsPerNano;
+    double maxNanos = MAX_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);
+    boolean growing =
+        totalCount.value
+            > Math.max(
+                saturationPeakCount * MIN_INTERVAL_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
+    return growing
+        && waitNanos > DECISION_INTERVALS * INTERVAL_NANOS
+        && Math.max(waitNanos, (double) saturatedIntervals * INTERVAL_NANOS) > maxNanos;
+  }
+}

@@ -1,0 +1,55 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.ReadResult;
+import io.gemlog.protocol.message.ClientMessage.RequireHistory;
+import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.runtime.Connection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of one shard's history the client has seen. A server that lacks any of it refuses the
+ * shard's requests. Owned by the loop.
+ */
+final class ObservedHistory {
+  private HistoryMark mark = HistoryMark.NONE;
+
+  /** The socket of the latest result. A rollback restarts the server, and so closes it. */
+  private @Nullable Connection verifiedSocket;
+
+  /** Must precede each attempt on {@code socket}. */
+  void sendRequirement(Connection socket, long requestId) {
+    if (!socket.equals(verifiedSocket) && mark.sequence() > 0 && socket.getVersion() >= 2) {
+      socket.send(new RequireHistory(requestId, mark));
+    }
+  }
+
+  void recordResult(@Nullable Connection socket, ClientMessage result) {
+    if (result instanceof Delivery delivery) {
+      recordMark(socket, delivery.mark());
+    } else if (result instanceof ReadResult read) {
+      recordMark(socket, read.mark());
+    } else if (result instanceof WriteResult write) {
+      recordMark(socket, write.mark());
+    }
+  }
+
+  private void recordMark(@Nullable Connection socket, HistoryMark received) {
+    verifiedSocket = socket;
+    if (received.getPosition().isAfter(mark.getPosition())) {
+      mark = received;
+    }
+  }
+
+  /** Moves the mark to the current branch, since {@code lineage} forgets old ones. */
+  void followLineage(ShardLineage lineage) {
+    if (lineage.containsMark(mark)) {
+      mark = new HistoryMark(lineage.branchId(), mark.epoch(), mark.sequence());
+    } else {
+      verifiedSocket = null;
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.Message;
+
+/** A request that changes nothing, and so may be repeated freely, each time under a new id. */
+abstract sealed class Query extends Request permits FutureQuery, Listing.ShardQuery, Subscription {
+
+  Query(long deadlineNanos) {
+    super(deadlineNanos);
+  }
+
+  /** Returns the message of the attempt with the current {@link #id}. */
+  abstract Message createAttempt();
+
+  abstract void handleResult(ClientMessage result);
+
+  /** Sends another attempt at once, after the current one has been answered. */
+  final void requestNextPage() {
+    ((QueryQueue) requireNonNull(queue)).repeatQuery(this);
+  }
+}

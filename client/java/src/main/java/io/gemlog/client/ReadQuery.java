@@ -1,0 +1,187 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.ReadResult;
+import io.gemlog.protocol.message.ClientMessage.SealedReadResult;
+import io.gemlog.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read of consecutive entries, in pages. The first page fixes the state and the range, and later
+ * pages only fetch entries of that range, which never change. If a trim removes some of them first,
+ * the read starts again.
+ *
+ * <p>A second query fetches the second half of a long range meanwhile, so that the server encodes
+ * one page while the client decodes another. If that query fails, this one goes on by itself.
+ */
+final class ReadQuery extends FutureQuery<LogSlice> {
+  /** The {@code fromEntryNumber} that selects the last entries. */
+  static final long FROM_END = 0;
+
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final int MIN_SPLIT_BYTES = 4 << 20;
+
+  /**
+   * The parameters of a read, as in {@link Read}, with a limit on all pages together.
+   *
+   * @param propertyKeys null to include no property
+   */
+  record Range(
+      long fromEntryNumber, int maxEntries, int maxBytes, @Nullable List<String> propertyKeys) {}
+
+  private final ClientEngine engine;
+  private final LogName name;
+  private final Range range;
+  private final List<Entry> entries = new ArrayList<>();
+  private @Nullable LogState state;
+  private long nextEntryNumber;
+  private int remainingEntries;
+  private int remainingBytes;
+  private boolean splittable = true;
+  private @Nullable ReadQuery secondHalf;
+
+  ReadQuery(ClientEngine engine, long deadlineNanos, LogName name, Range range) {
+    super(engine.inbox, deadlineNanos);
+    this.engine = engine;
+    this.name = name;
+    this.range = range;
+    resetProgress();
+  }
+
+  private void resetProgress() {
+    entries.clear();
+    state = null;
+    secondHalf = null;
+    nextEntryNumber = range.fromEntryNumber();
+    remainingEntries = range.maxEntries();
+    remainingBytes = range.maxBytes();
+  }
+
+  @Override
+  int getShard(int shardCount) {
+    return name.getShard(shardCount);
+  }
+
+  @Override
+  Message createAttempt() {
+    if (isAtSecondHalf()) {
+      secondHalf = null; // The connection was lost during the wait for it.
+    }
+    int maxEntries =
+        secondHalf == null
+            ? remainingEntries
+            : (int) (secondHalf.range.fromEntryNumber() - nextEntryNumber);
+    int maxBytes = Math.min(remainingBytes, MAX_PAGE_BYTES);
+    List<String> keys = range.propertyKeys();
+    return keys == null || state != null
+        ? new Read(id, name, nextEntryNumber, maxEntries, maxBytes, false)
+        : new Read(id, name, nextEntryNumber, maxEntries, maxBytes, true, keys);
+  }
+
+  @Override
+  void handleResult(ClientMessage result) {
+    if (result instanceof SealedReadResult sealed) {
+      handleSealedPage(sealed);
+    }
+    if (!(result instanceof ReadResult page)) {
+      return;
+    }
+    LogState readState = state == null ? fixRange(page.state()) : state;
+    if (!addEntries(page.entries())) {
+      resetProgress();
+      requestNextPage();
+    } else {
+      continueRead(readState);
+    }
+  }
+
+  private void handleSealedPage(SealedReadResult sealed) {
+    if (state == null) {
+      LogSlice slice = new LogSlice(sealed.surviving().state(), sealed.surviving().entries());
+      fail(new IncompleteLogException(sealed.message(), slice));
+    } else {
+      resetProgress();
+      requestNextPage();
+    }
+  }
+
+  private void continueRead(LogState readState) {
+    ReadQuery half = secondHalf;
+    if (remainingEntries == 0 || remainingBytes <= 0) {
+      complete(new LogSlice(readState, Collections.unmodifiableList(entries)));
+    } else if (half != null && isAtSecondHalf()) {
+      // Deferred, because a failure may be reported while the queue is being traversed.
+      half.future.whenCompleteAsync(
+          (slice, failure) -> {
+            if (half.equals(secondHalf) && queue != null) {
+              secondHalf = null;
+              addEntries(failure == null ? slice.entries() : List.of());
+              continueRead(readState);
+            }
+          },
+          engine.loop);
+    } else {
+      splitIfLong();
+      requestNextPage();
+    }
+  }
+
+  private boolean isAtSecondHalf() {
+    return secondHalf != null && nextEntryNumber == secondHalf.range.fromEntryNumber();
+  }
+
+  /** Estimates the size of the range from the first page, and splits one that fits the result. */
+  private void splitIfLong() {
+    if (!splittable) {
+      return;
+    }
+    splittable = false;
+    long expectedBytes = Entry.getCostBytes(entries) * remainingEntries / entries.size();
+    if (expectedBytes >= MIN_SPLIT_BYTES
+        && expectedBytes <= remainingBytes
+        && remainingEntries > 1) {
+      int count = remainingEntries / 2;
+      long from = nextEntryNumber + remainingEntries - count;
+      Range halfRange = new Range(from, count, remainingBytes / 2, null);
+      secondHalf = new ReadQuery(engine, deadlineNanos, name, halfRange);
+      secondHalf.splittable = false;
+      engine.inbox.submitRequest(secondHalf);
+    }
+  }
+
+  private LogState fixRange(LogState firstState) {
+    // A server of version 1 sends all properties.
+    List<String> keys = range.propertyKeys();
+    state = keys == null ? firstState : firstState.selectProperties(keys);
+    long endEntryNumber = firstState.lastEntryNumber() + 1;
+    long from = nextEntryNumber == FROM_END ? endEntryNumber - remainingEntries : nextEntryNumber;
+    nextEntryNumber = Math.max(from, firstState.firstEntryNumber());
+    remainingEntries =
+        (int) Math.max(0, Math.min(remainingEntries, endEntryNumber - nextEntryNumber));
+    return state;
+  }
+
+  /** Returns false if the page does not continue the range. */
+  private boolean addEntries(List<Entry> page) {
+    for (Entry entry : page) {
+      if (remainingBytes <= 0) {
+        break;
+      }
+      if (entry.number() != nextEntryNumber) {
+        return false;
+      }
+      entries.add(entry);
+      nextEntryNumber++;
+      remainingEntries--;
+      remainingBytes -= entry.getCostBytes();
+    }
+    return !page.isEmpty() || remainingEntries == 0;
+  }
+}

@@ -1,0 +1,88 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.ListResult;
+import io.gemlog.protocol.message.ClientMessage.ReadResult;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.SealedReadResult;
+import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Assigns request ids, and finds the request that an answer names. Owned by the loop. */
+final class RequestTable {
+  private final Long2ObjectHashMap<Request> requests = new Long2ObjectHashMap<>();
+  private long lastId;
+
+  long allocateId() {
+    return ++lastId;
+  }
+
+  void assignId(Request request) {
+    request.id = allocateId();
+    requests.put(request.id, request);
+  }
+
+  void removeRequest(Request request) {
+    requests.remove(request.id);
+  }
+
+  /** Passes an answer to its request's queue. An answer to a completed request is dropped. */
+  void dispatchResponse(ServerConnection source, ClientMessage answer) {
+    if (answer instanceof ClientMessage.SharedDelivery shared) {
+      dispatchCopies(source, shared);
+      return;
+    }
+    Request request = requests.get(getRequestId(answer));
+    if (request == null) {
+      return;
+    }
+    RequestQueue queue = requireNonNull(request.queue);
+    if (!(answer instanceof Refusal refusal)) {
+      requireNonNull(request.history).recordResult(source.getSocket(), answer);
+      queue.handleResult(request, answer);
+    } else if (source.equals(request.connection)) {
+      queue.handleRefusal(request, refusal);
+    } else if (request instanceof WriteRequest write) {
+      write.handleAbandonedRefusal(source, refusal);
+    }
+  }
+
+  /** A subscriber may change the data of its entries, so only the last gets the decoded ones. */
+  private void dispatchCopies(ServerConnection source, ClientMessage.SharedDelivery shared) {
+    int remainingCount = shared.requestIds().size();
+    for (long requestId : shared.requestIds()) {
+      List<Entry> entries =
+          --remainingCount == 0 ? shared.entries() : copyEntries(shared.entries());
+      dispatchResponse(
+          source, new Delivery(requestId, entries, shared.lastEntryNumber(), shared.mark()));
+    }
+  }
+
+  private static List<Entry> copyEntries(List<Entry> entries) {
+    List<Entry> copies = new ArrayList<>(entries);
+    copies.replaceAll(
+        entry -> new Entry(entry.number(), entry.timestampMillis(), entry.data().clone()));
+    return copies;
+  }
+
+  private static long getRequestId(ClientMessage answer) {
+    if (answer instanceof Delivery delivery) {
+      return delivery.requestId();
+    } else if (answer instanceof WriteResult result) {
+      return result.requestId();
+    } else if (answer instanceof SealedReadResult result) {
+      return result.surviving().requestId();
+    } else if (answer instanceof ReadResult result) {
+      return result.requestId();
+    } else if (answer instanceof ListResult result) {
+      return result.requestId();
+    }
+    return answer instanceof Refusal refusal ? refusal.requestId() : 0;
+  }
+}

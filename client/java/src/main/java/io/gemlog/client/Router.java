@@ -1,0 +1,160 @@
+package io.gemlog.client;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps every incomplete request in the queue of its shard, as the view changes. */
+final class Router {
+  private final ConnectionPool pool;
+  private final ClusterView view;
+  private final RequestTable table;
+
+  /** The requests that wait for the first view. */
+  private final RequestList<Request> unrouted = new RequestList<>();
+
+  /** The routes of the shards that the client has used, by shard and as a list. */
+  private volatile @Nullable ShardRoute[] routesByShard = new ShardRoute[0];
+
+  private final List<ShardRoute> routes = new ArrayList<>();
+
+  /** That of the view. Any thread may read it. */
+  volatile int featureLevel;
+
+  /** That of the view. Any thread may read it. */
+  volatile long bootstrapId;
+
+  Router(ConnectionPool pool, ClusterView view, RequestTable table) {
+    this.pool = pool;
+    this.view = view;
+    this.table = table;
+  }
+
+  int getShardCount() {
+    return routesByShard.length;
+  }
+
+  /**
+   * Returns why a write or read is rejected, which is {@code bufferExcess} if that is present. Any
+   * thread may call this. Without an overload, it reads nothing that the loop writes.
+   */
+  @Nullable RejectedException findRejection(
+      Request request, @Nullable RejectedException bufferExcess) {
+    if (bufferExcess == null && pool.sheddingCount.get() == 0) {
+      return null;
+    }
+    @Nullable ShardRoute[] known = routesByShard;
+    ShardRoute route =
+        known.length > 0 && (request instanceof WriteRequest || request instanceof ReadQuery)
+            ? known[request.getShard(known.length)]
+            : null;
+    return route == null ? bufferExcess : route.getTimedQueue(request).findRejection(bufferExcess);
+  }
+
+  void routeRequest(Request request) {
+    if (getShardCount() == 0) {
+      unrouted.addLast(request);
+      return;
+    }
+    int shard = request.getShard(getShardCount());
+    ShardRoute route = routesByShard[shard];
+    if (route == null) {
+      ShardConfiguration configuration = view.getShard(shard);
+      route = new ShardRoute(pool, table, getPrimary(configuration), configuration.epoch());
+      routesByShard[shard] = route;
+      routes.add(route);
+    }
+    route.addRequest(request);
+  }
+
+  private ServerConnection getPrimary(ShardConfiguration configuration) {
+    return pool.getConnection(view, configuration.getPrimary());
+  }
+
+  /** Acts on a delta that has just been applied to the view. */
+  void handleViewChange(ClusterDelta delta) {
+    bootstrapId = view.getMetadata().bootstrapId();
+    featureLevel = view.getFeatureLevel();
+    if (getShardCount() == 0 && view.getShardCount() > 0) {
+      routesByShard = new ShardRoute[view.getShardCount()];
+      unrouted.forEach(
+          request -> {
+            unrouted.remove(request);
+            routeRequest(request);
+          });
+    }
+    for (ShardConfiguration configuration : delta.shards()) {
+      ShardRoute route = routesByShard[configuration.shard()];
+      // Most shards of a failed server only lose a backup, and the requests of the others are
+      // waiting.
+      if (route != null
+          && !(configuration.lacksCopies() && route.isSettledIn(configuration.epoch()))) {
+        updateRoute(route, configuration);
+      }
+    }
+  }
+
+  private void updateRoute(ShardRoute route, ShardConfiguration configuration) {
+    ServerConnection primary = getPrimary(configuration);
+    if (configuration.lacksCopies() && !primary.equals(route.getPrimary())) {
+      // The client may be following the view of that server, which has probably failed.
+      route.getPrimary().sendPing();
+    }
+    route.history.followLineage(configuration.recoveries().lineage());
+    route.updatePrimary(primary, configuration.epoch());
+    route.leaveBackupIf(
+        backup ->
+            configuration.members().stream()
+                .noneMatch(member -> backup.equals(pool.getConnection(view, member))));
+    connectToNewestMember(configuration);
+  }
+
+  /** A server that has joined gets primaries next, and its clients would all connect at once. */
+  private void connectToNewestMember(ShardConfiguration configuration) {
+    List<Member> members = configuration.members();
+    if (!configuration.lacksCopies()) {
+      pool.getConnection(view, members.get(members.size() - 1)).requestOpen();
+    }
+  }
+
+  void handleReady(ServerConnection connection) {
+    forEachQueue(connection, RequestQueue::sendWaitingRequests);
+  }
+
+  void handleLoss(ServerConnection connection) {
+    routes.forEach(route -> route.leaveBackupIf(connection::equals));
+    forEachQueue(
+        connection,
+        queue -> {
+          queue.abandonAttempts();
+          if (connection.isIncompatible()) {
+            String message = connection.describeWaitReason();
+            queue.forEachRequest(
+                request -> request.abort(connection.getRejectionReason(), message));
+          }
+          queue.sendWaitingRequests();
+        });
+  }
+
+  private void forEachQueue(ServerConnection connection, Consumer<RequestQueue> action) {
+    routes.forEach(route -> route.forEachQueue(connection, action));
+  }
+
+  /** Visits the lists that may hold a request with a deadline. */
+  void forEachTimedList(Consumer<RequestList<?>> action) {
+    action.accept(unrouted);
+    routes.forEach(route -> route.forEachTimedList(action));
+  }
+
+  void abortRequests(Reason reason, String message) {
+    Consumer<Request> abort = request -> request.abort(reason, message);
+    unrouted.forEach(abort);
+    routes.forEach(route -> route.forEachRequest(abort));
+  }
+}

@@ -1,0 +1,422 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Relay;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one address, which is opened on demand and reopened after a backoff. Owned by
+ * the loop.
+ *
+ * <p>Requests wait for the server's {@link Hello}. That costs one round trip per connection, and
+ * makes it certain that a write to a server that is down, paused or cut off was never sent.
+ *
+ * <p>After a timeout, the next connection passes through another server, in case only the path from
+ * this client has failed.
+ *
+ * <p>Silence is counted in ticks, so time during which the client itself was paused does not count.
+ */
+final class ServerConnection implements ConnectionHandler {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  // The silence after which to ping: with a request in flight, and with only pushes to wait for.
+
+  private static final int REQUEST_PING_TICKS = 2;
+  private static final int SUBSCRIPTION_PING_TICKS = 25;
+
+  private static final int SUSPICION_TICKS = 2;
+
+  /** By now a new connection has updated the view, in case a server has changed its address. */
+  private static final int IDENTITY_CHECK_TICKS = 2;
+
+  /** By now the other members would have replaced a server that is silent to them too. */
+  private static final int RELAY_TIMEOUT_TICKS = 3;
+
+  private static final int MIN_TIMEOUT_TICKS = 10;
+  private static final int MAX_TIMEOUT_TICKS = 80;
+  private static final int IDLE_TIMEOUT_TICKS = 300;
+
+  /**
+   * The least delay after a refused connection. A restart takes longer, and attempts would occupy
+   * the loop just when a failover needs it.
+   */
+  private static final long REFUSED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Receives the events of every connection. */
+  interface Listener {
+    void onReady(ServerConnection connection);
+
+    void onMessage(ServerConnection connection, Message message);
+
+    /** The connection is closed, and no current attempt will be answered. */
+    void onLoss(ServerConnection connection);
+  }
+
+  final WriteScheduler writeScheduler;
+  final LoadShedder loadShedder;
+
+  private final ConnectionPool pool;
+  private final Address address;
+  private final Backoff backoff;
+  private final Alarm openAlarm;
+  private @Nullable Connection socket;
+  private boolean ready;
+  private boolean followed;
+
+  /** Whether the current or next connection passes through another server. */
+  private boolean relayed;
+
+  private boolean fetchingView;
+  private long viewIndexAtOpen;
+  private long clockOffsetMillis;
+
+  /** The id in the latest Hello. */
+  private int serverId;
+
+  private int ticksSinceHello;
+  private @Nullable String failure;
+  private boolean incompatible;
+  private boolean forbidden;
+  private int requestCount;
+  private int subscriptionCount;
+
+  private int silentTicks;
+  private int idleTicks;
+
+  /** Ticks since a Hello or a Ping was sent without anything arriving, or -1. */
+  private int unansweredTicks = -1;
+
+  /** Doubles after each timeout, so that one large message can cross a slow link eventually. */
+  private int timeoutTicks = MIN_TIMEOUT_TICKS;
+
+  ServerConnection(ConnectionPool pool, Address address) {
+    this.pool = pool;
+    this.address = address;
+    this.writeScheduler = new WriteScheduler(pool.loop, this);
+    this.loadShedder =
+        new LoadShedder(pool.loop::getNanoTime, pool.sheddingCount, pool.queuedRequestCount);
+    this.backoff = new Backoff(pool.loop);
+    this.openAlarm = new Alarm(pool.loop, this::requestOpen);
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  @Nullable Connection getSocket() {
+    return socket;
+  }
+
+  boolean isRelayed() {
+    return relayed;
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  /** Returns whether the connection is ready, and otherwise starts to open it. */
+  boolean requestOpen() {
+    if (socket == null) {
+      if (isBackingOff()) {
+        openAlarm.setNoLaterThan(backoff.getRetryNanos());
+      } else {
+        openAlarm.cancel();
+        Address relay = relayed ? pool.findRelay(this) : null;
+        relayed = relay != null;
+        socket = pool.network.connect(relay == null ? address : relay, pool.tls, this);
+        if (relayed) {
+          socket.send(new Relay(address));
+        }
+        socket.send(pool.createHello());
+        viewIndexAtOpen = pool.view.getIndex();
+        unansweredTicks = 0;
+        idleTicks = 0;
+      }
+    }
+    return ready;
+  }
+
+  private boolean isBackingOff() {
+    return pool.loop.getNanoTime() < backoff.getRetryNanos();
+  }
+
+  /**
+   * Permits an immediate attempt to connect, because the view shows that the server is alive. An
+   * unused relay is given up: the silence that led to it was probably the server's own, and a
+   * failure of the relay would otherwise delay this server's shards.
+   */
+  void resetBackoff() {
+    backoff.reset();
+    if (relayed && requestCount == 0 && subscriptionCount == 0) {
+      close();
+      pool.listener.onLoss(this);
+    }
+  }
+
+  /** Returns whether the server has just failed, or is late with an answer. */
+  boolean isSuspected() {
+    return socket == null ? isBackingOff() : unansweredTicks >= SUSPICION_TICKS;
+  }
+
+  /** Returns whether the latest attempt to connect failed, or the connection was lost since. */
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Returns whether that failure was one that reconnecting will not cure. */
+  boolean isIncompatible() {
+    return incompatible;
+  }
+
+  /** Returns the reason with which requests fail while {@link #isIncompatible}. */
+  Reason getRejectionReason() {
+    return forbidden ? Reason.FORBIDDEN : Reason.INCOMPATIBLE;
+  }
+
+  String describeWaitReason() {
+    return failure == null ? address + " did not answer" : address + " failed: " + failure;
+  }
+
+  /** Returns the number of bytes that the socket has not yet accepted. */
+  long getQueuedBytes() {
+    return socket == null ? 0 : socket.getQueuedBytes();
+  }
+
+  /** Sends a message if the connection is ready. */
+  void send(Message message) {
+    if (ready) {
+      requireNonNull(socket).send(message);
+    }
+  }
+
+  void startAttempt(Request request, Message attempt) {
+    request.connection = this;
+    countAttempt(request, 1);
+    idleTicks = 0;
+    requireNonNull(request.history).sendRequirement(requireNonNull(socket), request.id);
+    send(attempt);
+  }
+
+  void endAttempt(Request request) {
+    request.connection = null;
+    countAttempt(request, -1);
+  }
+
+  private void countAttempt(Request request, int change) {
+    if (request.hasDeadline()) {
+      requestCount += change;
+    } else {
+      subscriptionCount += change;
+    }
+  }
+
+  /** Sets whether the server should push changes of the view, and fetches those it has. */
+  void setFollowed(boolean newFollowed, long viewIndex) {
+    followed = newFollowed;
+    fetchingView = false;
+    fetchView(viewIndex);
+  }
+
+  /** Asks for the changes after {@code viewIndex}, unless an earlier fetch is unanswered. */
+  void fetchView(long viewIndex) {
+    if (ready && !fetchingView) {
+      fetchingView = true;
+      send(new FetchView(viewIndex, followed));
+    }
+  }
+
+  /** Returns the server's clock, from its last report and the monotonic time since. */
+  long estimateClockMillis() {
+    return clockOffsetMillis + TimeUnit.NANOSECONDS.toMillis(pool.loop.getNanoTime());
+  }
+
+  void setClockMillis(long clockMillis) {
+    clockOffsetMillis += clockMillis - estimateClockMillis();
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    silentTicks = 0;
+    unansweredTicks = -1;
+    if (message instanceof Hello hello) {
+      handleHello(hello);
+    } else if (message instanceof Goodbye goodbye) {
+      fail(goodbye.reason(), /* permanent= */ true);
+    } else if (message instanceof Refusal refusal && refusal.requestId() == Refusal.CONNECTION_ID) {
+      forbidden = refusal.code() == RefusalCode.FORBIDDEN;
+      fail(refusal.message(), /* permanent= */ forbidden);
+    } else if (!ready) {
+      fail("the first message is not a Hello", /* permanent= */ true);
+    } else {
+      if (message instanceof ViewUpdate) {
+        fetchingView = false;
+      } else {
+        timeoutTicks = MIN_TIMEOUT_TICKS;
+      }
+      pool.listener.onMessage(this, message);
+    }
+  }
+
+  private void handleHello(Hello hello) {
+    String incompatibility = pool.acceptHello(hello);
+    if (incompatibility != null) {
+      fail(incompatibility, /* permanent= */ true);
+      return;
+    }
+    if (hello.incarnation() == 0 && pool.view.getShardCount() > 0) {
+      // It cannot show yet that it continues the history which this client has seen.
+      fail("the server has not registered with the controllers", /* permanent= */ false);
+      return;
+    }
+    String contradiction =
+        hello.history() == null ? null : hello.history().findContradiction(pool.view);
+    if (contradiction != null) {
+      // A view that has advanced meanwhile may show the successor of the process that responded.
+      fail(contradiction, /* permanent= */ pool.view.getIndex() == viewIndexAtOpen);
+      return;
+    }
+    ready = true;
+    serverId = (int) hello.id();
+    ticksSinceHello = 0;
+    failure = null;
+    incompatible = false;
+    forbidden = false;
+    setClockMillis(hello.clockMillis());
+    pool.listener.onReady(this);
+  }
+
+  @Override
+  public void onDrained() {
+    writeScheduler.sendWrites();
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    if (refused && !relayed) {
+      backoff.raiseDelay(REFUSED_DELAY_NANOS);
+    }
+    // A relay that cannot reach the server adds nothing to what is known.
+    fail(relayed && failure != null ? failure : reason, /* permanent= */ false);
+  }
+
+  /** Pings a quiet server, and closes a connection that is silent, congested or unused. */
+  void handleTick() {
+    if (socket == null) {
+      return;
+    }
+    silentTicks++;
+    boolean used = followed || requestCount > 0 || subscriptionCount > 0;
+    idleTicks = used ? 0 : idleTicks + 1;
+    long queuedBytes = socket.getQueuedBytes();
+    if (queuedBytes > pool.maxQueuedBytes) {
+      // Requests that time out free their share of the buffer, but their attempts stay queued.
+      fail(
+          "queuedBytes=" + queuedBytes + " exceeds " + pool.maxQueuedBytes, /* permanent= */ false);
+    } else if (ready && ++ticksSinceHello >= IDENTITY_CHECK_TICKS && reachesWrongServer()) {
+      fail("the address leads to " + ServerInfo.formatId(serverId), /* permanent= */ false);
+    } else if (unansweredTicks >= 0) {
+      checkResponseTimeout();
+    } else if (idleTicks >= IDLE_TIMEOUT_TICKS) {
+      close();
+      pool.listener.onLoss(this);
+    } else if ((used || queuedBytes > 0)
+        && silentTicks >= (awaitsResponse() ? REQUEST_PING_TICKS : SUBSCRIPTION_PING_TICKS)) {
+      sendPing();
+    }
+  }
+
+  private boolean awaitsResponse() {
+    return requestCount > 0 || getQueuedBytes() > 0;
+  }
+
+  /**
+   * Returns whether the server has left a Hello or a Ping without a response for a tick, or has
+   * just failed.
+   */
+  boolean isInDoubt() {
+    return socket == null ? openAlarm.isSet() : unansweredTicks > 0;
+  }
+
+  /** Tests the connection, unless a test is under way. */
+  void sendPing() {
+    if (ready && unansweredTicks < 0) {
+      unansweredTicks = 0;
+      send(new Ping());
+    }
+  }
+
+  /** Detects a stale DNS answer. The address of a load balancer is in no view, and passes. */
+  private boolean reachesWrongServer() {
+    ServerInfo reached = pool.view.findServer(serverId);
+    return reached != null
+        && !fetchingView
+        && !reached.location().address().equals(address)
+        && pool.view.getServers().stream()
+            .anyMatch(server -> server.location().address().equals(address));
+  }
+
+  private void checkResponseTimeout() {
+    int limitTicks = ready ? timeoutTicks : MIN_TIMEOUT_TICKS;
+    // A relay may itself have failed. Only its handshake, which crosses two links, gets longer.
+    boolean hasOtherPath = relayed ? ready : pool.findRelay(this) != null;
+    if (limitTicks == MIN_TIMEOUT_TICKS && hasOtherPath) {
+      limitTicks = RELAY_TIMEOUT_TICKS;
+    }
+    if (++unansweredTicks >= limitTicks) {
+      long silenceMillis = TimeUnit.NANOSECONDS.toMillis(unansweredTicks * TICK_NANOS);
+      if (ready) {
+        timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
+      }
+      boolean wasRelayed = relayed;
+      close();
+      relayed = !wasRelayed;
+      recordFailure("no answer for " + silenceMillis + " ms", /* permanent= */ false);
+    }
+  }
+
+  private void fail(String reason, boolean permanent) {
+    close();
+    recordFailure(reason, permanent);
+  }
+
+  private void recordFailure(String reason, boolean permanent) {
+    failure = reason;
+    incompatible = permanent;
+    backoff.recordFailure();
+    pool.listener.onLoss(this);
+  }
+
+  /** Closes the socket without telling the listener. */
+  void close() {
+    openAlarm.cancel();
+    if (socket != null) {
+      socket.close();
+    }
+    writeScheduler.clear();
+    socket = null;
+    relayed = false;
+    ready = false;
+    fetchingView = false;
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+}

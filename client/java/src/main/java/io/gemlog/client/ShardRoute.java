@@ -1,0 +1,137 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The request queues of one shard, and the primary that they send to. Owned by the loop. */
+final class ShardRoute {
+  final ObservedHistory history = new ObservedHistory();
+  private final WriteQueue writes;
+  private final QueryQueue reads;
+  private final QueryQueue subscriptions;
+
+  /** The subscriptions that the primary has passed to a backup. They return after any failure. */
+  private final QueryQueue backupSubscriptions;
+
+  private final ConnectionPool pool;
+  private final List<RequestQueue> queues;
+  private long epoch;
+
+  ShardRoute(ConnectionPool pool, RequestTable table, ServerConnection primary, long epoch) {
+    EventLoop loop = pool.loop;
+    this.pool = pool;
+    this.writes = new WriteQueue(loop, table, primary);
+    this.reads = new QueryQueue(loop, table, primary, this::moveSubscription);
+    this.subscriptions = new QueryQueue(loop, table, primary, this::moveSubscription);
+    this.backupSubscriptions = new QueryQueue(loop, table, primary, this::moveSubscription);
+    this.queues = List.of(writes, reads, subscriptions);
+    this.epoch = epoch;
+  }
+
+  void addRequest(Request request) {
+    request.history = history;
+    if (request instanceof WriteRequest write) {
+      writes.addWrite(write);
+    } else {
+      (request.hasDeadline() ? reads : subscriptions).addQuery((Query) request);
+    }
+  }
+
+  RequestQueue getTimedQueue(Request request) {
+    return request instanceof WriteRequest ? writes : reads;
+  }
+
+  private void moveSubscription(Subscription subscription, Refusal refusal) {
+    Member backup =
+        subscription.source == Subscribe.Source.ANY
+            ? pool.view
+                .getShard(subscription.getShard(pool.view.getShardCount()))
+                .findMember((int) refusal.value())
+            : null;
+    if (backup == null) {
+      returnToPrimary(subscription);
+      return;
+    }
+    ServerConnection connection = pool.getConnection(pool.view, backup);
+    if (!connection.equals(backupSubscriptions.getPrimary())) {
+      backupSubscriptions.changePrimary(connection);
+    }
+    subscription.withdraw();
+    subscription.source = Subscribe.Source.BACKUP;
+    backupSubscriptions.addQuery(subscription);
+  }
+
+  private void returnToPrimary(Request request) {
+    Subscription subscription = (Subscription) request;
+    subscription.withdraw();
+    subscription.source = Subscribe.Source.PRIMARY;
+    subscriptions.addQuery(subscription);
+  }
+
+  /**
+   * Returns the subscriptions of a backup to the primary, if {@code isUnusable} holds for that
+   * backup.
+   */
+  void leaveBackupIf(Predicate<ServerConnection> isUnusable) {
+    if (!backupSubscriptions.isEmpty() && isUnusable.test(backupSubscriptions.getPrimary())) {
+      backupSubscriptions.forEachRequest(this::returnToPrimary);
+    }
+  }
+
+  ServerConnection getPrimary() {
+    return writes.getPrimary();
+  }
+
+  List<RequestQueue> getQueues() {
+    return queues;
+  }
+
+  /** Returns whether a new configuration with {@code newEpoch} can affect no request. */
+  boolean isSettledIn(long newEpoch) {
+    return newEpoch == epoch
+        && backupSubscriptions.isEmpty()
+        && !writes.isBackingOff()
+        && !reads.isBackingOff()
+        && !subscriptions.isBackingOff();
+  }
+
+  /**
+   * Moves the requests to {@code primary}, or ends their backoff if they are there in that epoch.
+   */
+  void updatePrimary(ServerConnection primary, long newEpoch) {
+    if (newEpoch == epoch && primary.equals(getPrimary())) {
+      queues.forEach(RequestQueue::retryNow);
+      return;
+    }
+    epoch = newEpoch;
+    primary.resetBackoff();
+    for (RequestQueue queue : queues) {
+      queue.changePrimary(primary);
+    }
+  }
+
+  /** Visits the queues that send to {@code connection}. */
+  void forEachQueue(ServerConnection connection, Consumer<RequestQueue> action) {
+    if (connection.equals(getPrimary())) {
+      queues.forEach(action);
+    }
+    if (connection.equals(backupSubscriptions.getPrimary())) {
+      action.accept(backupSubscriptions);
+    }
+  }
+
+  void forEachTimedList(Consumer<RequestList<?>> action) {
+    writes.forEachList(action);
+    reads.forEachList(action);
+  }
+
+  void forEachRequest(Consumer<Request> action) {
+    queues.forEach(queue -> queue.forEachRequest(action));
+    backupSubscriptions.forEachRequest(action);
+  }
+}

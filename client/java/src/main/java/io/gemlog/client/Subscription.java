@@ -1,0 +1,259 @@
+package io.gemlog.client;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One subscriber's cursor in a log. The server's credit and the buffered entries together stay
+ * within a window, so a subscriber without demand stops its own deliveries and no others. Any
+ * thread may call the methods of {@link Flow.Subscription}; the loop owns the rest.
+ */
+final class Subscription extends Query implements Flow.Subscription {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
+
+  /** A wider window lets a slow subscriber put more in front of the connection's other answers. */
+  private static final int MAX_WIDENED_BYTES = 4 << 20;
+
+  /** The window widens until half of it holds what the log gains in this time. */
+  private static final long HALF_WINDOW_MILLIS = 1000;
+
+  /** Maintained by {@link ShardRoute}. */
+  Subscribe.Source source;
+
+  private final Inbox inbox;
+  private final EventLoop loop;
+  private final LogName name;
+  private final WriteCondition condition;
+  private final Flow.Subscriber<? super Entry> subscriber;
+  private final AtomicLong demand = new AtomicLong();
+  private final Queue<Entry> buffer = new ArrayDeque<>(1);
+  private volatile boolean cancelled;
+  private long nextEntryNumber;
+  private long unreportedLastEntryNumber;
+  private long bufferedBytes;
+  private int windowBytes;
+
+  // The timestamps of the latest entry: now, and at the previous grant.
+  private long timestampMillis;
+  private long grantTimestampMillis;
+
+  /** The credit that the server will have left once it has received our grants. */
+  private long creditBytes;
+
+  private boolean started;
+  private boolean released;
+
+  /** Ends the subscription to a sealed log, once its surviving entries are delivered. */
+  private @Nullable RejectedException finalRejection;
+
+  Subscription(
+      ClientEngine engine,
+      LogName name,
+      long fromEntryNumber,
+      WriteCondition condition,
+      Flow.Subscriber<? super Entry> subscriber) {
+    super(NO_DEADLINE);
+    this.inbox = engine.inbox;
+    this.loop = engine.loop;
+    this.windowBytes = engine.options.subscriptionBufferBytes();
+    this.name = name;
+    this.condition = condition;
+    this.source =
+        condition.equals(WriteCondition.NONE) ? Subscribe.Source.ANY : Subscribe.Source.PRIMARY;
+    this.nextEntryNumber = fromEntryNumber;
+    this.subscriber = subscriber;
+  }
+
+  /** Fails a subscriber that has not had {@code onSubscribe}, which must come first. */
+  static void rejectSubscriber(Flow.Subscriber<?> subscriber, Throwable failure) {
+    runCallback(
+        () -> {
+          subscriber.onSubscribe(
+              new Flow.Subscription() {
+                @Override
+                public void request(long count) {}
+
+                @Override
+                public void cancel() {}
+              });
+          subscriber.onError(failure);
+        });
+  }
+
+  private static void runCallback(Runnable callback) {
+    try {
+      callback.run();
+    } catch (Throwable thrown) {
+      LOGGER.warn("A subscriber threw an exception while it was told of a failure", thrown);
+    }
+  }
+
+  void start() {
+    started = true;
+    try {
+      subscriber.onSubscribe(this);
+    } catch (Throwable thrown) {
+      fail(thrown);
+    }
+  }
+
+  @Override
+  public void request(long count) {
+    if (count <= 0) {
+      loop.execute(() -> fail(new IllegalArgumentException("count=" + count + " is not positive")));
+    } else if (demand.getAndAccumulate(count, Subscription::addSaturating) == 0) {
+      loop.execute(this::deliverEntries);
+    }
+  }
+
+  private static long addSaturating(long first, long second) {
+    long sum = first + second;
+    return sum < 0 ? Long.MAX_VALUE : sum;
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    loop.execute(this::release);
+  }
+
+  @Override
+  int getShard(int shardCount) {
+    return name.getShard(shardCount);
+  }
+
+  @Override
+  Message createAttempt() {
+    creditBytes = Math.max(0, windowBytes - bufferedBytes);
+    return new Subscribe(id, name, nextEntryNumber, (int) creditBytes, condition, source);
+  }
+
+  @Override
+  void handleResult(ClientMessage result) {
+    if (!(result instanceof Delivery delivery)) {
+      return;
+    }
+    unreportedLastEntryNumber = delivery.lastEntryNumber();
+    for (Entry entry : delivery.entries()) {
+      if (entry.number() != nextEntryNumber) {
+        abort(
+            Reason.INCOMPATIBLE,
+            "%s delivered entryNumber=%d of log=%s instead of entryNumber=%d"
+                .formatted(connection, entry.number(), name, nextEntryNumber));
+        return;
+      }
+      nextEntryNumber++;
+      timestampMillis = entry.timestampMillis();
+      buffer.add(entry);
+      bufferedBytes += entry.getCostBytes();
+      creditBytes -= entry.getCostBytes();
+    }
+    deliverEntries();
+  }
+
+  private void deliverEntries() {
+    try {
+      if (unreportedLastEntryNumber > 0
+          && !cancelled
+          && subscriber instanceof TailSubscriber tail) {
+        tail.onLastEntryNumber(unreportedLastEntryNumber);
+        unreportedLastEntryNumber = 0;
+      }
+      while (!buffer.isEmpty() && !cancelled && demand.get() > 0) {
+        Entry entry = buffer.remove();
+        bufferedBytes -= entry.getCostBytes();
+        subscriber.onNext(entry);
+        // After onNext, so that a request from within it need not schedule a task.
+        if (demand.get() != Long.MAX_VALUE) {
+          demand.decrementAndGet();
+        }
+      }
+    } catch (Throwable thrown) {
+      fail(thrown);
+    }
+    if (finalRejection != null && buffer.isEmpty()) {
+      fail(finalRejection);
+    }
+    if (connection != null && bufferedBytes + creditBytes < windowBytes - windowBytes / 2) {
+      widenWindowIfBusy();
+      long freeBytes = windowBytes - bufferedBytes - creditBytes;
+      creditBytes += freeBytes;
+      connection.send(new GrantCredit(id, (int) freeBytes));
+    }
+  }
+
+  /**
+   * A subscription gets one window per round trip, so it would fall behind a busy log whenever the
+   * server is slow. With unlimited demand, a wider window costs no memory. See
+   * journal/subscriber-lag.md.
+   */
+  private void widenWindowIfBusy() {
+    if (demand.get() == Long.MAX_VALUE
+        && windowBytes <= MAX_WIDENED_BYTES / 2
+        && timestampMillis - grantTimestampMillis < HALF_WINDOW_MILLIS) {
+      windowBytes *= 2;
+    }
+    grantTimestampMillis = timestampMillis;
+  }
+
+  void handleConflict(String message, long lastEntryNumber) {
+    fail(new ConflictException(message, lastEntryNumber));
+  }
+
+  void handleTrim(long firstEntryNumber) {
+    fail(
+        new TrimmedException(
+            "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
+                .formatted(nextEntryNumber, name, firstEntryNumber),
+            firstEntryNumber));
+  }
+
+  @Override
+  void abort(Reason reason, String message) {
+    RejectedException rejection = new RejectedException(reason, message);
+    if (reason == Reason.SEALED && !buffer.isEmpty()) {
+      finalRejection = rejection;
+    } else {
+      fail(rejection);
+    }
+  }
+
+  @Override
+  void reportFailure(GemlogException failure) {
+    rejectSubscriber(subscriber, failure);
+  }
+
+  private void fail(Throwable failure) {
+    release();
+    if (!started) {
+      rejectSubscriber(subscriber, failure);
+    } else if (!cancelled) {
+      cancelled = true;
+      runCallback(() -> subscriber.onError(failure));
+    }
+  }
+
+  private void release() {
+    if (!released) {
+      released = true;
+      withdraw();
+      buffer.clear();
+      inbox.releaseRequest(this);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.gemlog.client.admin;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.AdminMessage;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.Outcome;
+import io.gemlog.protocol.message.AdminMessage.StatusResult;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import io.gemlog.runtime.security.ClientTls;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps of one call of an {@link AdminClient}, which stop when its future completes. Owned by
+ * the loop.
+ */
+final class AdminOperation<T> {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * What the operations of one client share. Each adds the {@code controllers} that it discovers.
+   */
+  record Context(
+      EventLoop loop,
+      Network network,
+      List<Address> seeds,
+      Set<Address> controllers,
+      Duration timeout,
+      @Nullable ClientTls tls,
+      Supplier<String> tokenSupplier) {
+    Context withTimeout(Duration nextTimeout) {
+      return new Context(loop, network, seeds, controllers, nextTimeout, tls, tokenSupplier);
+    }
+
+    List<Address> getKnownNodes() {
+      return Stream.concat(seeds.stream(), controllers.stream()).toList();
+    }
+  }
+
+  final CompletableFuture<T> future = new CompletableFuture<>();
+
+  private final Context context;
+  private final EventLoop loop;
+  private final Map<Address, String> waitReasons = new LinkedHashMap<>();
+  private boolean changeSent;
+
+  AdminOperation(Context context) {
+    this.context = context;
+    this.loop = context.loop();
+  }
+
+  void fetchView(Consumer<ClusterView> next) {
+    discoverControllers(
+        () -> {
+          List<Address> nodes = context.getKnownNodes();
+          exchangeMessages(
+              nodes,
+              new FetchView(0, false),
+              reply -> false,
+              result -> {
+                ClusterView view = new ClusterView();
+                result
+                    .getReplies(ViewUpdate.class)
+                    .forEach(update -> view.applyDelta(update.delta()));
+                if (view.getIndex() > 0) {
+                  next.accept(view);
+                } else {
+                  retryStep(() -> fetchView(next));
+                }
+              });
+        });
+  }
+
+  void callLeader(AdminMessage request, Consumer<Message> next) {
+    discoverControllers(
+        () ->
+            exchangeMessages(
+                context.controllers(),
+                request,
+                AdminOperation::isFinalReply,
+                result -> {
+                  Message reply =
+                      result.replies().values().stream()
+                          .filter(AdminOperation::isFinalReply)
+                          .findFirst()
+                          .orElse(null);
+                  if (reply == null) {
+                    retryStep(() -> callLeader(request, next));
+                  } else if (reply instanceof AdminResult refusal
+                      && refusal.outcome() == Outcome.REFUSED) {
+                    fail(refusal.text(), false);
+                  } else {
+                    next.accept(reply);
+                  }
+                }));
+  }
+
+  /** Asks the seeds and the known controllers for the controllers that they know. */
+  private void discoverControllers(Runnable next) {
+    List<Address> nodes = context.getKnownNodes();
+    exchangeMessages(
+        nodes,
+        new FetchView(Long.MAX_VALUE, false),
+        reply -> reply instanceof ViewUpdate update && !update.delta().controllers().isEmpty(),
+        result -> {
+          result
+              .getReplies(ViewUpdate.class)
+              .forEach(update -> context.controllers().addAll(update.delta().controllers()));
+          if (result.replies().isEmpty() && !result.finalRefusals().isEmpty()) {
+            fail(result.finalRefusals().get(0), false);
+          } else if (context.controllers().isEmpty()) {
+            retryStep(() -> discoverControllers(next));
+          } else {
+            next.run();
+          }
+        });
+  }
+
+  void exchangeMessages(
+      Collection<Address> nodes,
+      Message request,
+      Predicate<Message> isFinal,
+      Consumer<Exchange.Result> next) {
+    Hello hello =
+        new Hello(
+            SessionMessage.PROTOCOL_VERSION,
+            "",
+            Role.CLIENT,
+            loop.getRandom().nextLong(),
+            0,
+            loop.getClockMillis(),
+            context.tokenSupplier().get());
+    new Exchange(
+            loop,
+            isFinal,
+            () -> changeSent |= isChange(request),
+            result -> {
+              recordWaitReasons(result);
+              if (!future.isDone()) {
+                next.accept(result);
+              }
+            })
+        .sendRequest(context.network(), context.tls(), nodes, hello, request);
+  }
+
+  private void recordWaitReasons(Exchange.Result result) {
+    waitReasons.putAll(result.failures());
+    result
+        .replies()
+        .forEach(
+            (address, reply) -> {
+              if (reply instanceof AdminResult answer) {
+                waitReasons.put(address, answer.text());
+              } else if (reply instanceof Refusal refusal) {
+                waitReasons.put(address, refusal.message());
+              } else if (reply instanceof ViewUpdate update && update.delta().index() == 0) {
+                waitReasons.putIfAbsent(address, "has no view of the cluster yet");
+              }
+            });
+  }
+
+  void retryStep(Runnable step) {
+    loop.schedule(RETRY_DELAY_NANOS, step);
+  }
+
+  void expire() {
+    StringBuilder text =
+        new StringBuilder("no result within timeout=" + context.timeout().toMillis() + "ms");
+    waitReasons.forEach(
+        (address, reason) -> text.append("\n  ").append(address).append(": ").append(reason));
+    fail(text.toString(), true);
+  }
+
+  void fail(String reason, boolean timedOut) {
+
+    future.completeExceptionally(new AdminException(reason, timedOut, timedOut && changeSent));
+  }
+
+  private static boolean isChange(Message request) {
+    return request instanceof AdminMessage && !(request instanceof GetStatus);
+  }
+
+  private static boolean isFinalReply(Message reply) {
+    return reply instanceof StatusResult
+        || (reply instanceof AdminResult result && result.outcome() != Outcome.RETRY);
+  }
+}

@@ -1,0 +1,157 @@
+package io.gemlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.collections.MutableInteger;
+import org.junit.jupiter.api.Test;
+
+class LoadShedderTest {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final MutableInteger totalCount = new MutableInteger();
+  private final LoadShedder.Progress progress = new LoadShedder.Progress();
+  private final LoadShedder shedder =
+      new LoadShedder(() -> this.nowNanos, new AtomicInteger(), totalCount);
+  private final Deque<Long> queuedIds = new ArrayDeque<>();
+  private final List<Long> rejections = new ArrayList<>();
+  private long nowNanos;
+  private long lastId;
+  private int longestQueue;
+
+  /** The longest queue that a write joined after the first rejection. */
+  private int longestLimitedQueue;
+
+  @Test
+  void twofoldOverloadSettlesAtAQuarterOfASecond() {
+    runQueue(20_000, /* arrivalsPerMilli= */ 2, /* completionsPerMilli= */ 1);
+    assertThat(longestQueue).isBetween(7000, 8000);
+    assertThat(longestLimitedQueue).isEqualTo(250);
+    assertThat(queuedIds.size()).isBetween(240, 250);
+  }
+
+  @Test
+  void queueShrinksAfterItHasOvershot() {
+    runQueue(5000, 8, 1);
+    runQueue(20_000, 2, 1);
+    assertThat(queuedIds.size()).isLessThanOrEqualTo(250);
+  }
+
+  @Test
+  void burstIsAcceptedAgainSoonAfterAnOverload() {
+    runQueue(20_000, 2, 1);
+    runQueue(1500, 1, 2);
+    rejections.clear();
+    runQueue(500, 10, 1);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void fullBufferStartsSheddingBeforeTheTimeoutIsNear() {
+    runQueue(2000, 2, 1);
+    shedder.recordRejection();
+    runQueue(3000, 2, 1);
+    assertThat(queuedIds.size()).isBetween(240, 250);
+  }
+
+  @Test
+  void shortQueuePassesAFloodedOne() {
+    runQueue(10_000, 2, 1);
+    assertThat(shedder.rejectsRequest(queuedIds.size())).isTrue();
+    assertThat(shedder.rejectsRequest(10)).isFalse();
+  }
+
+  @Test
+  void slightOverloadIsShedLongBeforeTheTimeout() {
+    runQueue(20_000, 6, 5);
+    assertThat(longestQueue).isLessThan(2000 * 5);
+    assertThat(queuedIds.size()).isBetween(240 * 5, 250 * 5);
+  }
+
+  @Test
+  void burstIsNotRejected() {
+    runQueue(500, 10, 1);
+    runQueue(5000, 0, 1);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void fixedWindowIsNotRejected() {
+    runQueue(1, 5000, 0);
+    runQueue(20_000, 1, 1);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void slowdownWithShortWaitsIsNotOverload() {
+    runQueue(600, 1, 0);
+    runQueue(3000, 1, 1);
+    runQueue(500, 10, 1);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void backlogThatClearsWithinTheTimeoutIsNotRejected() {
+    runQueue(5000, 2, 1);
+    runQueue(6000, 1, 2);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void outageOfOtherShardsIsNotOverload() {
+    for (int length = 0; length < 100_000; length += 100) {
+      shedder.recordQueueLength(length, length + 100);
+      runQueue(10, 1, 1);
+      assertThat(shedder.rejectsRequest(length)).isFalse();
+    }
+  }
+
+  @Test
+  void fixedWindowThatShiftsToOneServerIsNotRejected() {
+    totalCount.value = 10_000;
+    for (int step = 0; step < 10_000; step++) {
+      totalCount.value--;
+      runQueue(1, 2, 1);
+    }
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void outageIsNotOverload() {
+    runQueue(1000, 1, 2);
+    runQueue(5000, 1, 0);
+    runQueue(6000, 1, 2);
+    assertThat(rejections).isEmpty();
+  }
+
+  private void runQueue(int millis, int arrivalsPerMilli, int completionsPerMilli) {
+    for (int step = 0; step < millis; step++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
+      for (int index = 0; index < arrivalsPerMilli; index++) {
+        lastId++;
+        if (!shedder.rejectsRequest(queuedIds.size())) {
+          shedder.recordDeadline(nowNanos + TIMEOUT_NANOS);
+          shedder.recordQueueLength(queuedIds.size(), queuedIds.size() + 1);
+          queuedIds.add(lastId);
+          if (!rejections.isEmpty()) {
+            longestLimitedQueue = Math.max(longestLimitedQueue, queuedIds.size());
+          }
+        } else {
+          shedder.recordRejection();
+          rejections.add(lastId);
+        }
+      }
+      longestQueue = Math.max(longestQueue, queuedIds.size());
+      for (int index = 0; index < completionsPerMilli && !queuedIds.isEmpty(); index++) {
+        queuedIds.remove();
+        shedder.recordQueueLength(queuedIds.size() + 1, queuedIds.size());
+        shedder.recordResult(progress, queuedIds.size());
+      }
+    }
+  }
+}

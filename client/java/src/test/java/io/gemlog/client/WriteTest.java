@@ -1,0 +1,305 @@
+package io.gemlog.client;
+
+import static io.gemlog.client.ScriptedCluster.createTexts;
+import static io.gemlog.client.ScriptedCluster.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WriteTest {
+  private static final byte[] DATA = encodeText("data");
+
+  private final ScriptedCluster cluster = new ScriptedCluster(1);
+  private final ScriptedServer primary = cluster.servers.getFirst();
+  private final GemlogClient client = cluster.createConnectedClient();
+
+  private void scriptWrites(BiFunction<Write, Supplier<Message>, Message> script) {
+    primary.script =
+        (message, normal) ->
+            message instanceof Write write ? script.apply(write, normal) : normal.get();
+  }
+
+  private static Refusal refuse(Write write, RefusalCode code) {
+    return new Refusal(write.requestId(), code, 5_000_000, "scripted");
+  }
+
+  @Test
+  void reportsEntryNumbersAndConflicts() {
+    assertThat(cluster.awaitResult(client.appendBatch("log", List.of(DATA, DATA))))
+        .isEqualTo(new Acknowledgment(1, 2, 3));
+    var conflict = cluster.awaitFailure(client.appendIf("log", 1, DATA), ConflictException.class);
+    assertThat(conflict.getLastEntryNumber()).isEqualTo(2);
+    assertThat(conflict)
+        .hasMessage("expectedLastEntryNumber=1 does not match lastEntryNumber=2 for log=log");
+    assertThat(cluster.awaitResult(client.trim("log", 2))).isEqualTo(new Acknowledgment(3, 2, 3));
+    cluster.awaitResult(client.delete("log"));
+    assertThat(cluster.awaitResult(client.getState("log")).exists()).isFalse();
+  }
+
+  @Test
+  void finalRefusalsDoNotDelayLaterWritesByAGrowingBackoff() {
+    scriptWrites(
+        (write, normal) -> {
+          if (write.previousId() != 0) {
+            return refuse(write, RefusalCode.OUT_OF_ORDER);
+          }
+          return write.operation().entries().count() > 0
+              ? refuse(write, RefusalCode.STORAGE_FULL)
+              : normal.get();
+        });
+    var appends = Stream.generate(() -> client.append("log", DATA)).limit(500).toList();
+
+    cluster.awaitResult(client.delete("log"));
+    assertThat(appends)
+        .extracting(append -> cluster.awaitFailure(append, RejectedException.class).getReason())
+        .containsOnly(Reason.STORAGE_FULL);
+  }
+
+  @Test
+  void creditLimitsTheUnacknowledgedWritesOfOneShard() {
+    scriptWrites((write, normal) -> write.name().toString().equals("hot") ? null : normal.get());
+    for (int index = 0; index < 100; index++) {
+      client.append("hot", new byte[100_000]);
+    }
+    cluster.awaitResult(client.append("other", DATA));
+    assertThat(countWrites("hot")).isEqualTo(WriteQueue.INITIAL_CREDIT_BYTES / 100_000 + 1);
+
+    answerHotWrites(/* creditBytes= */ 150_000);
+    assertThat(
+            IntStream.of(150_000, 1, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1)
+                .map(this::answerHotWrites))
+        .containsExactly(2, 2, 1, 2, 4, 8, 11, 11);
+  }
+
+  private long countWrites(String log) {
+    return primary.getReceived(Write.class).stream()
+        .filter(write -> write.name().toString().equals(log))
+        .count();
+  }
+
+  /** Answers the unanswered writes, with {@code creditBytes}, and returns their count. */
+  private int answerHotWrites(int creditBytes) {
+    List<Write> writes = primary.getReceived(Write.class);
+    primary.received.clear();
+    List<Message> answers = new ArrayList<>();
+
+    writes.forEach(
+        write ->
+            answers.add(
+                new WriteResult(write.requestId(), true, 1, 3, creditBytes, HistoryMark.NONE)));
+    cluster.machines.getFirst().getProcess().execute(() -> answers.forEach(primary::sendToAll));
+    cluster.runForMillis(10);
+    return writes.size();
+  }
+
+  @Test
+  void rejectsLimitViolationsAtOnce() {
+    assertThat(client.append("log", new byte[Limits.MAX_ENTRY_BYTES + 1]).exceptionNow())
+        .isInstanceOf(RejectedException.class)
+        .hasMessage("entry bytes=10485761 exceeds the limit of 10485760");
+    assertThat(client.append("x".repeat(513), DATA).exceptionNow()).hasMessageContaining("513");
+    assertThat(client.appendIf("log", -1, DATA).exceptionNow()).hasMessageContaining("=-1");
+  }
+
+  @Test
+  void rejectsWhileTheBufferIsFull() {
+    GemlogClient small =
+        cluster.createClient(builder -> builder.maxPendingRequests(2).maxPendingBytes(5000));
+    small.append("log", new byte[3000]);
+    assertThat(small.append("log", new byte[3000]).exceptionNow())
+        .hasMessageContaining("maxPendingBytes=5000");
+    var second = small.append("log", DATA);
+    assertThat(small.append("log", DATA).exceptionNow())
+        .hasMessageContaining("3 exceeds maxPendingRequests=2");
+    cluster.awaitResult(second);
+    assertThat(cluster.awaitResult(small.append("log", new byte[3000])).lastEntryNumber())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void conflictOfOneCallerDoesNotFailAnother() {
+    cluster.appendEntries("log", List.of("first"));
+    var stale = client.appendIf("log", 0, encodeText("stale"));
+    client.appendIf("log", 1, encodeText("second"));
+    var third = client.appendIf("log", 2, encodeText("third"));
+
+    assertThat(cluster.awaitFailure(stale, ConflictException.class).getLastEntryNumber())
+        .isEqualTo(1);
+    cluster.awaitResult(third);
+    assertThat(cluster.store.getTexts("log")).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void failsASuccessorWhoseConditionARivalMadeTrue() {
+    cluster.appendEntries("log", List.of("rival"));
+    AppendPipeline pipeline = client.createPipeline("log", 0);
+    pipeline.append(DATA);
+    var successor = pipeline.append(DATA);
+    cluster.awaitFailure(successor, ConflictException.class);
+    assertThat(cluster.store.getTexts("log")).containsExactly("rival");
+  }
+
+  @Test
+  void doesNotChainARetryToTheConflictThatCausedIt() {
+    cluster.appendEntries("log", List.of("rival"));
+    var retry =
+        client.appendIf("log", 0, DATA).exceptionallyCompose(_ -> client.appendIf("log", 1, DATA));
+    assertThat(cluster.awaitResult(retry).lastEntryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void pipelineStaysFailedAfterAConflictOrARejection() {
+    cluster.appendEntries("log", List.of("rival"));
+    AppendPipeline conflicted = client.createPipeline("log", 0);
+    cluster.awaitFailure(conflicted.append(DATA), ConflictException.class);
+    cluster.awaitFailure(conflicted.append(DATA), ConflictException.class);
+
+    AppendPipeline pipeline = client.createPipeline("log", 1);
+    pipeline.append(DATA);
+    assertThat(cluster.awaitResult(pipeline.append(DATA)).lastEntryNumber()).isEqualTo(3);
+    pipeline.append(new byte[Limits.MAX_ENTRY_BYTES + 1]);
+    assertThat(cluster.awaitFailure(pipeline.append(DATA), RejectedException.class).getReason())
+        .isEqualTo(Reason.PREDECESSOR_FAILED);
+  }
+
+  @Test
+  void retainsTheReceiptOfATimedOutPredecessor() {
+    scriptWrites(
+        (write, normal) -> {
+          if (write.condition().expectedLastEntryNumber() != 0) {
+            return refuse(write, RefusalCode.UNAVAILABLE);
+          }
+          Message lost = normal.get();
+          assertThat(lost).isInstanceOf(WriteResult.class);
+          return null;
+        });
+    AppendPipeline pipeline = client.withTimeout(Duration.ofSeconds(2)).createPipeline("log", 0);
+    var first = pipeline.append(DATA);
+    cluster.simulation.runFor(Duration.ofMillis(1900));
+    var unrelated = client.trim("log", 0);
+    var successor = pipeline.append(DATA);
+    cluster.awaitFailure(first, OutcomeUnknownException.class);
+    primary.script = ScriptedServer.NORMAL;
+    cluster.awaitResult(unrelated);
+    assertThat(cluster.awaitResult(successor).lastEntryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void timesOutAsRejectedIfEveryAttemptWasRefused() {
+    scriptWrites((write, _) -> refuse(write, RefusalCode.UNAVAILABLE));
+    var failure = cluster.awaitFailure(client.append("log", DATA), RejectedException.class);
+    assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
+    assertThat(failure).hasMessageContaining("UNAVAILABLE: scripted");
+    assertThat(primary.getReceived(Write.class)).hasSizeLessThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEALED", "FORBIDDEN", "INVALID", "EXPIRED", "UNAVAILABLE"})
+  void neverRejectsAfterAnInterruptedAttempt(RefusalCode laterCode) {
+    scriptWrites(
+        (write, _) ->
+            refuse(
+                write,
+                primary.getReceived(Write.class).size() == 1
+                    ? RefusalCode.INTERRUPTED
+                    : laterCode));
+    cluster.awaitFailure(client.append("log", DATA), OutcomeUnknownException.class);
+    assertThat(primary.getReceived(Write.class).stream().map(Write::createdMillis).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void rejectsAFinalRefusalAndContinuesWithItsSuccessor() {
+    scriptWrites(
+        (write, normal) ->
+            write.operation() instanceof WriteOperation.Delete
+                ? refuse(write, RefusalCode.FORBIDDEN)
+                : normal.get());
+    var refused = client.delete("log");
+    var successor = client.append("log", DATA);
+    assertThat(cluster.awaitFailure(refused, RejectedException.class).getReason())
+        .isEqualTo(Reason.FORBIDDEN);
+    assertThat(cluster.awaitResult(successor).lastEntryNumber()).isEqualTo(1);
+  }
+
+  @Test
+  void stampsWithTheServersClockAndRestampsAnExpiredWrite() {
+    scriptWrites(
+        (write, normal) ->
+            write.createdMillis() < 5_000_000 ? refuse(write, RefusalCode.EXPIRED) : normal.get());
+    cluster.awaitResult(client.append("log", DATA));
+    assertThat(primary.getReceived(Write.class).getFirst().createdMillis())
+        .isBetween(ScriptedServer.CLOCK_MILLIS, ScriptedServer.CLOCK_MILLIS + 100);
+  }
+
+  @Test
+  void neverStampsBelowAWriteWhoseOutcomeIsUnknown() {
+    scriptWrites((_, _) -> null);
+    cluster.awaitFailure(client.append("log", DATA), OutcomeUnknownException.class);
+    long unknownMillis = primary.getReceived(Write.class).getLast().createdMillis();
+    AtomicBoolean clockReported = new AtomicBoolean();
+    scriptWrites(
+        (write, normal) ->
+            clockReported.getAndSet(true)
+                ? normal.get()
+                : new Refusal(write.requestId(), RefusalCode.EXPIRED, 1, "the clock has jumped"));
+
+    cluster.awaitResult(client.append("log", DATA));
+
+    assertThat(primary.getReceived(Write.class).getLast().createdMillis()).isEqualTo(unknownMillis);
+  }
+
+  @Test
+  void resendsLinearlyUnderOverload() {
+    scriptWrites(
+        (write, normal) ->
+            primary.received.size() % 100 == 0
+                ? refuse(write, RefusalCode.OVERLOADED)
+                : normal.get());
+    List<String> texts = createTexts(10_000);
+    var futures = texts.stream().map(text -> client.append("log", encodeText(text))).toList();
+    futures.forEach(cluster::awaitResult);
+    assertThat(cluster.store.getTexts("log")).isEqualTo(texts);
+    assertThat(primary.getReceived(Write.class)).hasSizeLessThan(5 * texts.size());
+  }
+
+  @Test
+  void closeCompletesEverythingHonestly() {
+    scriptWrites((_, _) -> null);
+    var sent = client.append("log", DATA);
+    var subscriber = RecordingSubscriber.subscribe(client, "log", 1);
+    cluster.runForMillis(10);
+    client.close();
+    cluster.awaitFailure(sent, OutcomeUnknownException.class);
+    for (var future : List.of(subscriber.termination, client.append("log", DATA))) {
+      assertThat(cluster.awaitFailure(future, RejectedException.class).getReason())
+          .isEqualTo(Reason.CLOSED);
+    }
+  }
+
+  @Test
+  void refusesToBlockTheLoop() {
+    var blocked = client.append("log", DATA).thenApply(_ -> client.append("log", DATA).join());
+    assertThat(cluster.awaitFailure(blocked, IllegalStateException.class))
+        .hasMessageContaining("deadlock");
+  }
+}

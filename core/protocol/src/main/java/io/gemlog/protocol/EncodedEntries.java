@@ -1,0 +1,102 @@
+package io.gemlog.protocol;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+
+/**
+ * An immutable list of entries in the encoding of {@link Entry#writeTo}, so that a server passes a
+ * page from the storage to a connection without an object per entry. {@link #get} decodes a copy.
+ */
+public final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
+  private final byte[] array;
+
+  /** For each entry of the array, and for its end: the offset, above the cost of all before it. */
+  private final long[] bounds;
+
+  private final int fromIndex;
+  private final int toIndex;
+
+  private EncodedEntries(byte[] array, long[] bounds, int fromIndex, int toIndex) {
+    this.array = array;
+    this.bounds = bounds;
+    this.fromIndex = fromIndex;
+    this.toIndex = toIndex;
+  }
+
+  /** Writes any list of entries, as {@link ByteWriter#writeList} does. */
+  public static void writeList(List<Entry> entries, ByteWriter writer) {
+    if (entries instanceof EncodedEntries encoded) {
+      int start = encoded.getOffset(0);
+      writer
+          .writeVarLong(encoded.size())
+          .writeRawBytes(encoded.array, start, encoded.getOffset(encoded.size()) - start);
+    } else {
+      writer.writeList(entries, Entry::writeTo);
+    }
+  }
+
+  @Override
+  public int size() {
+    return toIndex - fromIndex;
+  }
+
+  @Override
+  public Entry get(int index) {
+    int start = getOffset(Objects.checkIndex(index, size()));
+    return Entry.readFrom(new ByteReader(array, start, getOffset(index + 1) - start));
+  }
+
+  /** Returns a view, which shares the array. */
+  @Override
+  public EncodedEntries subList(int from, int to) {
+    Objects.checkFromToIndex(from, to, size());
+    return new EncodedEntries(array, bounds, fromIndex + from, fromIndex + to);
+  }
+
+  long getFirstNumber() {
+    return new ByteReader(array, getOffset(0), getOffset(size()) - getOffset(0)).readVarLong();
+  }
+
+  int getCostBytes() {
+    return (int) bounds[toIndex] - (int) bounds[fromIndex];
+  }
+
+  private int getOffset(int index) {
+    return (int) (bounds[fromIndex + index] >>> Integer.SIZE);
+  }
+
+  /** Collects entries whose cost is below 2 GiB. */
+  public static final class Builder {
+    private final ByteWriter writer;
+    private long[] bounds = new long[2];
+    private int count;
+
+    public Builder(int initialCapacityBytes) {
+      writer = new ByteWriter(initialCapacityBytes);
+    }
+
+    /** Adds an entry whose data is {@code length} bytes of {@code data} from {@code offset}. */
+    public void addEntry(long number, long timestampMillis, byte[] data, int offset, int length) {
+      writer.writeVarLong(number).writeLong(timestampMillis);
+      writer.writeVarLong(length).writeRawBytes(data, offset, length);
+      if (count + 1 == bounds.length) {
+        bounds = Arrays.copyOf(bounds, 4 * bounds.length);
+      }
+      int costBytes = Math.addExact(getCostBytes(), length + Entry.OVERHEAD_BYTES);
+      bounds[++count] = (long) writer.getSize() << Integer.SIZE | costBytes;
+    }
+
+    public int getCostBytes() {
+      return (int) bounds[count];
+    }
+
+    public EncodedEntries build() {
+      return new EncodedEntries(writer.getArray(), bounds, 0, count);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.gemlog.protocol;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+
+/**
+ * What must hold for a write to take effect.
+ *
+ * @param expectedLastEntryNumber the log's last entry number, or {@link #ANY_ENTRY_NUMBER}
+ */
+public record WriteCondition(
+    long expectedLastEntryNumber, Existence existence, LogProperties expectedProperties) {
+  public static final long ANY_ENTRY_NUMBER = -1;
+  public static final WriteCondition NONE = ofLastEntryNumber(ANY_ENTRY_NUMBER);
+
+  /** Whether the log must exist. */
+  public enum Existence {
+    ANY,
+    PRESENT,
+    ABSENT
+  }
+
+  private static final Existence[] EXISTENCES = Existence.values();
+
+  public static WriteCondition ofLastEntryNumber(long expectedLastEntryNumber) {
+    return new WriteCondition(expectedLastEntryNumber, Existence.ANY, LogProperties.EMPTY);
+  }
+
+  /** Throws {@link IllegalArgumentException} if a limit is exceeded. */
+  public void validate() {
+    Limits.checkLimit(
+        "condition bytes", expectedProperties.estimateBytes(), Limits.MAX_PROPERTIES_BYTES);
+  }
+
+  public boolean isSatisfiedBy(LogState state) {
+    return isSatisfiedIgnoringProperties(state) && state.properties().matches(expectedProperties);
+  }
+
+  public boolean isSatisfiedIgnoringProperties(LogState state) {
+    return (expectedLastEntryNumber == ANY_ENTRY_NUMBER
+            || expectedLastEntryNumber == state.lastEntryNumber())
+        && (existence == Existence.ANY || state.exists() == (existence == Existence.PRESENT));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(expectedLastEntryNumber + 1).writeEnum(existence);
+    expectedProperties.writeTo(writer);
+  }
+
+  public static WriteCondition readFrom(ByteReader reader) {
+    return new WriteCondition(
+        reader.readVarLong() - 1, reader.readEnum(EXISTENCES), LogProperties.readFrom(reader));
+  }
+}

@@ -1,0 +1,181 @@
+package io.gemlog.protocol.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published state of the configuration log as of one index. Controllers, servers and clients
+ * each keep one on their event loop, and any of them can bring another up to date.
+ */
+public final class ClusterView {
+  private static final int SHARDS_PER_BLOCK = 128;
+
+  private record Versioned<T>(T value, long index) {}
+
+  private final SortedMap<Integer, Versioned<ServerInfo>> servers = new TreeMap<>();
+
+  /** The configurations, as {@link EncodedShards} keeps them. */
+  private byte[][] shards = new byte[0][];
+
+  private long[] shardIndexes = new long[0];
+
+  /** The highest of each block of {@link #shardIndexes}, so that a delta skips unchanged blocks. */
+  private long[] blockIndexes = new long[0];
+
+  private long lastServerChangeIndex;
+  private List<Address> controllers = List.of();
+  private ClusterMetadata metadata = ClusterMetadata.LEVEL_1;
+  private long index;
+
+  public long getIndex() {
+    return index;
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the protocol version that every node supports. */
+  public int getFeatureLevel() {
+    return metadata.featureLevel();
+  }
+
+  /** Returns the number of shards, which is 0 until the cluster is bootstrapped. */
+  public int getShardCount() {
+    return shards.length;
+  }
+
+  /** Decodes a configuration, so a caller on a hot path should keep the result. */
+  public ShardConfiguration getShard(int shard) {
+    return EncodedShards.decodeConfiguration(shards[shard]);
+  }
+
+  public List<Address> getControllers() {
+    return controllers;
+  }
+
+  public @Nullable ServerInfo findServer(int serverId) {
+    Versioned<ServerInfo> server = servers.get(serverId);
+    return server == null ? null : server.value();
+  }
+
+  /** Returns a server that a shard configuration names. */
+  public ServerInfo getServer(int serverId) {
+    return requireNonNull(findServer(serverId), () -> "unknown serverId=" + serverId);
+  }
+
+  public int getServerCount() {
+    return servers.size();
+  }
+
+  /** Returns all servers in id order. */
+  public List<ServerInfo> getServers() {
+    return servers.values().stream().map(Versioned::value).toList();
+  }
+
+  /** Returns a copy that later changes do not affect, and that another thread may own. */
+  public ClusterView copy() {
+    ClusterView copy = new ClusterView();
+    copy.servers.putAll(servers);
+    copy.shards = shards.clone();
+    copy.shardIndexes = shardIndexes.clone();
+    copy.blockIndexes = blockIndexes.clone();
+    copy.lastServerChangeIndex = lastServerChangeIndex;
+    copy.controllers = controllers;
+    copy.metadata = metadata;
+    copy.index = index;
+    return copy;
+  }
+
+  public void incrementDecisionCount() {
+    metadata =
+        new ClusterMetadata(
+            getFeatureLevel(), metadata.bootstrapId(), metadata.decisionCount() + 1);
+  }
+
+  /**
+   * Applies {@code delta} unless it is older or would leave a gap. Returns whether the index rose.
+   */
+  public boolean applyDelta(ClusterDelta delta) {
+    if (delta.index() == index && delta.metadata().decisionCount() > metadata.decisionCount()) {
+      metadata = delta.metadata();
+    }
+    if (delta.index() <= index || delta.afterIndex() > index) {
+      return false;
+    }
+    index = delta.index();
+    controllers = delta.controllers();
+    if (delta.metadata().featureLevel() >= getFeatureLevel()) {
+      metadata = delta.metadata();
+    }
+    if (shards.length != delta.shardCount()) {
+      shards = new byte[delta.shardCount()][];
+      shardIndexes = new long[delta.shardCount()];
+      blockIndexes = new long[(delta.shardCount() + SHARDS_PER_BLOCK - 1) / SHARDS_PER_BLOCK];
+    }
+    for (ServerInfo server : delta.servers()) {
+      servers.put(server.id(), new Versioned<>(server, index));
+      lastServerChangeIndex = index;
+    }
+    for (byte[] encoding : EncodedShards.of(delta.shards()).getEncodings()) {
+      int shard = EncodedShards.decodeShard(encoding);
+      shards[shard] = encoding;
+      shardIndexes[shard] = index;
+      blockIndexes[shard / SHARDS_PER_BLOCK] = index;
+    }
+    return true;
+  }
+
+  /** Returns a delta that brings a view at {@code afterIndex} or later up to this one. */
+  public ClusterDelta getDeltaAfter(long afterIndex) {
+    return new ClusterDelta(
+        afterIndex,
+        index,
+        metadata,
+        shards.length,
+        controllers,
+        getServersAfter(afterIndex),
+        getShardsAfter(afterIndex));
+  }
+
+  /**
+   * Returns the same, but names {@code configuredControllers} while this view is empty, so that an
+   * operator can reach them through any node.
+   */
+  public ClusterDelta getDeltaAfter(long afterIndex, List<Address> configuredControllers) {
+    return index > 0
+        ? getDeltaAfter(afterIndex)
+        : new ClusterDelta(afterIndex, 0, metadata, 0, configuredControllers, List.of(), List.of());
+  }
+
+  private List<ServerInfo> getServersAfter(long afterIndex) {
+    if (lastServerChangeIndex <= afterIndex) {
+      return List.of();
+    }
+    return servers.values().stream()
+        .filter(server -> server.index() > afterIndex)
+        .map(Versioned::value)
+        .toList();
+  }
+
+  private List<ShardConfiguration> getShardsAfter(long afterIndex) {
+    List<byte[]> changed = new ArrayList<>();
+    for (int block = 0; block < blockIndexes.length; block++) {
+      if (blockIndexes[block] > afterIndex) {
+        int end = Math.min(shards.length, (block + 1) * SHARDS_PER_BLOCK);
+        for (int shard = block * SHARDS_PER_BLOCK; shard < end; shard++) {
+          if (shardIndexes[shard] > afterIndex) {
+            changed.add(shards[shard]);
+          }
+        }
+      }
+    }
+    return new EncodedShards(changed);
+  }
+}

@@ -1,0 +1,88 @@
+package io.gemlog.protocol.cluster;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Position;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compare-and-set on the configuration of a shard. It has no reply: the outcome is certain once
+ * the proposer's view shows a version above {@code expectedVersion}.
+ *
+ * <p>A proposal of the kind {@code MEMBERS} or {@code REOPEN} that fails validation still raises
+ * the version, so that a delayed copy can never succeed later. Others then change nothing.
+ *
+ * @param members the new primary, then the new backups
+ * @param durablePosition the proposer's durable tail, which becomes the floor if one copy remains
+ * @param comparedMember for {@code COLD_RECOVERY}, a restarted member whose tail is not higher
+ * @param reason why the change is proposed, for operators
+ * @param recovery for {@code REOPEN}, the point to record if committed records may be left out
+ */
+public record Proposal(
+    int shard,
+    long expectedVersion,
+    List<Member> members,
+    Position durablePosition,
+    Kind kind,
+    @Nullable Member comparedMember,
+    String reason,
+    List<Member> witnesses,
+    @Nullable RecoveryPoint recovery) {
+  /** What is proposed. The order is part of the wire format. */
+  public enum Kind {
+    /** A running member changes the members or witnesses. */
+    MEMBERS,
+    /** At feature level 1, a restarted member continues alone. */
+    COLD_RECOVERY,
+    /** No member responds, so a recovery must begin. */
+    FENCE,
+    /** No replica of the fenced shard is provably complete. */
+    INCOMPLETE,
+    /** The proposer has recovered or salvaged the fenced shard, and becomes its only member. */
+    REOPEN
+  }
+
+  /** Returns a proposal that names no server. */
+  public static Proposal ofFence(ShardConfiguration current, Kind kind, String reason) {
+    return new Proposal(
+        current.shard(),
+        current.version(),
+        List.of(),
+        Position.ZERO,
+        kind,
+        null,
+        reason,
+        List.of(),
+        null);
+  }
+
+  /** Returns the members, then the witnesses. */
+  public List<Member> getCopySet() {
+    return Stream.concat(members.stream(), witnesses.stream()).toList();
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(shard).writeVarLong(expectedVersion).writeList(members, Member::writeTo);
+    durablePosition.writeTo(writer);
+    writer.writeEnum(kind).writeNullable(comparedMember, Member::writeTo).writeString(reason);
+    if (writer.getVersion() >= 2) {
+      writer.writeList(witnesses, Member::writeTo).writeNullable(recovery, RecoveryPoint::writeTo);
+    }
+  }
+
+  public static Proposal readFrom(ByteReader reader) {
+    boolean extended = reader.getVersion() >= 2;
+    return new Proposal(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        Member.readList(reader),
+        Position.readFrom(reader),
+        reader.readEnum(Kind.values()),
+        reader.readNullable(Member::readFrom),
+        reader.readString(),
+        extended ? Member.readList(reader) : List.of(),
+        extended ? reader.readNullable(RecoveryPoint::readFrom) : null);
+  }
+}

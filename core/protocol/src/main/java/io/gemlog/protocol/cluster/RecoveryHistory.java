@@ -1,0 +1,101 @@
+package io.gemlog.protocol.cluster;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Position;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The recovery points of a shard, oldest first, against which a returning replica is tested, and
+ * the lineage, against which a returning client is.
+ */
+public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) {
+  public static final RecoveryHistory EMPTY = new RecoveryHistory(List.of(), ShardLineage.INITIAL);
+
+  /** Beyond this count, the oldest point that is not a seal is forgotten. */
+  private static final int MAX_POINTS = 16;
+
+  /** Returns the history of a configuration of version 1, which has only its {@code latest}. */
+  public static RecoveryHistory ofVersion1(RecoveryPoint latest) {
+    return latest.equals(RecoveryPoint.NONE)
+        ? EMPTY
+        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL);
+  }
+
+  public RecoveryPoint getLatestPoint() {
+    return points.isEmpty() ? RecoveryPoint.NONE : points.get(points.size() - 1);
+  }
+
+  /** Returns the points that have a seal. */
+  public List<RecoveryPoint> getSalvages() {
+    return points.stream().filter(point -> point.seal() != null).toList();
+  }
+
+  /** Returns the position of the latest seal, or zero. */
+  public Position getSeal() {
+    Position seal = Position.ZERO;
+    for (RecoveryPoint point : points) {
+      seal = point.seal() == null ? seal : point.seal();
+    }
+    return seal;
+  }
+
+  /** Returns whether there is a salvage whose loss no operator has accepted. */
+  public boolean isSealed() {
+    return !points.isEmpty() && getSalvages().stream().anyMatch(point -> !point.accepted());
+  }
+
+  /** Returns whether what was committed through {@code position} is a prefix of the shard. */
+  public boolean admitsPosition(Position position) {
+    return (position.equals(Position.ZERO) || position.compareTo(getSeal()) >= 0)
+        && !excludesPosition(position);
+  }
+
+  public boolean excludesPosition(Position position) {
+    return points.stream().anyMatch(point -> point.excludesPosition(position));
+  }
+
+  /** Returns whether a commit at {@code position} shows a loss that no operator has accepted. */
+  public boolean revealsLoss(Position position) {
+    return points.stream().anyMatch(point -> !point.accepted() && point.excludesPosition(position));
+  }
+
+  public RecoveryHistory withPoint(RecoveryPoint added) {
+    List<RecoveryPoint> next = new ArrayList<>(points);
+    if (next.size() >= MAX_POINTS) {
+      points.stream().filter(point -> point.seal() == null).findFirst().ifPresent(next::remove);
+    }
+    next.add(added);
+    return new RecoveryHistory(List.copyOf(next), lineage);
+  }
+
+  /** Adds {@linkplain ShardLineage#withBranch a branch} to the lineage. */
+  public RecoveryHistory withBranch(long epoch, long processId, Position tail) {
+    return new RecoveryHistory(points, lineage.withBranch(epoch, processId, tail));
+  }
+
+  public RecoveryHistory withLossAccepted() {
+    return new RecoveryHistory(
+        points.stream()
+            .map(point -> new RecoveryPoint(point.epoch(), point.tail(), point.seal(), true))
+            .toList(),
+        lineage);
+  }
+
+  void writeTo(ByteWriter writer) {
+    if (writer.getVersion() >= 2) {
+      writer.writeList(points, RecoveryPoint::writeTo);
+      lineage.writeTo(writer);
+    } else {
+      getLatestPoint().writeTo(writer);
+    }
+  }
+
+  static RecoveryHistory readFrom(ByteReader reader) {
+    return reader.getVersion() >= 2
+        ? new RecoveryHistory(
+            List.copyOf(reader.readList(RecoveryPoint::readFrom)), ShardLineage.readFrom(reader))
+        : ofVersion1(RecoveryPoint.readFrom(reader));
+  }
+}

@@ -1,0 +1,73 @@
+package io.gemlog.protocol.cluster;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Position;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The branches of a shard's history. Each recovery begins one, since disks that were rolled back
+ * together look like intact ones, and then assign the same positions to other records. Only a
+ * client's {@link HistoryMark} can show that. See journal/replaced-history.md.
+ *
+ * @param branchId the first epoch of the current branch above 32 random bits, or 0 for the first
+ * @param ancestors the latest earlier branches, oldest first
+ */
+public record ShardLineage(long branchId, List<Ancestor> ancestors) {
+  public static final ShardLineage INITIAL = new ShardLineage(0, List.of());
+  public static final int MAX_ANCESTORS = 16;
+
+  /** An earlier branch, and the last record that the next one inherited from it. */
+  public record Ancestor(long branchId, Position tail) {
+    void writeTo(ByteWriter writer) {
+      tail.writeTo(writer.writeVarLong(branchId));
+    }
+
+    static Ancestor readFrom(ByteReader reader) {
+      return new Ancestor(reader.readVarLong(), Position.readFrom(reader));
+    }
+  }
+
+  /** Begins a branch in {@code epoch}, after {@code tail}. {@code processId} is random. */
+  public ShardLineage withBranch(long epoch, long processId, Position tail) {
+    List<Ancestor> next = new ArrayList<>(ancestors);
+    next.add(new Ancestor(branchId, tail));
+    return new ShardLineage(
+        epoch << Integer.SIZE | processId >>> Integer.SIZE,
+        List.copyOf(next.subList(Math.max(0, next.size() - MAX_ANCESTORS), next.size())));
+  }
+
+  /** Returns whether the current branch provably has every record through {@code mark}. */
+  public boolean containsMark(HistoryMark mark) {
+    if (mark.branchId() == branchId) {
+      return true;
+    }
+    for (int index = ancestors.size() - 1;
+        index >= 0 && !mark.getPosition().isAfter(ancestors.get(index).tail());
+        index--) {
+      if (ancestors.get(index).branchId() == mark.branchId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the branch of {@code mark} began later, so that this may be an old copy. */
+  public boolean predatesMark(HistoryMark mark) {
+    return getFirstEpoch() < mark.branchId() >>> Integer.SIZE;
+  }
+
+  /** Returns the epoch that the latest recovery began, or 0. */
+  public long getFirstEpoch() {
+    return branchId >>> Integer.SIZE;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(branchId).writeList(ancestors, Ancestor::writeTo);
+  }
+
+  static ShardLineage readFrom(ByteReader reader) {
+    return new ShardLineage(reader.readVarLong(), List.copyOf(reader.readList(Ancestor::readFrom)));
+  }
+}

@@ -1,0 +1,166 @@
+package io.gemlog.protocol.message;
+
+import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+
+/**
+ * Requests from an administration client to the controllers, and their replies. The client sends
+ * one request on a connection to each controller, and repeats it until one gives a final reply.
+ */
+public sealed interface AdminMessage extends Message {
+  /** Forms the Raft group. The shards are placed once {@code serverCount} servers are ready. */
+  record Bootstrap(int shardCount, int serverCount) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shardCount).writeVarLong(serverCount);
+    }
+
+    static Bootstrap readFrom(ByteReader reader) {
+      return new Bootstrap(reader.readVarInt(), reader.readVarInt());
+    }
+  }
+
+  /** Asks for a {@link StatusResult}. */
+  record GetStatus() implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {}
+
+    static GetStatus readFrom(ByteReader reader) {
+      return new GetStatus();
+    }
+  }
+
+  /** Sets whether placement may use a server. Decommissioning drains it first. */
+  record SetDrainState(int serverId, DrainState drainState) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(serverId).writeEnum(drainState);
+    }
+
+    static SetDrainState readFrom(ByteReader reader) {
+      return new SetDrainState(reader.readVarInt(), reader.readEnum(DrainState.values()));
+    }
+  }
+
+  /** Declares that a server's disk is lost, unless the server has a later incarnation. */
+  record DeclareLost(Member server) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      server.writeTo(writer);
+    }
+
+    static DeclareLost readFrom(ByteReader reader) {
+      return new DeclareLost(Member.readFrom(reader));
+    }
+  }
+
+  /**
+   * Returns a shard's sealed names to service, and gives up what its recoveries have left out.
+   *
+   * @param recoveryEpoch the epoch of the latest recovery point, so that a delayed request cannot
+   *     accept a later loss
+   */
+  record AcceptLoss(int shard, long recoveryEpoch) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(recoveryEpoch);
+    }
+
+    static AcceptLoss readFrom(ByteReader reader) {
+      return new AcceptLoss(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /** Lets a shard that no replica can prove complete reopen with its logs sealed. */
+  record Salvage(int shard, long expectedVersion) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(expectedVersion).writeVarLong(0);
+    }
+
+    /** Skips the statuses of replicas, of seven numbers each, that a client of version 1 adds. */
+    static Salvage readFrom(ByteReader reader) {
+      Salvage salvage = new Salvage(reader.readVarInt(), reader.readVarLong());
+      for (long count = 7L * reader.readCount(); count > 0; count--) {
+        reader.readVarLong();
+      }
+      return salvage;
+    }
+  }
+
+  /** Forms a new Raft group from the reachable controllers and the servers' highest view. */
+  record ForceRecovery() implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {}
+
+    static ForceRecovery readFrom(ByteReader reader) {
+      return new ForceRecovery();
+    }
+  }
+
+  /** Removes a stopped controller from the Raft group. */
+  record RemoveController(int controllerId) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(controllerId);
+    }
+
+    @Override
+    public int getMinVersion() {
+      return 2;
+    }
+
+    static RemoveController readFrom(ByteReader reader) {
+      return new RemoveController(reader.readVarInt());
+    }
+  }
+
+  /** The kind of an {@link AdminResult}. */
+  enum Outcome {
+    /** The request took effect. Final. */
+    DONE,
+    /** The request had no effect. Final. */
+    REFUSED,
+    /** This controller cannot complete the request yet. */
+    RETRY
+  }
+
+  /** Answers a request with a text for the operator. */
+  record AdminResult(Outcome outcome, String text) implements AdminMessage {
+    public static AdminResult ofDone(String text) {
+      return new AdminResult(Outcome.DONE, text);
+    }
+
+    public static AdminResult ofRefusal(String text) {
+      return new AdminResult(Outcome.REFUSED, text);
+    }
+
+    public static AdminResult ofRetry(String text) {
+      return new AdminResult(Outcome.RETRY, text);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(outcome).writeString(text);
+    }
+
+    static AdminResult readFrom(ByteReader reader) {
+      return new AdminResult(reader.readEnum(Outcome.values()), reader.readString());
+    }
+  }
+
+  /** Answers {@link GetStatus}. */
+  record StatusResult(ClusterStatus status) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      status.writeTo(writer);
+    }
+
+    static StatusResult readFrom(ByteReader reader) {
+      return new StatusResult(ClusterStatus.readFrom(reader));
+    }
+  }
+}

@@ -1,0 +1,497 @@
+package io.gemlog.protocol.message;
+
+import io.gemlog.protocol.EncodedEntries;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.ServerStatistics;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between a client and the primary of a shard. A client draws the ids of all of its
+ * requests and subscriptions from one increasing counter that starts at 1.
+ */
+public sealed interface ClientMessage extends Message {
+  /**
+   * Appends, trims or deletes. A retry repeats {@code requestId}, and gets the original's outcome.
+   * Each attempt is answered by a {@link WriteResult} or a {@link Refusal}, not necessarily in
+   * order.
+   *
+   * @param previousId the client's latest earlier write to this shard that is still incomplete, or
+   *     0. The primary refuses this write until it has processed that one
+   * @param predecessorId an earlier write to this log that must have been applied, or 0. Otherwise
+   *     this write conflicts
+   * @param oldestRetainedId the shard may forget the outcomes of this client's lower ids. It is at
+   *     most the id and the nonzero predecessor id of each incomplete write to the shard
+   * @param createdMillis the client's estimate of the servers' clock. It may change between
+   *     attempts only while no attempt can have taken effect
+   */
+  record Write(
+      long requestId,
+      long previousId,
+      long predecessorId,
+      long oldestRetainedId,
+      long createdMillis,
+      LogName name,
+      WriteCondition condition,
+      WriteOperation operation)
+      implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeVarLong(previousId).writeVarLong(predecessorId);
+      writer.writeVarLong(oldestRetainedId).writeLong(createdMillis);
+      name.writeTo(writer);
+      condition.writeTo(writer);
+      operation.writeTo(writer);
+    }
+
+    static Write readFrom(ByteReader reader) {
+      return new Write(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readLong(),
+          LogName.readFrom(reader),
+          WriteCondition.readFrom(reader),
+          WriteOperation.readFrom(reader));
+    }
+  }
+
+  /**
+   * The committed outcome of a {@link Write}.
+   *
+   * @param applied false for a conflict
+   * @param lastEntryNumber the log's last entry number after the write
+   * @param copyCount the number of members and witnesses that hold the write; for a retry, a lower
+   *     bound
+   * @param creditBytes the client should send a write to this shard only while at most this much is
+   *     unacknowledged
+   */
+  record WriteResult(
+      long requestId,
+      boolean applied,
+      long lastEntryNumber,
+      int copyCount,
+      int creditBytes,
+      HistoryMark mark)
+      implements ClientMessage {
+    /** The credit that every result of version 1 stands for. */
+    public static final int DEFAULT_CREDIT_BYTES = 1 << 20;
+
+    public WriteResult(
+        long requestId, boolean applied, long lastEntryNumber, int copyCount, HistoryMark mark) {
+      this(requestId, applied, lastEntryNumber, copyCount, DEFAULT_CREDIT_BYTES, mark);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeBoolean(applied).writeVarLong(lastEntryNumber);
+      writer.writeVarLong(copyCount);
+      if (writer.getVersion() >= 2) {
+        writer.writeVarLong(creditBytes);
+      }
+      mark.writeTo(writer);
+    }
+
+    static WriteResult readFrom(ByteReader reader) {
+      return new WriteResult(
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.getVersion() >= 2 ? reader.readVarInt() : DEFAULT_CREDIT_BYTES,
+          HistoryMark.readFrom(reader));
+    }
+  }
+
+  /**
+   * A linearizable read of a log's state and of up to {@code maxEntries} entries.
+   *
+   * @param fromEntryNumber the first entry to return, raised to the first that is not trimmed; or 0
+   *     for the last {@code maxEntries} entries
+   * @param maxBytes the result ends with the entry at which its cost reaches this limit, or the
+   *     server's own
+   * @param propertyKeys if not empty, the only properties to include. Version 1 includes all
+   */
+  record Read(
+      long requestId,
+      LogName name,
+      long fromEntryNumber,
+      int maxEntries,
+      int maxBytes,
+      boolean includeProperties,
+      List<String> propertyKeys)
+      implements ClientMessage {
+    public static final int MAX_KEY_COUNT = 16;
+    public static final int MAX_KEY_CHARACTERS = 1024;
+
+    public Read(
+        long requestId,
+        LogName name,
+        long fromEntryNumber,
+        int maxEntries,
+        int maxBytes,
+        boolean includeProperties) {
+      this(requestId, name, fromEntryNumber, maxEntries, maxBytes, includeProperties, List.of());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      name.writeTo(writer);
+      writer.writeVarLong(fromEntryNumber).writeVarLong(maxEntries).writeVarLong(maxBytes);
+      writer.writeBoolean(includeProperties);
+      if (writer.getVersion() >= 2) {
+        writer.writeList(propertyKeys, (key, output) -> output.writeString(key));
+      }
+    }
+
+    static Read readFrom(ByteReader reader) {
+      return new Read(
+          reader.readVarLong(),
+          LogName.readFrom(reader),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          reader.readBoolean(),
+          readKeys(reader));
+    }
+
+    private static List<String> readKeys(ByteReader reader) {
+      int count = reader.getVersion() >= 2 ? reader.readCount() : 0;
+      if (count == 0) {
+        return List.of();
+      }
+      List<String> keys = new ArrayList<>();
+      for (int index = 0, characters = 0; index < count; index++) {
+        keys.add(reader.readString());
+        characters += keys.get(index).length();
+        if (count > MAX_KEY_COUNT || characters > MAX_KEY_CHARACTERS) {
+          throw new MalformedDataException(
+              "property keys of count="
+                  + count
+                  + " and characters="
+                  + characters
+                  + " are too many");
+        }
+      }
+      return keys;
+    }
+  }
+
+  /** Answers a {@link Read} with consecutive entries, none above the last of {@code state}. */
+  record ReadResult(long requestId, LogState state, List<Entry> entries, HistoryMark mark)
+      implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      state.writeTo(writer);
+      EncodedEntries.writeList(entries, writer);
+      mark.writeTo(writer);
+    }
+
+    static ReadResult readFrom(ByteReader reader) {
+      return new ReadResult(
+          reader.readVarLong(),
+          LogState.readFrom(reader),
+          reader.readList(Entry::readFrom),
+          HistoryMark.readFrom(reader));
+    }
+  }
+
+  /** Answers a {@link Read} of a sealed log with what has survived of it. */
+  record SealedReadResult(ReadResult surviving, String message) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      surviving.writeTo(writer);
+      writer.writeString(message);
+    }
+
+    static SealedReadResult readFrom(ByteReader reader) {
+      return new SealedReadResult(ReadResult.readFrom(reader), reader.readString());
+    }
+  }
+
+  /**
+   * Lists the logs of one shard that start with {@code prefix}, in {@link LogName} order from
+   * {@code afterName}.
+   *
+   * @param sortedAfter asks instead for the existing logs that follow this text in the order of
+   *     their UTF-8 bytes. Version 1 omits it
+   */
+  record ListLogs(
+      long requestId,
+      int shard,
+      String prefix,
+      @Nullable LogName afterName,
+      int maxNames,
+      boolean includeDeleted,
+      @Nullable String sortedAfter)
+      implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeVarLong(shard).writeString(prefix);
+      writer
+          .writeNullable(afterName, LogName::writeTo)
+          .writeVarLong(maxNames)
+          .writeBoolean(includeDeleted);
+      if (writer.getVersion() >= 2) {
+        writer.writeNullable(sortedAfter, (text, output) -> output.writeString(text));
+      }
+    }
+
+    static ListLogs readFrom(ByteReader reader) {
+      return new ListLogs(
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readString(),
+          reader.readNullable(LogName::readFrom),
+          reader.readVarInt(),
+          reader.readBoolean(),
+          reader.getVersion() >= 2 ? reader.readNullable(ByteReader::readString) : null);
+    }
+  }
+
+  /**
+   * Answers a {@link ListLogs}; {@code last} says that no further name matches, and {@code sorted}
+   * that the names follow {@code sortedAfter}.
+   */
+  record ListResult(long requestId, List<LogName> names, boolean last, boolean sorted)
+      implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeList(names, LogName::writeTo).writeBoolean(last);
+      if (writer.getVersion() >= 2) {
+        writer.writeBoolean(sorted);
+      }
+    }
+
+    static ListResult readFrom(ByteReader reader) {
+      return new ListResult(
+          reader.readVarLong(),
+          reader.readList(LogName::readFrom),
+          reader.readBoolean(),
+          reader.getVersion() >= 2 && reader.readBoolean());
+    }
+  }
+
+  /**
+   * Starts deliveries from {@code fromEntryNumber}, which need not exist yet. The server sends
+   * while the credit is positive, and subtracts each entry's cost. A {@link Refusal} ends the
+   * subscription.
+   *
+   * @param condition tested at the start, and after each trim, delete or update of properties
+   */
+  record Subscribe(
+      long requestId,
+      LogName name,
+      long fromEntryNumber,
+      int creditBytes,
+      WriteCondition condition,
+      Source source)
+      implements ClientMessage {
+    /** Which member serves the subscription. */
+    public enum Source {
+      /** The only source of version 1, and of a subscription with a condition. */
+      PRIMARY,
+      /** The primary, unless it refuses with {@link RefusalCode#USE_BACKUP}. */
+      ANY,
+      /** The backup that the primary has named. None of its refusals is final. */
+      BACKUP
+    }
+
+    public Subscribe(
+        long requestId,
+        LogName name,
+        long fromEntryNumber,
+        int creditBytes,
+        WriteCondition condition) {
+      this(requestId, name, fromEntryNumber, creditBytes, condition, Source.PRIMARY);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      name.writeTo(writer);
+      writer.writeVarLong(fromEntryNumber).writeVarLong(creditBytes);
+      condition.writeTo(writer);
+      if (writer.getVersion() >= 2) {
+        writer.writeEnum(source);
+      }
+    }
+
+    static Subscribe readFrom(ByteReader reader) {
+      return new Subscribe(
+          reader.readVarLong(),
+          LogName.readFrom(reader),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          WriteCondition.readFrom(reader),
+          reader.getVersion() >= 2 ? reader.readEnum(Source.values()) : Source.PRIMARY);
+    }
+  }
+
+  /** Adds to the credit of a subscription. Clients ignore one from a primary of version 1. */
+  record GrantCredit(long requestId, int creditBytes) implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeVarLong(creditBytes);
+    }
+
+    static GrantCredit readFrom(ByteReader reader) {
+      return new GrantCredit(reader.readVarLong(), reader.readVarInt());
+    }
+  }
+
+  /** Ends a subscription. */
+  record Unsubscribe(long requestId) implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+    }
+
+    static Unsubscribe readFrom(ByteReader reader) {
+      return new Unsubscribe(reader.readVarLong());
+    }
+  }
+
+  /**
+   * The next entries of a subscription.
+   *
+   * @param lastEntryNumber the end of the log when they were committed or later, or 0 in version 1
+   */
+  record Delivery(long requestId, List<Entry> entries, long lastEntryNumber, HistoryMark mark)
+      implements ClientMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      EncodedEntries.writeList(entries, writer.writeVarLong(requestId));
+      if (writer.getVersion() >= 2) {
+        writer.writeVarLong(lastEntryNumber);
+      }
+      mark.writeTo(writer);
+    }
+
+    static Delivery readFrom(ByteReader reader) {
+      return new Delivery(
+          reader.readVarLong(),
+          reader.readList(Entry::readFrom),
+          reader.getVersion() >= 2 ? reader.readVarLong() : 0,
+          HistoryMark.readFrom(reader));
+    }
+  }
+
+  /**
+   * Directly precedes a request, which the server then refuses unless its shard's history contains
+   * {@code mark}. It needs version 2.
+   */
+  record RequireHistory(long requestId, HistoryMark mark) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      mark.writeTo(writer.writeVarLong(requestId));
+    }
+
+    static RequireHistory readFrom(ByteReader reader) {
+      return new RequireHistory(reader.readVarLong(), HistoryMark.readFrom(reader));
+    }
+  }
+
+  /** One {@link Delivery} for several subscriptions of a connection. It needs version 2. */
+  record SharedDelivery(
+      List<Long> requestIds, List<Entry> entries, long lastEntryNumber, HistoryMark mark)
+      implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeList(requestIds, (requestId, output) -> output.writeVarLong(requestId));
+      EncodedEntries.writeList(entries, writer);
+      mark.writeTo(writer.writeVarLong(lastEntryNumber));
+    }
+
+    static SharedDelivery readFrom(ByteReader reader) {
+      return new SharedDelivery(
+          reader.readList(ByteReader::readVarLong),
+          reader.readList(Entry::readFrom),
+          reader.readVarLong(),
+          HistoryMark.readFrom(reader));
+    }
+  }
+
+  /** Ends one attempt at a request, or a subscription, without a result. */
+  record Refusal(long requestId, RefusalCode code, long value, String message)
+      implements ClientMessage {
+    /** The request id with which a node refuses the whole connection, just before closing it. */
+    public static final long CONNECTION_ID = 0;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      boolean unknownCode = code == RefusalCode.STORAGE_FULL && writer.getVersion() < 2;
+      writer.writeVarLong(requestId).writeEnum(unknownCode ? RefusalCode.INVALID : code);
+      writer.writeLong(value).writeString(message);
+    }
+
+    static Refusal readFrom(ByteReader reader) {
+      return new Refusal(
+          reader.readVarLong(),
+          reader.readEnum(RefusalCode.values()),
+          reader.readLong(),
+          reader.readString());
+    }
+  }
+
+  /**
+   * Asks any server to erase what was trimmed or deleted before it first received {@code
+   * requestId}, which is random. It answers with an {@link AdminMessage.AdminResult}, which asks
+   * for a retry until the data is gone. It needs version 2.
+   *
+   * @param viewIndex of a view that was fetched after the trims and deletes
+   */
+  record EraseData(long requestId, long viewIndex) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeVarLong(viewIndex);
+    }
+
+    static EraseData readFrom(ByteReader reader) {
+      return new EraseData(reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /** Asks any server for a {@link StatisticsResult}. */
+  record FetchStatistics(long requestId) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+    }
+
+    static FetchStatistics readFrom(ByteReader reader) {
+      return new FetchStatistics(reader.readVarLong());
+    }
+  }
+
+  /** Answers a {@link FetchStatistics}. */
+  record StatisticsResult(long requestId, ServerStatistics statistics) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      statistics.writeTo(writer.writeVarLong(requestId));
+    }
+
+    static StatisticsResult readFrom(ByteReader reader) {
+      return new StatisticsResult(reader.readVarLong(), ServerStatistics.readFrom(reader));
+    }
+  }
+}

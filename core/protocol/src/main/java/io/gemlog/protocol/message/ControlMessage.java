@@ -1,0 +1,210 @@
+package io.gemlog.protocol.message;
+
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ServerLocation;
+import io.gemlog.protocol.cluster.SlowServer;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Position;
+import java.util.List;
+
+/**
+ * Messages between a data server and the controllers. A server connects to every controller, and
+ * sends commands to the one with the latest {@link Leadership}. Other controllers ignore commands.
+ * Every command is safe to repeat, delay or reorder.
+ */
+public sealed interface ControlMessage extends Message {
+  /** A leader sends this to each server when it is elected, and when the server connects. */
+  record Leadership(long term) implements ControlMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(term);
+    }
+
+    static Leadership readFrom(ByteReader reader) {
+      return new Leadership(reader.readVarLong());
+    }
+  }
+
+  /**
+   * Asks for a new incarnation. It takes effect only if the server's incarnation is still {@code
+   * expectedIncarnation} (0 for a new server). The process finds its {@code processId} in the view.
+   */
+  record Register(
+      int serverId,
+      long expectedIncarnation,
+      long processId,
+      ServerLocation location,
+      DiskState disk)
+      implements ControlMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(serverId).writeVarLong(expectedIncarnation).writeLong(processId);
+      location.writeTo(writer);
+      disk.writeTo(writer);
+    }
+
+    static Register readFrom(ByteReader reader) {
+      return new Register(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readLong(),
+          ServerLocation.readFrom(reader),
+          DiskState.readFrom(reader));
+    }
+  }
+
+  /** Identifies one configuration. */
+  record ShardVersion(int shard, long version) {
+
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(version);
+    }
+
+    static ShardVersion readFrom(ByteReader reader) {
+      return new ShardVersion(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /** The recent write rate of a shard at its primary. */
+  record ShardLoad(int shard, long recordsPerSecond) {
+
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(recordsPerSecond);
+    }
+
+    static ShardLoad readFrom(ByteReader reader) {
+      return new ShardLoad(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /**
+   * Sent every second as a sign of life, and answered by a {@link Leadership}. The first one that
+   * commits makes the server ready.
+   *
+   * @param logPosition a durable position of the write-ahead log. A disk that later returns behind
+   *     it was rolled back
+   * @param settledShards two-member configurations that their primary had installed before {@code
+   *     logPosition} was read
+   * @param loads the load of the shards whose primary this server is, if it is not zero
+   */
+  record Report(
+      Member sender,
+      long logPosition,
+      boolean quarantined,
+      List<ShardVersion> settledShards,
+      List<ShardLoad> loads)
+      implements ControlMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      sender.writeTo(writer);
+      writer.writeVarLong(logPosition).writeBoolean(quarantined);
+      writer.writeList(settledShards, ShardVersion::writeTo);
+      writer.writeList(loads, ShardLoad::writeTo);
+    }
+
+    static Report readFrom(ByteReader reader) {
+      return new Report(
+          Member.readFrom(reader),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readList(ShardVersion::readFrom),
+          reader.readList(ShardLoad::readFrom));
+    }
+  }
+
+  /** The shards on which {@code sender} needs an operator. It accompanies each {@link Report}. */
+  record ShardAlerts(Member sender, List<BlockedShard> shards) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      sender.writeTo(writer);
+      writer.writeList(shards, BlockedShard::writeTo);
+    }
+
+    static ShardAlerts readFrom(ByteReader reader) {
+      return new ShardAlerts(Member.readFrom(reader), reader.readList(BlockedShard::readFrom));
+    }
+  }
+
+  /**
+   * The peers that {@code sender} finds slow. If there are any, it accompanies each {@link Report}.
+   * An empty one tells the other controllers that the leader may have failed together with a
+   * server.
+   */
+  record SlowPeers(Member sender, List<SlowServer> servers) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      sender.writeTo(writer);
+      writer.writeList(servers, SlowServer::writeTo);
+    }
+
+    static SlowPeers readFrom(ByteReader reader) {
+      return new SlowPeers(Member.readFrom(reader), reader.readList(SlowServer::readFrom));
+    }
+  }
+
+  /** Independent compare-and-set requests. Another server may relay them. */
+  record Propose(Member proposer, List<Proposal> proposals) implements ControlMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      proposer.writeTo(writer);
+      writer.writeList(proposals, Proposal::writeTo);
+    }
+
+    static Propose readFrom(ByteReader reader) {
+      return new Propose(Member.readFrom(reader), reader.readList(Proposal::readFrom));
+    }
+  }
+
+  /** The durable tail of a sole member, as the primary of {@code epoch}. */
+  record Floor(int shard, long epoch, Position position) {
+
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(epoch);
+      position.writeTo(writer);
+    }
+
+    static Floor readFrom(ByteReader reader) {
+      return new Floor(reader.readVarInt(), reader.readVarLong(), Position.readFrom(reader));
+    }
+  }
+
+  /**
+   * Raises the floor of each shard whose primary is still {@code sender} at the given epoch. It
+   * always passes through the configuration log, since it also confirms reads.
+   */
+  record RaiseFloors(Member sender, long requestId, List<Floor> floors) implements ControlMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      sender.writeTo(writer);
+      writer.writeVarLong(requestId).writeList(floors, Floor::writeTo);
+    }
+
+    static RaiseFloors readFrom(ByteReader reader) {
+      return new RaiseFloors(
+          Member.readFrom(reader), reader.readVarLong(), reader.readList(Floor::readFrom));
+    }
+  }
+
+  /** Answers a committed {@link RaiseFloors} with the shards for which it held. */
+  record FloorsRaised(long requestId, List<Integer> shards) implements ControlMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId);
+      writer.writeList(shards, (value, output) -> output.writeVarLong(value));
+    }
+
+    static FloorsRaised readFrom(ByteReader reader) {
+      return new FloorsRaised(reader.readVarLong(), reader.readList(ByteReader::readVarInt));
+    }
+  }
+}

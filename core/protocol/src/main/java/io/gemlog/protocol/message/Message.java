@@ -1,0 +1,14 @@
+package io.gemlog.protocol.message;
+
+import io.gemlog.protocol.codec.ByteWriter;
+
+/** Anything that one process sends to another. {@link MessageCodec} lists the types. */
+public interface Message {
+  /** Writes the fields, without the type tag. */
+  void writeTo(ByteWriter writer);
+
+  /** Returns the first protocol version that has this type of message. */
+  default int getMinVersion() {
+    return 1;
+  }
+}

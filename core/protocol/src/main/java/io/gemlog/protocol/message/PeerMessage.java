@@ -1,0 +1,415 @@
+package io.gemlog.protocol.message;
+
+import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.IndexSpace;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.shard.ShardSnapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between data servers. Each is processed under a cluster view at least as new as its
+ * sender's was: see {@link ViewMarker}.
+ */
+public sealed interface PeerMessage extends Message {
+  /** A message about one shard. */
+  sealed interface ShardMessage extends PeerMessage {
+    int shard();
+  }
+
+  /**
+   * Sent by UDP, so that it bypasses queued data and a lost packet delays nothing.
+   *
+   * @param counter rises with each heartbeat of the sender
+   * @param echoedCounter the highest counter received from the recipient, which proves a round trip
+   * @param replyRequested whether the recipient should answer at once
+   * @param stallMicros the age of the sender's oldest write that is not yet synced
+   * @param syncMicros the sender's recent sync latency
+   * @param quarantined whether the sender has found its own disk too slow to be a member
+   */
+  record Heartbeat(
+      int clusterIdHash,
+      Member sender,
+      long counter,
+      long echoedCounter,
+      boolean replyRequested,
+      long stallMicros,
+      long syncMicros,
+      boolean quarantined)
+      implements PeerMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(clusterIdHash);
+      sender.writeTo(writer);
+      writer.writeVarLong(counter).writeVarLong(echoedCounter).writeBoolean(replyRequested);
+      writer.writeVarLong(stallMicros).writeVarLong(syncMicros).writeBoolean(quarantined);
+    }
+
+    static Heartbeat readFrom(ByteReader reader) {
+      return new Heartbeat(
+          reader.readVarInt(),
+          Member.readFrom(reader),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBoolean());
+    }
+  }
+
+  /**
+   * Measures the delay of a link and of its other end. It does not wait for a {@link ViewMarker}.
+   *
+   * @param id rises with each request of the sender, and is repeated by the reply; 0 if unsolicited
+   * @param stallMicros how long the sender's current sync has taken or is expected to take
+   * @param pauseMicros how long the sender's event loop has just been held up
+   * @param lateServerIds the peers whose replies to the sender are late
+   * @param slowServerIds those of them that the sender has found slow
+   */
+  record LatencyProbe(
+      long id,
+      boolean reply,
+      long stallMicros,
+      long pauseMicros,
+      List<Integer> lateServerIds,
+      List<Integer> slowServerIds)
+      implements PeerMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeVarLong(id)
+          .writeBoolean(reply)
+          .writeVarLong(stallMicros)
+          .writeVarLong(pauseMicros);
+      writeIds(lateServerIds, writer);
+      writeIds(slowServerIds, writer);
+    }
+
+    private static void writeIds(List<Integer> serverIds, ByteWriter writer) {
+      writer.writeList(serverIds, (serverId, output) -> output.writeVarLong(serverId));
+    }
+
+    static LatencyProbe readFrom(ByteReader reader) {
+      return new LatencyProbe(
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readList(ByteReader::readVarInt),
+          reader.readList(ByteReader::readVarInt));
+    }
+  }
+
+  /** The receiver holds the messages that follow until its own view reaches {@code viewIndex}. */
+  record ViewMarker(long viewIndex) implements PeerMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(viewIndex);
+    }
+
+    static ViewMarker readFrom(ByteReader reader) {
+      return new ViewMarker(reader.readVarLong());
+    }
+  }
+
+  /** Asks for a {@link Confirmation}, on behalf of the reads that are waiting on every shard. */
+  record ConfirmationRequest(long round) implements PeerMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(round);
+    }
+
+    static ConfirmationRequest readFrom(ByteReader reader) {
+      return new ConfirmationRequest(reader.readVarLong());
+    }
+  }
+
+  /** Shows, through the preceding {@link ViewMarker}, that the sender knows of no later epoch. */
+  record Confirmation(long round) implements PeerMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(round);
+    }
+
+    static Confirmation readFrom(ByteReader reader) {
+      return new Confirmation(reader.readVarLong());
+    }
+  }
+
+  /** The sender is about to stop, and serves until the receiver has removed it from its shards. */
+  record Leaving() implements PeerMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {}
+
+    static Leaving readFrom(ByteReader reader) {
+      return new Leaving();
+    }
+  }
+
+  /** Repeated with each heartbeat while the sender's space is not ample, and sent once after. */
+  record SpaceReport(DiskSpace space, IndexSpace indexSpace) implements PeerMessage {
+    public static final SpaceReport AMPLE = new SpaceReport(DiskSpace.AMPLE, IndexSpace.AMPLE);
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeEnum(space).writeEnum(indexSpace);
+    }
+
+    static SpaceReport readFrom(ByteReader reader) {
+      return new SpaceReport(
+          reader.readEnum(DiskSpace.values()), reader.readEnum(IndexSpace.values()));
+    }
+  }
+
+  /** A learner that has nearly caught up asks the primary for a stream. */
+  record RequestStream(int shard) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard);
+    }
+
+    static RequestStream readFrom(ByteReader reader) {
+      return new RequestStream(reader.readVarInt());
+    }
+  }
+
+  /**
+   * Starts or restarts the stream to a backup, learner or witness. Every record after {@code
+   * commitPosition} follows.
+   *
+   * @param streamId rises with each stream that the sender starts
+   * @param witnessVersion the version that appointed the recipient as a witness, or 0 for a stream
+   *     to its replica
+   */
+  record StartStream(
+      int shard, long epoch, long streamId, Position commitPosition, long witnessVersion)
+      implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(epoch).writeVarLong(streamId);
+      commitPosition.writeTo(writer);
+      if (writer.getVersion() >= 2) {
+        writer.writeVarLong(witnessVersion);
+      }
+    }
+
+    static StartStream readFrom(ByteReader reader) {
+      return new StartStream(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          Position.readFrom(reader),
+          reader.getVersion() >= 2 ? reader.readVarLong() : 0);
+    }
+  }
+
+  /** The next record of a stream, with the primary's commit point. */
+  record Replicate(int shard, long streamId, long commitSequence, ShardRecord record)
+      implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(streamId).writeVarLong(commitSequence);
+      record.writeTo(writer);
+    }
+
+    static Replicate readFrom(ByteReader reader) {
+      return new Replicate(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          ShardRecord.readFrom(reader));
+    }
+  }
+
+  /** The primary's commit point, when there is no record to carry it. */
+  record Commit(int shard, long streamId, long commitSequence) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(streamId).writeVarLong(commitSequence);
+    }
+
+    static Commit readFrom(ByteReader reader) {
+      return new Commit(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /** The sender durably holds the primary's records through {@code durableSequence}. */
+  record Acknowledge(int shard, long streamId, long durableSequence) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(streamId).writeVarLong(durableSequence);
+    }
+
+    static Acknowledge readFrom(ByteReader reader) {
+      return new Acknowledge(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /** A restarted member's tail, for the cold recovery of {@code version} at feature level 1. */
+  record RecoveryTail(int shard, long version, Position tail) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(version);
+      tail.writeTo(writer);
+    }
+
+    static RecoveryTail readFrom(ByteReader reader) {
+      return new RecoveryTail(reader.readVarInt(), reader.readVarLong(), Position.readFrom(reader));
+    }
+  }
+
+  /** Asks for a {@link SnapshotResult}, which fixes the end of one round of a transfer. */
+  record FetchSnapshot(int shard, long requestId) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId);
+    }
+
+    static FetchSnapshot readFrom(ByteReader reader) {
+      return new FetchSnapshot(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /** Answers a {@link FetchSnapshot}; null if the sender does not hold the shard. */
+  record SnapshotResult(int shard, long requestId, @Nullable ShardSnapshot snapshot)
+      implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId);
+      writer.writeNullable(snapshot, ShardSnapshot::writeTo);
+    }
+
+    static SnapshotResult readFrom(ByteReader reader) {
+      return new SnapshotResult(
+          reader.readVarInt(), reader.readVarLong(), reader.readNullable(ShardSnapshot::readFrom));
+    }
+  }
+
+  /** Asks for the first page of {@code range}. The source keeps no state between pages. */
+  record FetchChanges(int shard, long requestId, ChangeRange range) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId);
+      range.writeTo(writer);
+    }
+
+    static FetchChanges readFrom(ByteReader reader) {
+      return new FetchChanges(
+          reader.readVarInt(), reader.readVarLong(), ChangeRange.readFrom(reader));
+    }
+  }
+
+  /** Answers a {@link FetchChanges}; null if the sender cannot supply the range. */
+  record ChangesResult(int shard, long requestId, @Nullable ChangePage page)
+      implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId);
+      writer.writeNullable(page, ChangePage::writeTo);
+    }
+
+    static ChangesResult readFrom(ByteReader reader) {
+      return new ChangesResult(
+          reader.readVarInt(), reader.readVarLong(), reader.readNullable(ChangePage::readFrom));
+    }
+  }
+
+  /** What a server's highest tail shows about the commits of a fenced shard. */
+  enum CommitBound {
+    /** Nothing: commits did not wait for this disk. */
+    NONE,
+    /** No commit is above it, unless the disk was rolled back too little to be detected. */
+    PRESUMED,
+    /** No commit is above it, since the process kept running or shut down cleanly. */
+    CERTAIN
+  }
+
+  /**
+   * What the sender holds of a shard that is fenced at {@code version}.
+   *
+   * @param usable false if an earlier recovery has abandoned the history of the replica
+   * @param tail the last record of the replica
+   */
+  record Inventory(
+      int shard,
+      long version,
+      CommitBound bound,
+      boolean usable,
+      Position tail,
+      List<SegmentRange> segments)
+      implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(version).writeEnum(bound).writeBoolean(usable);
+      tail.writeTo(writer);
+      writer.writeList(segments, SegmentRange::writeTo);
+    }
+
+    static Inventory readFrom(ByteReader reader) {
+      return new Inventory(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readEnum(CommitBound.values()),
+          reader.readBoolean(),
+          Position.readFrom(reader),
+          reader.readList(SegmentRange::readFrom));
+    }
+  }
+
+  /**
+   * Asks for the first records after {@code afterSequence} in a {@code segment} of an inventory.
+   */
+  record FetchRecords(int shard, long requestId, SegmentRange segment, long afterSequence)
+      implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      segment.writeTo(writer.writeVarLong(shard).writeVarLong(requestId));
+      writer.writeVarLong(afterSequence);
+    }
+
+    static FetchRecords readFrom(ByteReader reader) {
+      return new FetchRecords(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          SegmentRange.readFrom(reader),
+          reader.readVarLong());
+    }
+  }
+
+  /** Answers a {@link FetchRecords} with consecutive records, or none if it cannot be served. */
+  record RecordsResult(int shard, long requestId, List<ShardRecord> records)
+      implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId).writeList(records, ShardRecord::writeTo);
+    }
+
+    static RecordsResult readFrom(ByteReader reader) {
+      return new RecordsResult(
+          reader.readVarInt(), reader.readVarLong(), reader.readList(ShardRecord::readFrom));
+    }
+  }
+}

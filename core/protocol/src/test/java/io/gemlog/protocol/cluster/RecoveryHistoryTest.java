@@ -1,0 +1,71 @@
+package io.gemlog.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryHistoryTest {
+  private static final Position TAIL = new Position(3, 10);
+  private static final Position SEAL = new Position(4, (1L << 32) + 2);
+  private static final RecoveryHistory RECOVERED =
+      RecoveryHistory.EMPTY.withPoint(new RecoveryPoint(5, TAIL, null, false));
+  private static final RecoveryHistory SALVAGED =
+      RecoveryHistory.EMPTY.withPoint(new RecoveryPoint(5, TAIL, SEAL, false));
+
+  @Test
+  void recoveryAdmitsItsPrefixesAndLaterEpochs() {
+    assertThat(List.of(Position.ZERO, new Position(2, 7), TAIL, new Position(5, 11)))
+        .allMatch(RECOVERED::admitsPosition)
+        .noneMatch(RECOVERED::revealsLoss);
+  }
+
+  @Test
+  void commitBeyondAnEarlierRecoveryRevealsALoss() {
+    RecoveryHistory twice =
+        RECOVERED.withPoint(new RecoveryPoint(7, new Position(5, 90), null, false));
+    assertThat(List.of(new Position(3, 11), new Position(4, 9)))
+        .allMatch(twice::revealsLoss)
+        .noneMatch(twice::admitsPosition)
+        .noneMatch(twice.withLossAccepted()::revealsLoss)
+        .noneMatch(twice.withLossAccepted()::admitsPosition);
+  }
+
+  @Test
+  void salvageAdmitsOnlyCopiesOfItsSeal() {
+    assertThat(List.of(Position.ZERO, SEAL, new Position(5, SEAL.sequence() + 1)))
+        .allMatch(SALVAGED::admitsPosition);
+    assertThat(
+            List.of(
+                TAIL, new Position(4, SEAL.sequence() - 1), new Position(4, SEAL.sequence() + 1)))
+        .noneMatch(SALVAGED::admitsPosition);
+    assertThat(SALVAGED.revealsLoss(TAIL)).isFalse();
+  }
+
+  @Test
+  void sealOutlivesAnyNumberOfRecoveries() {
+    RecoveryHistory history = SALVAGED;
+    for (int epoch = 10; epoch < 100; epoch++) {
+      history =
+          history.withPoint(
+              new RecoveryPoint(epoch, new Position(5, SEAL.sequence() + 1), null, false));
+    }
+    assertThat(history.points()).hasSize(16);
+    assertThat(history.getSeal()).isEqualTo(SEAL);
+    assertThat(history.isSealed()).isTrue();
+    assertThat(history.withLossAccepted().isSealed()).isFalse();
+  }
+
+  @Test
+  void secondSealOfVersion1KeepsItsPositionAndEncoding() {
+    Position end = new Position(3, (2L << 50) + 10);
+    RecoveryPoint point = RecoveryPoint.ofVersion1(6, end, true);
+    assertThat(point.tail()).isEqualTo(TAIL);
+    assertThat(point.seal()).isEqualTo(new Position(6, (1L << 62) + end.sequence()));
+    assertThat(RecoveryPoint.readFrom(new ByteReader(ByteWriter.encode(1, point::writeTo))))
+        .isEqualTo(point);
+  }
+}

@@ -1,0 +1,42 @@
+package io.gemlog.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.shard.Position;
+import org.junit.jupiter.api.Test;
+
+final class ShardLineageTest {
+  private static final ShardLineage RECOVERED =
+      ShardLineage.INITIAL.withBranch(/* epoch= */ 5, /* processId= */ -1, new Position(3, 80));
+
+  @Test
+  void containsOnlyWhatEveryLaterRecoveryInherited() {
+    assertThat(RECOVERED.containsMark(new HistoryMark(0, 3, 80))).isTrue();
+    assertThat(RECOVERED.containsMark(new HistoryMark(0, 3, 81))).isFalse();
+    assertThat(RECOVERED.containsMark(new HistoryMark(0, 4, 70))).isFalse();
+
+    ShardLineage rolledBack = RECOVERED.withBranch(7, -1, new Position(3, 60));
+    assertThat(rolledBack.containsMark(new HistoryMark(0, 3, 70))).isFalse();
+  }
+
+  @Test
+  void distinguishesTwoRecoveriesWithOneEpoch() {
+    ShardLineage other = ShardLineage.INITIAL.withBranch(5, Long.MAX_VALUE, new Position(3, 80));
+    HistoryMark mark = new HistoryMark(other.branchId(), 5, 81);
+
+    assertThat(RECOVERED.containsMark(mark)).isFalse();
+    assertThat(RECOVERED.predatesMark(mark)).isFalse();
+    assertThat(ShardLineage.INITIAL.predatesMark(mark)).isTrue();
+  }
+
+  @Test
+  void refusesTheMarkOfAForgottenBranch() {
+    HistoryMark mark = new HistoryMark(0, 1, 1);
+    ShardLineage lineage = ShardLineage.INITIAL;
+    for (int epoch = 1; epoch <= ShardLineage.MAX_ANCESTORS + 1; epoch++) {
+      assertThat(lineage.containsMark(mark)).isTrue();
+      lineage = lineage.withBranch(epoch + 1, -1, new Position(epoch, epoch));
+    }
+    assertThat(lineage.containsMark(mark)).isFalse();
+  }
+}

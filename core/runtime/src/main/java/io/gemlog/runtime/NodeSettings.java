@@ -1,0 +1,34 @@
+package io.gemlog.runtime;
+
+import io.gemlog.protocol.Address;
+import java.util.List;
+
+/** The settings that data servers and controllers share. */
+public final class NodeSettings {
+  public static final Setting<String> CLUSTER_ID =
+      Setting.ofText(
+          "cluster-id", null, "Name of the cluster. Every connection and disk must match it.");
+  public static final Setting<Integer> ID =
+      Setting.ofCount("id", null, "Number of this node, unique among the nodes of its role.");
+  public static final Setting<Address> ADDRESS =
+      new Setting<>(
+          "address", null, "HOST:PORT at which other processes reach this node.", Address::parse);
+  public static final Setting<String> BIND_HOST =
+      Setting.ofText("bind-host", "127.0.0.1", "Interface to listen on, such as 0.0.0.0 for all.");
+  public static final Setting<List<Address>> CONTROLLERS =
+      new Setting<>(
+          "controllers",
+          null,
+          "Addresses of all controllers, separated by commas.",
+          Address::parseList);
+
+  public static final List<Setting<?>> ALL =
+      List.of(CLUSTER_ID, ID, ADDRESS, BIND_HOST, CONTROLLERS, MemoryShare.BUDGET);
+
+  private NodeSettings() {}
+
+  /** Returns the address to listen on. */
+  public static Address getBindAddress(Settings settings) {
+    return new Address(settings.get(BIND_HOST), settings.get(ADDRESS).port());
+  }
+}

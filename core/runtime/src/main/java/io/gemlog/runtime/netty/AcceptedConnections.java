@@ -1,0 +1,154 @@
+package io.gemlog.runtime.netty;
+
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.NodeCredentials;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Enforces the limits that span all of a node's accepted connections. Unidentified connections and
+ * clients have separate limits, so neither can keep another node out. Owned by the loop.
+ */
+final class AcceptedConnections {
+  /** Timeouts are counted in ticks, so a pause of this node does not count against a client. */
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AcceptedConnections.class);
+  private static final int MAX_UNIDENTIFIED_CONNECTIONS =
+      DescriptorShare.UNIDENTIFIED.limitCount(1024);
+  private static final int EVICTION_TICKS = 3;
+
+  /** The rest stays free for the responses to quiet clients. */
+  private static final double MAX_USED_SHARE = 0.97;
+
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  final EventLoop loop;
+  final @Nullable NodeCredentials credentials;
+  final long stallTimeoutNanos;
+  final LargeFrameGate frameGate;
+
+  private final int maxClientCount;
+  private final MemoryAccount buffers;
+  private final Set<AcceptedConnection> unidentified = new LinkedHashSet<>();
+  private final Set<AcceptedConnection> clients = new LinkedHashSet<>();
+
+  /** The ticks for which stalled clients are still disconnected, after another lacked capacity. */
+  private int evictionTicks;
+
+  private long nextLogNanos;
+  private long refusalCount;
+
+  /** Only the loop may call this. */
+  AcceptedConnections(EventLoop loop, Settings settings, @Nullable NodeCredentials credentials) {
+    this.loop = loop;
+    this.credentials = credentials;
+
+    this.stallTimeoutNanos = settings.get(ConnectionSettings.CLIENT_STALL_TIMEOUT);
+    this.maxClientCount =
+        DescriptorShare.CLIENTS.limitCount(settings.get(ConnectionSettings.MAX_CLIENT_CONNECTIONS));
+    this.buffers = new MemoryAccount(settings, ConnectionSettings.MAX_CLIENT_BUFFER_BYTES);
+    this.frameGate = new LargeFrameGate(loop, buffers.getLimitBytes() / 2);
+    loop.scheduleRepeatedly(TICK_NANOS, this::handleTick);
+  }
+
+  /** Returns the first handler of a new connection, which later asks {@code acceptor} for one. */
+  ConnectionHandler addConnection(
+      NettyConnection connection, Function<Connection, ConnectionHandler> acceptor) {
+    if (unidentified.size() == MAX_UNIDENTIFIED_CONNECTIONS) {
+      // Refusing the newest instead would let idle sockets block every new connection.
+      unidentified
+          .iterator()
+          .next()
+          .abort("connections without a Hello exceed the limit of " + MAX_UNIDENTIFIED_CONNECTIONS);
+    }
+    AcceptedConnection accepted = new AcceptedConnection(this, connection, acceptor);
+    unidentified.add(accepted);
+    return accepted;
+  }
+
+  /** Counts {@code connection} as a client, or disconnects it and returns false. */
+  boolean admitClient(AcceptedConnection connection) {
+    if (clients.size() >= maxClientCount) {
+      connection.disconnect(
+          RefusalCode.OVERLOADED, "the node has reached max-client-connections=" + maxClientCount);
+      return false;
+    }
+    unidentified.remove(connection);
+    clients.add(connection);
+    return true;
+  }
+
+  /** Ends the limits on a connection that has closed or belongs to a node. */
+  void removeConnection(AcceptedConnection connection) {
+    if (unidentified.remove(connection) || clients.remove(connection)) {
+      buffers.addBytes(-connection.getBufferedBytes());
+    }
+  }
+
+  boolean hasBufferCapacity(AcceptedConnection client, long bytes) {
+    boolean fits = buffers.hasCapacity(bytes, client.getBufferedBytes());
+    evictionTicks = fits ? evictionTicks : EVICTION_TICKS;
+    return fits;
+  }
+
+  /**
+   * Disconnects a client whose large buffer grows beyond the limit. Always choosing the largest
+   * would abort each large frame just before it is complete.
+   */
+  void addBufferedBytes(AcceptedConnection client, long changeBytes) {
+    boolean fits = changeBytes <= 0 || hasBufferCapacity(client, changeBytes);
+    buffers.addBytes(changeBytes);
+    if (!fits
+        && (changeBytes > MemoryAccount.SMALL_BYTES
+            || buffers.getUsedBytes() > buffers.getLimitBytes() * MAX_USED_SHARE)) {
+      disconnectForMemory(
+          client.getBufferedBytes() > MemoryAccount.SMALL_BYTES
+              ? client
+              : Collections.max(
+                  clients, Comparator.comparingLong(AcceptedConnection::getBufferedBytes)));
+    }
+  }
+
+  void disconnectForMemory(AcceptedConnection client) {
+    client.disconnect(
+        RefusalCode.OVERLOADED,
+        "clients exceed max-client-buffer-bytes=%d, and this one holds bufferedBytes=%d"
+            .formatted(buffers.getLimitBytes(), client.getBufferedBytes()));
+  }
+
+  private void handleTick() {
+    boolean evictsStalled = evictionTicks > 0;
+    evictionTicks = Math.max(0, evictionTicks - 1);
+    List.copyOf(unidentified).forEach(AcceptedConnection::checkHelloTimeout);
+    for (AcceptedConnection client : List.copyOf(clients)) {
+      client.checkProgress();
+      client.checkToken();
+      if (evictsStalled && client.isStalled()) {
+        disconnectForMemory(client);
+      }
+    }
+  }
+
+  /** Logs at a bounded rate, since anyone who reaches the port can cause a refusal. */
+  void logRefusal(NettyConnection connection, String reason) {
+    refusalCount++;
+    if (loop.getNanoTime() >= nextLogNanos) {
+      nextLogNanos = loop.getNanoTime() + LOG_INTERVAL_NANOS;
+      LOGGER.warn("Refused {} (refusalCount={}): {}", connection, refusalCount, reason);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.gemlog.runtime.netty;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.runtime.DnsCache;
+import io.gemlog.runtime.EventLoop;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves host names without blocking the loop, which owns it.
+ *
+ * <p>A lookup runs on a thread of its own, at most one per host. The last good answer stays in use
+ * during a refresh and after a failed one, so a DNS outage does not cut off nodes that are running.
+ * A new connection waits briefly for a fresh answer, since the host may have moved.
+ */
+final class AddressResolver {
+  /** A blocking lookup. */
+  @FunctionalInterface
+  interface HostLookup {
+    InetAddress lookUpHost(String host) throws UnknownHostException;
+  }
+
+  static final HostLookup SYSTEM_LOOKUP = InetAddress::getByName;
+
+  static {
+    DnsCache.shortenDefaultTtl();
+  }
+
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The age up to which a new connection uses an answer without another lookup. */
+  private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** How long a new connection waits for a lookup, if there is an earlier answer. */
+  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int MAX_WAITERS_PER_HOST = 1024;
+  private static final int MAX_PORT = 0xffff;
+
+  private static final class Host {
+    final List<Runnable> waiters = new ArrayList<>();
+    @Nullable InetAddress address;
+    boolean lookupRunning;
+    long nextLookupNanos;
+    long freshUntilNanos;
+    long refreshDeadlineNanos;
+  }
+
+  private final EventLoop loop;
+  private final HostLookup lookup;
+  private final Map<String, Host> hosts = new HashMap<>();
+
+  AddressResolver(EventLoop loop, HostLookup lookup) {
+    this.loop = loop;
+    this.lookup = lookup;
+  }
+
+  /** Starts a lookup for an address that does not respond, unless its answer is fresh. */
+  void refreshAddress(Address address) {
+    Host host = refreshHost(address.host());
+    if (loop.getNanoTime() >= host.freshUntilNanos) {
+      startLookup(address.host(), host);
+    }
+  }
+
+  /** Returns the last known socket address or null, and starts a lookup if one is due. */
+  @Nullable InetSocketAddress findResolvedAddress(Address address) {
+    InetAddress hostAddress = refreshHost(address.host()).address;
+    return hostAddress == null || address.port() > MAX_PORT
+        ? null
+        : new InetSocketAddress(hostAddress, address.port());
+  }
+
+  /** Calls one of the callbacks: at once, unless it waits for a lookup. */
+  void resolveAddress(
+      Address address, Consumer<InetSocketAddress> onResolved, Consumer<String> onFailure) {
+    Runnable completion =
+        () -> {
+          InetSocketAddress resolved = findResolvedAddress(address);
+          if (resolved == null) {
+            onFailure.accept("cannot resolve address=" + address);
+          } else {
+            onResolved.accept(resolved);
+          }
+        };
+    refreshAddress(address);
+    Host host = refreshHost(address.host());
+    boolean mayWait = host.address == null || loop.getNanoTime() < host.refreshDeadlineNanos;
+    if (mayWait && host.lookupRunning && host.waiters.size() < MAX_WAITERS_PER_HOST) {
+      host.waiters.add(completion);
+    } else {
+      completion.run();
+    }
+  }
+
+  private Host refreshHost(String name) {
+    Host host = hosts.computeIfAbsent(name, AddressResolver::createHost);
+    if (loop.getNanoTime() >= host.nextLookupNanos) {
+      startLookup(name, host);
+    }
+    return host;
+  }
+
+  private void startLookup(String name, Host host) {
+    if (host.lookupRunning) {
+      return;
+    }
+    host.lookupRunning = true;
+    if (host.address != null) {
+      host.refreshDeadlineNanos = loop.getNanoTime() + REFRESH_TIMEOUT_NANOS;
+      loop.schedule(REFRESH_TIMEOUT_NANOS, () -> runWaiters(host));
+    }
+    Thread thread = new Thread(() -> runLookup(name, host), "resolve-" + name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private static Host createHost(String name) {
+    Host host = new Host();
+    host.address = NetUtil.createInetAddressFromIpAddressString(name);
+    host.nextLookupNanos = host.address == null ? 0 : Long.MAX_VALUE;
+    host.freshUntilNanos = host.nextLookupNanos;
+    return host;
+  }
+
+  private void runLookup(String name, Host host) {
+    try {
+      InetAddress answer = lookup.lookUpHost(name);
+      loop.execute(() -> completeLookup(host, answer));
+    } catch (UnknownHostException | RuntimeException e) {
+      loop.execute(() -> completeLookup(host, null));
+    }
+  }
+
+  private void completeLookup(Host host, @Nullable InetAddress answer) {
+    host.lookupRunning = false;
+    host.nextLookupNanos =
+        loop.getNanoTime() + (answer == null ? RETRY_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS);
+    host.freshUntilNanos = loop.getNanoTime() + FRESH_NANOS;
+    if (answer != null) {
+      host.address = answer;
+    }
+    runWaiters(host);
+  }
+
+  private static void runWaiters(Host host) {
+    List<Runnable> waiters = List.copyOf(host.waiters);
+    host.waiters.clear();
+    waiters.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,282 @@
+package io.gemlog.runtime.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.ClientTls;
+import io.gemlog.runtime.security.DatagramAuthenticator;
+import io.gemlog.runtime.security.NodeCredentials;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.OptionalSslHandler;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link EventLoop} and {@link Network}: one daemon thread, on epoll where it is
+ * available and on NIO elsewhere.
+ *
+ * <p>Only the loop may call the methods of {@link Network}, so start a node or a client from {@link
+ * #execute}.
+ */
+public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
+  private final long startNanos = System.nanoTime();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Transport transport;
+  private final LoopThread loop;
+
+  private final AddressResolver resolver;
+  private final AtomicBoolean anyPeerVerified = new AtomicBoolean();
+  private final Sockets sockets;
+  private final FrameBuffers buffers = new FrameBuffers();
+  private final LargeFrameGate frameGate =
+      new LargeFrameGate(this, LargeFrameGate.DEFAULT_LIMIT_BYTES);
+  private final DatagramEndpoint datagrams;
+  private final @Nullable NodeCredentials credentials;
+
+  /** Null unless this is a node's runtime. */
+  private final @Nullable Settings nodeSettings;
+
+  /**
+   * Starts the loop.
+   *
+   * @param failureHandler gets the first exception that escapes a task or a handler. By then the
+   *     sockets are closed, and no further task, timer or handler will run
+   */
+  public NettyRuntime(String threadName, Consumer<Throwable> failureHandler) {
+    this(threadName, failureHandler, Transport.findBest());
+  }
+
+  /** Starts a further loop of a node. Its connections present {@code credentials}, if any. */
+  public NettyRuntime(
+      String threadName,
+      Consumer<Throwable> failureHandler,
+      @Nullable NodeCredentials credentials) {
+    this(threadName, failureHandler, credentials, Settings.DEFAULTS);
+  }
+
+  /**
+   * Starts the loop of a node, whose listener enforces {@link ConnectionSettings}. With {@code
+   * credentials}, all connections use TLS, and the node gets only authorized messages.
+   */
+  public NettyRuntime(
+      String threadName,
+      Consumer<Throwable> failureHandler,
+      @Nullable NodeCredentials credentials,
+      Settings nodeSettings) {
+    this(threadName, failureHandler, Transport.findBest(), credentials, nodeSettings);
+  }
+
+  NettyRuntime(String threadName, Consumer<Throwable> failureHandler, Transport transport) {
+    this(threadName, failureHandler, transport, null, null);
+  }
+
+  private NettyRuntime(
+      String threadName,
+      Consumer<Throwable> failureHandler,
+      Transport transport,
+      @Nullable NodeCredentials credentials,
+      @Nullable Settings nodeSettings) {
+    this.credentials = credentials;
+    this.nodeSettings = nodeSettings;
+    this.transport = transport;
+    loop = new LoopThread(threadName, transport, failureHandler);
+    resolver = new AddressResolver(this, AddressResolver.SYSTEM_LOOKUP);
+    sockets = new Sockets(loop, transport);
+    datagrams = new DatagramEndpoint(loop, sockets, buffers);
+    loop.start();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void executeFairly(Runnable task) {
+    loop.executeFairly(task);
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return loop.shouldYield();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    loop.schedule(delayNanos, task);
+  }
+
+  @Override
+  public void extendIteration(long nanos) {
+    loop.extendIteration(nanos);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime() - startNanos;
+  }
+
+  @Override
+  public long getClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Returns whether the calling thread is the loop. */
+  public boolean isLoopThread() {
+    return loop.isCurrentThread();
+  }
+
+  public @Nullable NodeCredentials getCredentials() {
+    return credentials;
+  }
+
+  @Override
+  public Connection connect(Address address, ConnectionHandler handler) {
+    return openConnection(
+        address,
+        credentials == null
+            ? null
+            : new OutboundTls(
+                credentials.getConnectorContext(), address, credentials, anyPeerVerified),
+        handler);
+  }
+
+  @Override
+  public Connection connect(Address address, @Nullable ClientTls tls, ConnectionHandler handler) {
+    return tls == null
+        ? connect(address, handler)
+        : openConnection(
+            address, new OutboundTls(tls.getContext(), address, null, anyPeerVerified), handler);
+  }
+
+  private Connection openConnection(
+      Address address, @Nullable OutboundTls tls, ConnectionHandler handler) {
+    loop.checkCurrentThread();
+    NettyConnection connection = new NettyConnection(loop, buffers, frameGate);
+    connection.setHandler(handler);
+    resolver.resolveAddress(
+        address,
+        socketAddress -> connection.connect(sockets, socketAddress, tls),
+        reason -> connection.abort(false, reason));
+    return connection;
+  }
+
+  @Override
+  public void listen(Address address, Function<Connection, ConnectionHandler> acceptor)
+      throws IOException {
+    loop.checkCurrentThread();
+    if (nodeSettings == null) {
+      listenForChannels(address, channel -> acceptConnection(channel, acceptor::apply));
+    } else {
+      AcceptedConnections connections = new AcceptedConnections(this, nodeSettings, credentials);
+      listenForChannels(
+          address,
+          channel ->
+              acceptConnection(
+                  channel, connection -> connections.addConnection(connection, acceptor)));
+    }
+  }
+
+  private void acceptConnection(
+      Channel channel, Function<NettyConnection, ConnectionHandler> handlerFactory) {
+    NettyConnection connection = new NettyConnection(loop, buffers, frameGate);
+    // Plaintext gets as far as its Hello, so that the refusal is one that the sender can read.
+    ChannelHandler tls =
+        credentials == null ? null : new OptionalSslHandler(credentials.getAcceptorContext());
+    if (connection.accept(sockets, channel, tls)) {
+      loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
+    }
+  }
+
+  @Override
+  public void listenForDatagrams(Address address, Consumer<Message> receiver) throws IOException {
+    loop.checkCurrentThread();
+    DatagramAuthenticator authenticator =
+        credentials == null
+            ? null
+            : new DatagramAuthenticator(
+                credentials::getTokenKeys, requireNonNull(nodeSettings).get(NodeSettings.ADDRESS));
+    datagrams.bind(address, authenticator, receiver);
+  }
+
+  @Override
+  public void refreshAddress(Address address) {
+    resolver.refreshAddress(address);
+  }
+
+  @Override
+  public void sendDatagram(Address address, Message message) {
+    loop.checkCurrentThread();
+    var socketAddress = resolver.findResolvedAddress(address);
+    if (socketAddress != null) {
+      datagrams.send(address, socketAddress, message);
+    }
+  }
+
+  /**
+   * Listens for any protocol, and returns the listener. {@code receiver} gets each channel before
+   * it belongs to a loop.
+   */
+  public Channel listenForChannels(Address address, Consumer<Channel> receiver) throws IOException {
+    loop.checkCurrentThread();
+    return sockets.bindListener(address, new ConnectionAcceptor(loop, receiver));
+  }
+
+  /**
+   * Registers an accepted channel of another protocol with this loop, or closes it and returns
+   * false if it has already failed. Its first input arrives in a later iteration.
+   */
+  public boolean adoptChannel(Channel channel) {
+    loop.checkCurrentThread();
+    // Netty enables TCP_NODELAY on every socket.
+    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+
+    return loop.registerChannel(channel).isSuccess();
+  }
+
+  /** Returns a bootstrap for connections of another protocol, which share this loop. */
+  public Bootstrap createBootstrap() {
+    ChannelFactory<Channel> factory = transport::createStreamChannel;
+    return new Bootstrap()
+        .group(loop.getNettyLoop())
+        .channelFactory(factory)
+        .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
+  }
+
+  /** Stops the loop as if {@code cause} had escaped a task. Any thread may call this. */
+  public void fail(Throwable cause) {
+    loop.fail(cause);
+  }
+
+  /**
+   * Runs the tasks submitted so far, sends what the sockets accept at once, closes them and ends
+   * the thread. Later tasks are dropped. From another thread, this waits until the ports are free.
+   */
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,159 @@
+package io.gemlog.runtime.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.AdminMessage;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.ClientMessage.EraseData;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.ListLogs;
+import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.RequireHistory;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes to a node only those messages of a client that its token permits. A message type that is
+ * not listed here closes the connection. Owned by the loop.
+ */
+public final class RequestAuthorizer implements ConnectionHandler {
+  private final AccessToken token;
+  private final Connection connection;
+  private final ConnectionHandler node;
+
+  public RequestAuthorizer(AccessToken token, Connection connection, ConnectionHandler node) {
+    this.token = token;
+    this.connection = connection;
+    this.node = node;
+  }
+
+  /**
+   * Returns the {@link Hello} that the node sees. It has no token, and its id depends on the
+   * token's subject, so that a client cannot reach the receipts of another subject by using its id.
+   */
+  public static Hello bindClientId(Hello hello, AccessToken token) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(hello.id()).array());
+    long id = ByteBuffer.wrap(digest.digest(token.getSubject().getBytes(UTF_8))).getLong();
+    return new Hello(
+        hello.protocolVersion(), hello.clusterId(), hello.role(), id, 0, hello.clockMillis(), "");
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    Message denial = findDenial(message);
+    if (denial == null) {
+      node.onMessage(message);
+      return;
+    }
+    connection.send(denial);
+    if (denial instanceof Goodbye goodbye) {
+      connection.close();
+      node.onClose(false, goodbye.reason());
+    }
+  }
+
+  private @Nullable Message findDenial(Message message) {
+    if (message instanceof Write write) {
+      return findWriteDenial(write);
+    } else if (message instanceof Read read) {
+      return findLogDenial(read.requestId(), Operation.READ, read.name());
+    } else if (message instanceof Subscribe subscribe) {
+      return findLogDenial(subscribe.requestId(), Operation.READ, subscribe.name());
+    } else if (message instanceof ListLogs list) {
+      return token.permitsPrefix(Operation.READ, list.prefix())
+          ? null
+          : createRefusal(list.requestId(), Operation.READ, "prefix=\"" + list.prefix() + "\"");
+
+    } else if (message instanceof EraseData erase) {
+      return findAdministrationDenial(erase.requestId());
+    } else if (message instanceof FetchStatistics fetch) {
+      return findAdministrationDenial(fetch.requestId());
+    } else if (message instanceof AdminMessage) {
+      return token.permitsAdministration()
+          ? null
+          : AdminResult.ofRefusal(token.describeDenial(Operation.ADMIN, "the cluster"));
+    }
+    return isPermittedToAll(message)
+        ? null
+        : new Goodbye("a client may not send " + message.getClass().getSimpleName());
+  }
+
+  private static boolean isPermittedToAll(Message message) {
+    return message instanceof GrantCredit
+        || message instanceof RequireHistory
+        || message instanceof Unsubscribe
+        || message instanceof Ping
+        || message instanceof FetchView
+        || message instanceof Goodbye;
+  }
+
+  /**
+   * An append that also updates properties needs both operations. An import needs admin and manage.
+   */
+  private @Nullable Refusal findWriteDenial(Write write) {
+    if (write.operation() instanceof WriteOperation.Import && !token.permitsAdministration()) {
+      return findAdministrationDenial(write.requestId());
+    }
+    if (write.operation() instanceof WriteOperation.Append append) {
+      boolean hasUpdates = !append.propertyUpdates().isEmpty();
+      Refusal denial =
+          hasUpdates && append.entries().count() == 0
+              ? null
+              : findLogDenial(write.requestId(), Operation.APPEND, write.name());
+      if (denial != null || !hasUpdates) {
+        return denial;
+      }
+    }
+    return findLogDenial(write.requestId(), Operation.MANAGE, write.name());
+  }
+
+  private @Nullable Refusal findLogDenial(long requestId, Operation operation, LogName name) {
+    return token.permits(operation, name)
+        ? null
+        : createRefusal(requestId, operation, "log=" + name);
+  }
+
+  private @Nullable Refusal findAdministrationDenial(long requestId) {
+    return token.permitsAdministration()
+        ? null
+        : createRefusal(requestId, Operation.ADMIN, "the cluster");
+  }
+
+  private Refusal createRefusal(long requestId, Operation operation, String target) {
+    return new Refusal(
+        requestId, RefusalCode.FORBIDDEN, 0, token.describeDenial(operation, target));
+  }
+
+  @Override
+  public void onDrained() {
+    node.onDrained();
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    node.onClose(refused, reason);
+  }
+}

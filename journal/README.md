@@ -1,0 +1,100 @@
+# Journal
+
+One entry for each design decision, with the options, their measurements and the failures. An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
+
+## Replication and recovery
+
+- [Shards, and how configurations change](shards-and-configurations.md)
+- [Linearizable reads](read-confirmation.md)
+- [Witnesses](witnesses.md)
+- [Recovery and salvage behind a fence](fenced-recovery.md)
+- [Memory for inherited records](inherited-records.md)
+- [Trusting a disk that returns](returning-disks.md)
+- [Keeping a running client out of another history](replaced-history.md)
+- [Recovery points and damage repair](recovery-points.md)
+- [The exceptions to P1 and P2](cold-recovery-and-salvage-limits.md)
+- [Repair from partial copies](repair-from-partial-copies.md)
+- [Catch-up](catch-up.md)
+- [One throttle for transfers](transfer-pacing.md)
+- [Restart of the whole cluster](cluster-restart.md)
+- [One wrong clock](cluster-clock.md)
+- [A protocol that can change](protocol-versions.md)
+
+## Controllers and placement
+
+- [MicroRaft on the event loop](raft-on-the-event-loop.md)
+- [How a controller restarts](controller-recovery.md)
+- [A majority of the controllers after a power cut](controller-arbiters.md)
+- [Placement on a ring](ring-placement.md)
+- [Scaling to a fleet](fleet-scale.md)
+
+## Failures and overload
+
+- [Failure detection](failure-detection.md)
+- [Eager removal](eager-removal.md)
+- [The timeline of a failover](failover-timeline.md)
+- [Failover at peak load](failover-at-peak-load.md)
+- [Planned changes](planned-changes.md)
+- [Overload](overload.md)
+- [Credit and one fair scheduler](flow-control.md)
+- [One memory budget](memory-budget.md)
+- [Large messages](large-messages.md)
+- [A full disk](full-disk.md)
+
+## Storage
+
+- [Write-ahead log: pre-written segments, one batch in flight, a nonce per start](write-ahead-log.md)
+- [Purpose-built sorted runs, and an index without names](sorted-runs-and-index.md)
+- [Properties and producers](properties.md)
+- [Listing](listing.md)
+- [Erasure](erasure.md)
+- [Opening a cold document](cold-reads.md)
+- [Thousands of cold opens a second](cold-opens.md)
+- [Compact, compressed blocks](block-format.md)
+- [64 bytes per idle log, on every replica](index-memory.md)
+- [What the storage costs per record, and its longest steps](storage-cost.md)
+- [Direct I/O for the log, flushes and merges](direct-io.md)
+- [Background work yields to the log](background-pacing.md)
+
+## Speed
+
+- [Baseline](baseline.md)
+- [A fair comparison with BookKeeper](peer-comparison.md)
+- [The load generator and its checker](benchmark-method.md)
+- [Tails of the other workloads](breadth-workloads.md)
+- [Workloads of editing sessions](session-workloads.md)
+- [The hot path: cache misses and collections](hot-path.md)
+- [JVM options, and the search for the tail](jvm-options.md)
+- [Network runtime](network-runtime.md)
+- [epoll or io_uring](epoll-or-io-uring.md)
+- [Fan-out or chain replication](fan-out-or-chain.md)
+- [Ten thousand subscribers of one log](large-fan-out.md)
+- [Subscribers behind a slow server](subscriber-lag.md)
+
+## Clients and operations
+
+- [The client's state machine](client-state-machine.md)
+- [The HTTP gateway](http-gateway.md)
+- [Serving the stock HTTP clients without loss](stock-clients.md)
+- [Many logs on one browser connection](browser-transport.md)
+- [Retries and failover in the browser client](browser-failover.md)
+- [A Yjs provider of our own](yjs-provider.md)
+- [Where security lives](security.md)
+- [The command line and the local cluster](command-line.md)
+- [Metrics and status](observability.md)
+- [Backup and restore](backup-and-restore.md)
+
+## Checks and reviews
+
+- [The black-box check](black-box-check.md)
+- [Checking the browser client from its promises](browser-check.md)
+- [Design review](design-review.md)
+- [Deterministic simulation](deterministic-simulation.md)
+- [Checking durability per append](durability-checks.md)
+- [Review of changes to fault tests](fault-test-review.md)
+- [Focused random scenarios](focused-scenarios.md)
+- [The limit sweep](limit-sweep.md)
+- [Published failures as scenarios](published-failures.md)
+- [A checked model of one shard](shard-model.md)
+- [Staggered power cuts on separate machines](staggered-power-cuts.md)
+- [Review of witnesses and recovery](witness-review.md)

@@ -1,0 +1,21 @@
+# Trusting a disk that returns
+
+## Problem
+
+The controllers kept one disk id per server. After one start on empty directories, every intact disk counted as lost, and a salvage sealed shards that lacked nothing.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Refuse an empty disk until an operator confirms it | Rejected: replacing a failed disk would need a command. |
+| Lower `trustedSinceIncarnation` again | Wrong: the returning disk would stand for members that wrote to the temporary one. `testing/model/check RESTORED_RANGES` shows it. |
+| Remember each replaced disk with its incarnations and last reported position | Chosen |
+
+If a configuration still names an incarnation, every commit under it needed that incarnation, and its disk has not been written since. That equals a server that was down. If the shard went on meanwhile, its configuration no longer names the incarnation, and the trust has no effect.
+
+A disk that is found damaged or rolled back, or is declared lost, is not remembered: a later start on it would pass the same check.
+
+A container that restarts without its volume formats a new disk each time. Dropping the oldest of the eight records would drop the real disk, so the one with the lowest position goes.
+
+`testing/model/disks.pml` passes with two disks, six starts and any rollbacks (2,630,945 states). It was written after the code, and covers the trust rule alone, not its combination with replication. For that, `RandomDiskExchangeScenarioTest` passed 300 seeds (`-Dscenario.seeds=300`).

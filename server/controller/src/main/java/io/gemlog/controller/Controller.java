@@ -1,0 +1,293 @@
+package io.gemlog.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.controller.raft.RaftGroup;
+import io.gemlog.controller.state.ConfigurationLog;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.AdminMessage;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
+import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
+import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControllerMessage;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.Node;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of the configuration log. It accepts connections from servers, administration clients
+ * and other controllers, and routes their messages. All of its state is owned by the event loop.
+ */
+public final class Controller implements Node {
+  /** Every setting of a controller. */
+  public static final List<Setting<?>> SETTINGS =
+      Stream.<Setting<?>>concat(
+              NodeSettings.ALL.stream(),
+              Stream.of(
+                  ControllerSettings.ELECTION_TIMEOUT,
+                  ControllerSettings.REPAIR_DELAY,
+                  ControllerSettings.MAX_LEARNERS))
+          .toList();
+
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  private final NodeContext context;
+  private final String clusterId;
+  private final ConfigurationLog log;
+  private final ViewPublisher publisher;
+  private final RaftGroup<List<Optional<Message>>> group;
+  private final GroupFormation formation;
+  private final Executor placementWorker;
+  private final Set<Connection> servers = new LinkedHashSet<>();
+  private final NodeVersions versions = new NodeVersions();
+
+  /** The sessions of nodes that a higher feature level would exclude. */
+  private final Set<Session> outdatedSessions = new LinkedHashSet<>();
+
+  private long leaderTerm;
+  private @Nullable Leader leader;
+
+  /** The highest view index that any server has shown. */
+  private long serverViewIndex;
+
+  private Controller(NodeContext context) throws IOException {
+    this.context = context;
+    Settings settings = context.settings();
+    long electionTimeoutNanos = settings.get(ControllerSettings.ELECTION_TIMEOUT);
+    clusterId = settings.get(NodeSettings.CLUSTER_ID);
+    publisher =
+        new ViewPublisher(context.loop(), this::getView, settings.get(NodeSettings.CONTROLLERS));
+    log = new ConfigurationLog(this::handleStateChange);
+    group =
+        new RaftGroup<>(context, createHello(context), log, electionTimeoutNanos, this::updateRole);
+    formation = new GroupFormation(context.loop(), group, versions, this::sendToServers);
+    placementWorker = context.disk().createWorker("placement", 1);
+  }
+
+  /** Starts a controller; see {@link Node.Factory#start}. */
+  public static Node start(NodeContext context) throws IOException {
+    SETTINGS.forEach(context.settings()::get);
+    Controller controller = new Controller(context);
+    context
+        .network()
+        .listen(
+            NodeSettings.getBindAddress(context.settings()),
+            connection -> controller.new Session(connection));
+    controller.group.start();
+    return controller;
+  }
+
+  @Override
+  public void stop(Runnable onStopped) {
+    group.stop(onStopped);
+  }
+
+  private static Hello createHello(NodeContext context) {
+    Settings settings = context.settings();
+    return new Hello(
+        SessionMessage.PROTOCOL_VERSION,
+        settings.get(NodeSettings.CLUSTER_ID),
+        Role.CONTROLLER,
+        settings.get(NodeSettings.ID),
+        0,
+        context.loop().getClockMillis(),
+        "");
+  }
+
+  private ClusterView getView() {
+    return log.getState().getView();
+  }
+
+  private void handleStateChange() {
+    List.copyOf(outdatedSessions).forEach(Session::checkVersion);
+    publisher.requestPush();
+  }
+
+  private void sendToServers(Message message) {
+    servers.forEach(connection -> connection.send(message));
+  }
+
+  /** Starts to lead once an entry of the new term is applied, and with it all committed ones. */
+  private void updateRole() {
+    long term = group.getLeaderTerm();
+    if (term == leaderTerm) {
+      return;
+    }
+    leaderTerm = term;
+    leader = null;
+    if (term > 0) {
+      group.replicateEntry(
+          new byte[0],
+          result -> {
+            if (group.getLeaderTerm() != term) {
+              return;
+            }
+            if (result.isEmpty()) {
+              leaderTerm = 0;
+              context.loop().schedule(CommandQueue.RETRY_DELAY_NANOS, this::updateRole);
+              return;
+            }
+            LOG.info("Leading term={} at viewIndex={}", term, getView().getIndex());
+            CommandQueue commands =
+                new CommandQueue(
+                    context.loop(), group, log, () -> serverViewIndex > getView().getIndex());
+            leader =
+                new Leader(context, placementWorker, group, log.getState(), commands, versions);
+            sendToServers(leader.getLeadership());
+          });
+    }
+  }
+
+  private void handleAdminRequest(AdminMessage request, Connection connection) {
+    boolean rolledBack = leader != null && leader.isRolledBack();
+    if (leader != null && !rolledBack) {
+      leader.handleAdminRequest(request, connection);
+      return;
+    }
+    connection.send(
+        switch (request) {
+          case ForceRecovery _ -> formation.handleForceRecovery(rolledBack);
+          case AdminMessage _ when rolledBack ->
+              AdminResult.ofRefusal(
+                  "the configuration log, at viewIndex=%d, is behind a server at viewIndex=%d: run `gemlog admin force-recovery`"
+                      .formatted(getView().getIndex(), serverViewIndex));
+          case Bootstrap bootstrap -> formation.handleBootstrap(bootstrap);
+          default -> AdminResult.ofRetry(group.describeRole());
+        });
+  }
+
+  /** An accepted connection. What it may send depends on the role in its {@link Hello}. */
+  private final class Session implements ConnectionHandler {
+    private final Connection connection;
+    private @Nullable Hello peer;
+
+    Session(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(Message message) {
+      if (peer == null) {
+        handleHello(message);
+        return;
+      }
+      Role role = peer.role();
+      switch (message) {
+        case ControllerMessage raft when role == Role.CONTROLLER ->
+            group.handleMessage(raft, connection);
+        case ControlMessage command when role == Role.SERVER -> {
+          if (leader != null) {
+            leader.handleCommand(command, connection);
+          } else if (command instanceof ControlMessage.SlowPeers) {
+            group.shortenLeaderTimeout();
+          }
+        }
+        case ArbiterState arbiter when role == Role.SERVER ->
+            group.getArbiterDirectory().handleState(arbiter, connection);
+        case AdminMessage request -> handleAdminRequest(request, connection);
+        case FetchView request -> {
+          if (role == Role.SERVER) {
+            serverViewIndex = Math.max(serverViewIndex, request.afterIndex());
+          }
+          publisher.handleFetch(request, connection);
+        }
+        case ViewUpdate update when role == Role.SERVER -> formation.handleView(update.delta());
+        case Ping _ ->
+            connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
+        case Pong _, Goodbye _ -> {}
+        default ->
+            refusePeer(
+                "a controller does not accept message=%s from role=%s"
+                    .formatted(message.getClass().getSimpleName(), role));
+      }
+    }
+
+    private void handleHello(Message message) {
+      if (!(message instanceof Hello hello)) {
+        refusePeer("expected Hello as the first message");
+        return;
+      }
+      String incompatibility = hello.findIncompatibility(clusterId);
+      if (incompatibility != null) {
+        refusePeer(incompatibility);
+        return;
+      }
+      peer = hello;
+      connection.send(createHello(context));
+      if (hello.role() == Role.CLIENT || !checkVersion()) {
+        return;
+      }
+      versions.addConnection(hello, connection);
+      if (connection.getVersion() < SessionMessage.PROTOCOL_VERSION) {
+        outdatedSessions.add(this);
+      }
+      if (hello.role() == Role.SERVER) {
+        servers.add(connection);
+        if (leader != null) {
+          connection.send(leader.getLeadership());
+        }
+      }
+    }
+
+    /** Returns whether the node supports the feature level, and refuses it otherwise. */
+    private boolean checkVersion() {
+      String refusal = getView().getMetadata().findVersionRefusal(connection.getVersion());
+      if (refusal != null) {
+        refusePeer(refusal);
+      }
+      return refusal == null;
+    }
+
+    private void refusePeer(String reason) {
+      connection.send(new Goodbye(reason));
+      connection.close();
+      onClose(false, reason);
+    }
+
+    @Override
+    public void onDrained() {
+      publisher.requestPush();
+    }
+
+    @Override
+    public void onClose(boolean refused, String reason) {
+      publisher.removeFollower(connection);
+      outdatedSessions.remove(this);
+      if (peer != null) {
+        versions.removeConnection(peer, connection);
+      }
+      if (servers.remove(connection)) {
+        int serverId = (int) requireNonNull(peer).id();
+        group.getArbiterDirectory().removeConnection(serverId, connection);
+        if (leader != null) {
+          leader.handleDisconnect(serverId, connection);
+        }
+      }
+    }
+  }
+}

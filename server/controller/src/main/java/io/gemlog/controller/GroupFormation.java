@@ -1,0 +1,165 @@
+package io.gemlog.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.controller.raft.RaftGroup;
+import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.ConfigurationLog;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.runtime.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forms a Raft group on an operator's request: the first one at bootstrap, and a new generation in
+ * a forced recovery. Every controller gets the request, and one acts on it. Its answer is to retry,
+ * until the new group's leader confirms the result. Owned by the event loop.
+ */
+final class GroupFormation {
+  /** A forced recovery starts only after this long without a leader. */
+  private static final long MIN_LEADERLESS_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long VIEW_COLLECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Without a leader the servers keep reconnecting, so a single request may reach none. */
+  private static final long VIEW_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A generation is its first view index: a multiple of this, which no earlier index reaches. */
+  private static final long GENERATION_STEP = 1L << 32;
+
+  /** Keeps generations apart that two controllers form at the same time. */
+  private static final int MAX_DISTINCT_COORDINATORS = 256;
+
+  private final EventLoop loop;
+  private final RaftGroup<?> group;
+  private final NodeVersions versions;
+  private final Consumer<Message> serverBroadcast;
+  private @Nullable ClusterView collectedView;
+
+  GroupFormation(
+      EventLoop loop,
+      RaftGroup<?> group,
+      NodeVersions versions,
+      Consumer<Message> serverBroadcast) {
+    this.loop = loop;
+    this.group = group;
+    this.versions = versions;
+    this.serverBroadcast = serverBroadcast;
+  }
+
+  /** Handles a bootstrap request on a controller that is not the leader. */
+  AdminResult handleBootstrap(Bootstrap request) {
+    if (request.shardCount() < 1 || request.shardCount() > Limits.MAX_SHARD_COUNT) {
+      return AdminResult.ofRefusal(
+          "shardCount=%d is outside the range 1 to %d"
+              .formatted(request.shardCount(), Limits.MAX_SHARD_COUNT));
+    }
+    List<ProbeResult> controllers = group.getRespondingControllers();
+    if (controllers.stream().anyMatch(ProbeResult::hasLog)) {
+      return AdminResult.ofRetry(group.describeRole());
+    }
+    if (!group.getSilentAddresses().isEmpty()) {
+      return AdminResult.ofRetry(
+          "bootstrap needs all controllers, and is missing " + group.getSilentAddresses());
+    }
+    if (controllers.stream().map(result -> result.sender().id()).distinct().count()
+        < controllers.size()) {
+      return AdminResult.ofRefusal(
+          "two controllers have the same id: "
+              + controllers.stream().map(ProbeResult::sender).toList());
+    }
+    if (isCoordinator(controllers)) {
+      ClusterMetadata metadata =
+          ClusterMetadata.ofNewCluster(versions.getLowestVersion(), loop.getRandom());
+      group.formGroup(
+          0,
+          ByteWriter.encode(
+              ClusterState.createInitial(request, metadata, getAddresses(controllers))::writeTo));
+    }
+    return AdminResult.ofRetry("forming the group");
+  }
+
+  /**
+   * Handles a request to force recovery on a controller that is not a working leader.
+   *
+   * @param rolledBack whether this is the leader of a log that is behind the servers
+   */
+  AdminResult handleForceRecovery(boolean rolledBack) {
+    boolean responsible =
+        rolledBack
+            || (group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS
+                && isCoordinator(group.getRespondingControllers()));
+    if (responsible && collectedView == null) {
+      collectedView = new ClusterView();
+      requestViews();
+      loop.schedule(VIEW_COLLECTION_NANOS, () -> formNextGeneration(rolledBack));
+    }
+    return AdminResult.ofRetry(
+        responsible ? "collecting the servers' views" : group.describeRole());
+  }
+
+  private void requestViews() {
+    if (collectedView != null) {
+      serverBroadcast.accept(new FetchView(collectedView.getIndex(), false));
+      loop.schedule(VIEW_REQUEST_INTERVAL_NANOS, this::requestViews);
+    }
+  }
+
+  /** Takes the part of its view that a server sent. */
+  void handleView(ClusterDelta view) {
+    if (collectedView != null) {
+      collectedView.applyDelta(view);
+    }
+  }
+
+  private void formNextGeneration(boolean rolledBack) {
+    ClusterView serverView = requireNonNull(collectedView);
+    collectedView = null;
+    ConfigurationLog log = new ConfigurationLog(() -> {});
+    group.replayLog(log);
+    ClusterView logView = log.getState().getView();
+    ClusterView adopted = serverView.getIndex() >= logView.getIndex() ? serverView : logView;
+    boolean stillNeeded = rolledBack || group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS;
+    if (!stillNeeded || Math.max(adopted.getShardCount(), log.getState().getShardCount()) == 0) {
+      return;
+    }
+    List<ProbeResult> controllers = group.getRespondingControllers();
+    long highestUsed = Math.max(adopted.getIndex(), group.getArbiterDirectory().getHighestTerm());
+    long generation =
+        (highestUsed / GENERATION_STEP + 1) * GENERATION_STEP
+            + controllers.getFirst().sender().id()
+                % MAX_DISTINCT_COORDINATORS
+                * (GENERATION_STEP / MAX_DISTINCT_COORDINATORS);
+    ClusterState state =
+        log.getState().adoptView(adopted.getDeltaAfter(0), generation, getAddresses(controllers));
+    group.formGroup(generation, ByteWriter.encode(state::writeTo));
+  }
+
+  /** Returns whether this controller has the highest log, and the lowest id among equals. */
+  private static boolean isCoordinator(List<ProbeResult> controllers) {
+    Comparator<ProbeResult> order =
+        Comparator.comparing(ProbeResult::logEnd).thenComparingInt(result -> -result.sender().id());
+    return Collections.max(controllers, order).sender().equals(controllers.getFirst().sender());
+  }
+
+  private static List<Address> getAddresses(List<ProbeResult> controllers) {
+    return controllers.stream()
+        .sorted(Comparator.comparingInt(result -> result.sender().id()))
+        .map(ProbeResult::address)
+        .toList();
+  }
+}

@@ -1,0 +1,366 @@
+package io.gemlog.controller;
+
+import static io.gemlog.protocol.message.SessionMessage.PROTOCOL_VERSION;
+
+import io.gemlog.controller.placement.Planner;
+import io.gemlog.controller.raft.RaftGroup;
+import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.Command;
+import io.gemlog.controller.state.Command.Assignment;
+import io.gemlog.controller.state.Command.Barrier;
+import io.gemlog.controller.state.Command.Request;
+import io.gemlog.controller.state.Command.SetControllers;
+import io.gemlog.controller.state.Command.SetMetadata;
+import io.gemlog.controller.state.Command.SetTargets;
+import io.gemlog.controller.state.RequestEntry;
+import io.gemlog.controller.state.ServerRules;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage;
+import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.DeclareLost;
+import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
+import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.RemoveController;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.AdminMessage.StatusResult;
+import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
+import io.gemlog.protocol.message.ControlMessage.SlowPeers;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The work of a controller during one term as leader, once it has applied all committed entries.
+ */
+final class Leader {
+  /** Keeps clients from filling the queue that the servers' commands need. */
+  private static final int MAX_ADMIN_COMMANDS_PER_CONNECTION = 8;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int REHEARSAL_COUNT = 16;
+
+  private final EventLoop loop;
+  private final Executor worker;
+  private final RaftGroup<?> group;
+  private final ClusterState state;
+  private final CommandQueue commands;
+  private final Map<Connection, Integer> adminCommandCounts = new HashMap<>();
+  private final NodeVersions versions;
+  private final Liveness liveness;
+  private final Planner planner;
+  private final ArbiterManager arbiters;
+  private final StatusReporter statuses;
+  private final Leadership leadership;
+  private final DeferredTask placementTask;
+
+  /** The reports that only raise a position, which share one entry per round. */
+  private final SortedMap<Integer, Report> routineReports = new TreeMap<>();
+
+  private int remainingRehearsals = REHEARSAL_COUNT;
+  private boolean planInFlight;
+  private boolean featureLevelSubmitted;
+
+  Leader(
+      NodeContext context,
+      Executor worker,
+      RaftGroup<?> group,
+      ClusterState state,
+      CommandQueue commands,
+      NodeVersions versions) {
+    this.loop = context.loop();
+    this.worker = worker;
+    this.group = group;
+    this.state = state;
+    this.commands = commands;
+    this.versions = versions;
+    liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    planner =
+        new Planner(
+            state.getShardCount(),
+            context.settings().get(ControllerSettings.MAX_LEARNERS),
+            loop.getRandom());
+    arbiters = new ArbiterManager(group, state, liveness);
+    statuses = new StatusReporter(loop, worker, state, liveness, versions, group);
+    leadership = new Leadership(group.getLeaderTerm());
+    placementTask = new DeferredTask(loop, this::placeShards);
+    loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  boolean isRolledBack() {
+    return commands.isRolledBack();
+  }
+
+  void handleDisconnect(int serverId, Connection connection) {
+    liveness.recordDisconnect(serverId, connection);
+  }
+
+  /** Handles a server's command. One that can no longer take effect does not reach the log. */
+  void handleCommand(ControlMessage message, Connection connection) {
+    switch (message) {
+      case Report report -> handleReport(report, connection);
+      case Register register -> handleRegister(register, connection);
+      case Propose propose -> {
+        List<Proposal> undecided =
+            propose.proposals().stream()
+                .filter(
+                    proposal ->
+                        isUndecided(proposal) && !isNeedlessFence(propose.proposer(), proposal))
+                .toList();
+        if (!undecided.isEmpty()) {
+          commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));
+        }
+      }
+      case ShardAlerts alerts -> liveness.recordAlerts(alerts);
+      case SlowPeers report -> liveness.recordSlowPeers(report);
+      case RaiseFloors request -> submitRequest(request, connection);
+      default -> {}
+    }
+  }
+
+  void handleAdminRequest(AdminMessage request, Connection connection) {
+    if (adminCommandCounts.getOrDefault(connection, 0) >= MAX_ADMIN_COMMANDS_PER_CONNECTION) {
+      connection.send(
+          AdminResult.ofRetry(
+              "the connection has reached the limit of "
+                  + MAX_ADMIN_COMMANDS_PER_CONNECTION
+                  + " pending requests"));
+      return;
+    }
+    switch (request) {
+      case Bootstrap bootstrap ->
+          respondAfterBarrier(
+              connection,
+              () ->
+                  bootstrap.shardCount() == state.getShardCount()
+                      ? AdminResult.ofDone(
+                          "the cluster is bootstrapped with shardCount=" + state.getShardCount())
+                      : AdminResult.ofRefusal(
+                          "shardCount=%d does not match shardCount=%d of the existing cluster"
+                              .formatted(bootstrap.shardCount(), state.getShardCount())));
+      case ForceRecovery _ ->
+          respondAfterBarrier(
+              connection,
+              () ->
+                  AdminResult.ofDone(
+                      "the controllers have a leader at viewIndex=" + state.getView().getIndex()));
+      case GetStatus _, DeclareLost _ when !liveness.isWarm() ->
+          connection.send(
+              AdminResult.ofRetry("the new leader is waiting for the servers' reports"));
+      case GetStatus _ ->
+          submitAdminCommand(new Barrier(), connection, _ -> statuses.requestStatus(connection));
+      case DeclareLost lost when liveness.isRunning(lost.server()) ->
+          connection.send(
+              AdminResult.ofRefusal(lost.server() + " is running: stop it first, or drain it"));
+      case DeclareLost _, SetDrainState _, Salvage _, AcceptLoss _ ->
+          submitRequest(request, connection);
+      case RemoveController removal ->
+          respondAfterBarrier(connection, () -> group.removeController(removal.controllerId()));
+      case AdminResult _, StatusResult _ ->
+          connection.send(AdminResult.ofRefusal("expected a request, not a result"));
+    }
+  }
+
+  private void submitRequest(Message request, Connection connection) {
+    if (state.getView().getFeatureLevel() > 1 || RequestEntry.isSupported(request)) {
+      submitAdminCommand(
+          new Request(request), connection, reply -> reply.ifPresent(connection::send));
+    } else {
+      connection.send(
+          AdminResult.ofRefusal(
+              "the command needs featureLevel=2: first upgrade, or declare lost, the nodes "
+                  + versions.findOutdatedNodes(state, group.getMemberStatuses())));
+    }
+  }
+
+  private void respondAfterBarrier(Connection connection, Supplier<Message> answer) {
+    submitAdminCommand(new Barrier(), connection, _ -> connection.send(answer.get()));
+  }
+
+  private void submitAdminCommand(
+      Command command, Connection connection, Consumer<Optional<Message>> callback) {
+    Consumer<Optional<Message>> completion =
+        reply -> {
+          adminCommandCounts.computeIfPresent(
+              connection, (_, count) -> count > 1 ? count - 1 : null);
+          callback.accept(reply);
+        };
+    if (commands.submitCommand(command, completion)) {
+      adminCommandCounts.merge(connection, 1, Integer::sum);
+    }
+  }
+
+  private boolean isUndecided(Proposal proposal) {
+    ShardConfiguration current = state.findShard(proposal.shard());
+    return current != null && current.version() <= proposal.expectedVersion();
+  }
+
+  /** Only a server for which commits wait may fence a shard whose member still reports. */
+  private boolean isNeedlessFence(Member proposer, Proposal proposal) {
+    if (proposal.kind() != Proposal.Kind.FENCE) {
+      return false;
+    }
+    ShardConfiguration current = state.getView().getShard(proposal.shard());
+    return !current.hasCopyOn(proposer.serverId())
+        && (!liveness.isWarm() || current.members().stream().anyMatch(liveness::isRunning));
+  }
+
+  /**
+   * Without an answer, a server that is waiting for a large view would reconnect and start over.
+   */
+  private void handleRegister(Register register, Connection connection) {
+    connection.send(leadership);
+    ServerInfo replaced = ServerRules.findReplacedServer(state, register);
+    if (replaced != null && liveness.isRunning(replaced.toMember())) {
+      connection.send(
+          new Goodbye(
+              "id=%d is in use by the server at %s: choose another id, or stop that server"
+                  .formatted(replaced.id(), replaced.location().address())));
+    } else if ((replaced == null || liveness.isWarm())
+        && ServerRules.isAcceptable(state, register)) {
+      commands.submitCommand(new Request(register));
+    }
+  }
+
+  private void handleReport(Report report, Connection connection) {
+    connection.send(leadership);
+    ClusterView view = state.getView();
+    if (view.getFeatureLevel() >= 2) {
+      // An empty delta carries the decision count, which causes no push by itself.
+      connection.send(new ViewUpdate(view.getDeltaAfter(view.getIndex())));
+    }
+    if (!state.isCurrent(report.sender())) {
+      return;
+    }
+    int serverId = report.sender().serverId();
+    liveness.recordReport(report, connection);
+    planner.recordLoads(serverId, report.loads());
+    if (ServerRules.isUrgent(state, report)) {
+      routineReports.remove(serverId);
+      commands.submitCommand(
+          new Request(
+              new Report(
+                  report.sender(),
+                  report.logPosition(),
+                  report.quarantined(),
+                  report.settledShards(),
+                  List.of())),
+          _ -> placementTask.request());
+    } else if (ServerRules.raisesPosition(state, report)) {
+      routineReports.put(
+          serverId,
+          new Report(
+              report.sender(), report.logPosition(), report.quarantined(), List.of(), List.of()));
+    }
+  }
+
+  private void runRound() {
+    if (group.getLeaderTerm() != leadership.term()) {
+      return;
+    }
+    loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
+    routineReports.values().forEach(report -> commands.submitCommand(new Request(report)));
+    routineReports.clear();
+    publishControllers();
+    arbiters.updateArbiters();
+    raiseFeatureLevel();
+    placeShards();
+    if (remainingRehearsals > 0
+        && state.getView().getShardCount() > 0
+        && state.getView().getFeatureLevel() >= 2) {
+      remainingRehearsals--;
+      commands.rehearseCommands(FailoverRehearsal.createCommands(state.getView()));
+    }
+    if (state.getView().getShardCount() > 0 && !planInFlight && liveness.isWarm()) {
+      startPlanning(
+          planner.prepareChanges(state.getView(), liveness::getAvailability, liveness::isRunning));
+    }
+  }
+
+  private void raiseFeatureLevel() {
+    ClusterMetadata metadata = state.getView().getMetadata();
+    if (metadata.featureLevel() < PROTOCOL_VERSION
+        && !featureLevelSubmitted
+        && versions.findOutdatedNodes(state, group.getMemberStatuses()).isEmpty()) {
+      featureLevelSubmitted =
+          commands.submitCommand(
+              new SetMetadata(metadata.withFeatureLevel(PROTOCOL_VERSION, loop.getRandom())),
+              _ -> LOG.info("Raised the cluster to featureLevel={}", PROTOCOL_VERSION));
+    }
+  }
+
+  private void placeShards() {
+    ClusterView view = state.getView();
+    Supplier<List<Assignment>> placement =
+        view.getShardCount() > 0 || planInFlight
+            ? null
+            : planner.prepareInitialPlacement(
+                view, state.getExpectedServerCount(), liveness::getAvailability);
+    if (placement != null) {
+      startPlanning(placement);
+    }
+  }
+
+  private void startPlanning(Supplier<List<Assignment>> task) {
+    planInFlight = true;
+    worker.execute(
+        () -> {
+          List<Assignment> plan = task.get();
+          loop.execute(() -> submitPlan(plan));
+        });
+  }
+
+  private void submitPlan(List<Assignment> plan) {
+    planInFlight =
+        !plan.isEmpty() && commands.submitCommand(new SetTargets(plan), _ -> planInFlight = false);
+  }
+
+  /** Publishes the members' addresses if all are known, and differ from the published ones. */
+  private void publishControllers() {
+    List<ControllerStatus> members = group.getMemberStatuses();
+    List<Address> addresses =
+        members.stream().map(ControllerStatus::address).filter(Objects::nonNull).toList();
+    List<Address> distinct = addresses.stream().distinct().toList();
+    if (addresses.size() == members.size() && !distinct.equals(state.getView().getControllers())) {
+      commands.submitCommand(new SetControllers(distinct));
+    }
+  }
+}

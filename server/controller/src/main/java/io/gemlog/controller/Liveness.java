@@ -1,0 +1,143 @@
+package io.gemlog.controller;
+
+import io.gemlog.controller.placement.Availability;
+import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.ServerDetails;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.SlowServer;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
+import io.gemlog.protocol.message.ControlMessage.SlowPeers;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Which servers are reporting to this leader. It is local to one term, and never replicated. */
+final class Liveness {
+  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The time within which every running server reports to a new leader. */
+  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How long a server that a new leader has not seen may take to start, as in a cold start. */
+  private static final long STARTUP_GRACE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /**
+   * A server's last report.
+   *
+   * @param healthyNanos when it last reported without being quarantined or slow
+   * @param connection where it reported, or null once that has closed
+   */
+  private record Contact(
+      long incarnation, long reportNanos, long healthyNanos, @Nullable Connection connection) {}
+
+  private record ReceivedAlerts(long receivedNanos, ShardAlerts alerts) {}
+
+  private final SlowServers slowServers = new SlowServers();
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final long repairDelayNanos;
+  private final long startNanos;
+  private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Map<Integer, ReceivedAlerts> alertsByServerId = new TreeMap<>();
+
+  Liveness(EventLoop loop, ClusterState state, long repairDelayNanos) {
+    this.loop = loop;
+    this.state = state;
+    this.repairDelayNanos = repairDelayNanos;
+    this.startNanos = loop.getNanoTime();
+  }
+
+  /** Records a report from a current incarnation. */
+  void recordReport(Report report, Connection connection) {
+    int serverId = report.sender().serverId();
+    long nowNanos = loop.getNanoTime();
+    long healthyNanos =
+        report.quarantined() || findSlowCause(serverId) != null
+            ? getHealthyNanos(serverId)
+            : nowNanos;
+    contacts.put(
+        serverId, new Contact(report.sender().incarnation(), nowNanos, healthyNanos, connection));
+  }
+
+  void recordSlowPeers(SlowPeers report) {
+    slowServers.addReport(report, loop.getNanoTime());
+  }
+
+  /** Returns why several peers find {@code serverId} slow, or null if they do not. */
+  SlowServer.@Nullable Cause findSlowCause(int serverId) {
+    return slowServers.findCause(serverId, loop.getNanoTime());
+  }
+
+  void recordAlerts(ShardAlerts alerts) {
+    alertsByServerId.put(
+        alerts.sender().serverId(), new ReceivedAlerts(loop.getNanoTime(), alerts));
+  }
+
+  /** Returns the alerts that running servers are still repeating. */
+  List<BlockedShard> getAlerts() {
+    return alertsByServerId.values().stream()
+        .filter(received -> loop.getNanoTime() - received.receivedNanos() < REPORT_TIMEOUT_NANOS)
+        .map(ReceivedAlerts::alerts)
+        .filter(alerts -> isRunning(alerts.sender()))
+        .flatMap(alerts -> alerts.shards().stream())
+        .toList();
+  }
+
+  void recordDisconnect(int serverId, Connection connection) {
+    Contact contact = contacts.get(serverId);
+    if (contact != null && connection.equals(contact.connection())) {
+      contacts.put(
+          serverId,
+          new Contact(contact.incarnation(), contact.reportNanos(), contact.healthyNanos(), null));
+    }
+  }
+
+  /** Returns whether every running server has had the time to report. */
+  boolean isWarm() {
+    return loop.getNanoTime() - startNanos >= WARM_UP_NANOS
+        || state.getView().getServers().stream()
+            .allMatch(server -> contacts.containsKey(server.id()));
+  }
+
+  /** Returns whether {@code member} is a ready incarnation that is reporting. */
+  boolean isRunning(Member member) {
+    Contact contact = contacts.get(member.serverId());
+    return contact != null
+        && contact.connection() != null
+        && contact.incarnation() == member.incarnation()
+        && loop.getNanoTime() - contact.reportNanos() < REPORT_TIMEOUT_NANOS
+        && state.isReady(member);
+  }
+
+  Availability getAvailability(ServerInfo server) {
+    ServerDetails details = state.getServerDetails(server.id());
+    long nowNanos = loop.getNanoTime();
+    if (details.getDrainState() != DrainState.ACTIVE || !server.hasDiskOf(server.toMember())) {
+      return Availability.EVICTED;
+    } else if (isRunning(server.toMember())
+        && !details.isQuarantined()
+        && (findSlowCause(server.id()) == null
+            || nowNanos - getHealthyNanos(server.id()) < REPORT_TIMEOUT_NANOS)) {
+      return Availability.AVAILABLE;
+    } else if (nowNanos - getHealthyNanos(server.id()) >= repairDelayNanos) {
+      return Availability.EVICTED;
+    }
+    return contacts.containsKey(server.id()) || nowNanos - startNanos >= STARTUP_GRACE_NANOS
+        ? Availability.SUSPECT
+        : Availability.UNKNOWN;
+  }
+
+  private long getHealthyNanos(int serverId) {
+    Contact contact = contacts.get(serverId);
+    return contact == null ? startNanos : contact.healthyNanos();
+  }
+}

@@ -1,0 +1,84 @@
+package io.gemlog.controller.placement;
+
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ServerLocation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A server within one {@link Layout}. */
+final class Server {
+  /** Placement avoids giving a server more peers than this, since each costs heartbeats. */
+  private static final int PEER_LIMIT = 32;
+
+  final int id;
+  final String zone;
+  final String host;
+  final Availability availability;
+  private final ServerLocation location;
+  int replicaCount;
+  int learnerCount;
+
+  /** The number of shards shared with each peer, by server id. */
+  private final Map<Integer, Integer> sharedShardCounts = new HashMap<>();
+
+  Server(ServerInfo info, Availability availability) {
+    this.id = info.id();
+    this.zone = info.location().zone();
+    this.host = zone + "/" + info.location().host();
+    this.availability = availability;
+    this.location = info.location();
+  }
+
+  boolean isAvailable() {
+    return availability == Availability.AVAILABLE;
+  }
+
+  /** Counts one more shard, or one fewer, with the given {@code targets}, this server included. */
+  void countShard(List<Server> targets, int delta) {
+    replicaCount += delta;
+    for (Server peer : targets) {
+      if (peer.id != id) {
+        sharedShardCounts.merge(
+            peer.id, delta, (count, change) -> count + change == 0 ? null : count + change);
+      }
+    }
+  }
+
+  /** Returns the cost of the failure domains shared with {@code others}. Zones outweigh hosts. */
+  int getConflictCost(List<Server> others) {
+    int cost = 0;
+    for (Server other : others) {
+      cost += location.getConflictCost(other.location);
+    }
+    return cost;
+  }
+
+  /** Returns how many of {@code others} would become peers although one side is at the limit. */
+  int countExcessPeers(List<Server> others) {
+    int count = 0;
+    for (Server other : others) {
+      if (Math.max(sharedShardCounts.size(), other.sharedShardCounts.size()) >= PEER_LIMIT
+          && !sharedShardCounts.containsKey(other.id)) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  int countNewPeers(List<Server> others) {
+    int count = 0;
+    for (Server other : others) {
+      count += sharedShardCounts.containsKey(other.id) ? 0 : 1;
+    }
+    return count;
+  }
+
+  int countSharedShards(List<Server> others) {
+    int count = 0;
+    for (Server other : others) {
+      count += sharedShardCounts.getOrDefault(other.id, 0);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,108 @@
+package io.gemlog.controller.raft;
+
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.FrameFile;
+import io.microraft.executor.RaftNodeExecutor;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a Raft node on the event loop. MicroRaft configures its heartbeats in whole seconds, so its
+ * clock and its timers both run faster than real time.
+ */
+final class ScaledScheduler extends Clock implements RaftNodeExecutor {
+  /**
+   * The election timeout on the scaled clock, on which the leader sends a heartbeat each second.
+   */
+  static final int ELECTION_TIMEOUT_SECONDS = 6;
+
+  private static final long MIN_SKIP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop loop;
+  private final FrameFile file;
+  private final double speed;
+  private long skippedMillis;
+  private long nextSkipNanos;
+  private boolean stopped;
+
+  ScaledScheduler(EventLoop loop, FrameFile file, long electionTimeoutNanos) {
+    this.loop = loop;
+    this.file = file;
+    this.speed = (double) TimeUnit.SECONDS.toNanos(ELECTION_TIMEOUT_SECONDS) / electionTimeoutNanos;
+  }
+
+  /** Drops all current and future tasks. */
+  void stop() {
+    stopped = true;
+  }
+
+  /** Advances the clock by half an election timeout, which affects only the current silence. */
+  void skipHalfElectionTimeout() {
+    if (loop.getNanoTime() >= nextSkipNanos) {
+      nextSkipNanos = loop.getNanoTime() + MIN_SKIP_INTERVAL_NANOS;
+      skippedMillis += TimeUnit.SECONDS.toMillis(ELECTION_TIMEOUT_SECONDS) / 2;
+    }
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(() -> runTask(task));
+  }
+
+  /**
+   * Runs {@code task} when the whole log is durable. MicroRaft submits only its flush task, after
+   * which a leader counts its own copy of the log towards the quorum.
+   */
+  @Override
+  public void submit(Runnable task) {
+    execute(
+        () -> {
+          if (file.isDurable()) {
+            task.run();
+          } else {
+            file.runWhenDurable(() -> submit(task));
+          }
+        });
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    loop.schedule((long) (unit.toNanos(delay) / speed), () -> runTask(task));
+  }
+
+  private void runTask(Runnable task) {
+    if (!stopped) {
+      task.run();
+    }
+  }
+
+  /** Starts past the election timeout, since MicroRaft reads time 0 as a heartbeat. */
+  @Override
+  public long millis() {
+    return TimeUnit.SECONDS.toMillis(ELECTION_TIMEOUT_SECONDS)
+        + skippedMillis
+        + (long) (loop.getNanoTime() * speed / 1e6);
+  }
+
+  @Override
+  public Instant instant() {
+    return Instant.ofEpochMilli(millis());
+  }
+
+  @Override
+  public ZoneId getZone() {
+    return ZoneOffset.UTC;
+  }
+
+  @Override
+  public Clock withZone(ZoneId zone) {
+    throw new UnsupportedOperationException("a monotonic clock has no zone");
+  }
+}

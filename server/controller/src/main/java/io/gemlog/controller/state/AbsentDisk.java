@@ -1,0 +1,65 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.IncarnationRange;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A trusted disk that its server has started without, as with an unmounted volume. Nothing has
+ * written to it since, so it still holds what its {@code incarnations} acknowledged, exactly as if
+ * the server had been down.
+ *
+ * @param reportedIncarnation with {@code reportedPosition}, a state that the disk had reached
+ */
+record AbsentDisk(
+    long diskId,
+    long reportedIncarnation,
+    long reportedPosition,
+    List<IncarnationRange> incarnations) {
+  private static final int MAX_RANGE_COUNT = 8;
+
+  /**
+   * Describes the disk of the latest incarnation of {@code server}, or returns null if it is lost.
+   */
+  static @Nullable AbsentDisk of(ServerInfo server, ServerDetails details) {
+    if (details.diskId == null || !server.hasDiskOf(server.toMember())) {
+      return null;
+    }
+    IncarnationRange latest =
+        new IncarnationRange(server.trustedSinceIncarnation(), server.incarnation());
+    return new AbsentDisk(
+        details.diskId,
+        details.reportedIncarnation,
+        details.reportedPosition,
+        Stream.concat(Stream.of(latest), server.restoredIncarnations().stream())
+            .limit(MAX_RANGE_COUNT)
+            .toList());
+  }
+
+  /** Returns whether {@code disk} is this one, neither damaged, rolled back nor used since. */
+  boolean isIntact(DiskState disk) {
+    return disk.diskId() == diskId
+        && !disk.damaged()
+        && disk.incarnation() >= reportedIncarnation
+        && disk.incarnation() <= incarnations.getFirst().last()
+        && disk.logPosition() >= reportedPosition;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeLong(diskId).writeVarLong(reportedIncarnation).writeVarLong(reportedPosition);
+    writer.writeList(incarnations, IncarnationRange::writeTo);
+  }
+
+  static AbsentDisk readFrom(ByteReader reader) {
+    return new AbsentDisk(
+        reader.readLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(IncarnationRange::readFrom));
+  }
+}

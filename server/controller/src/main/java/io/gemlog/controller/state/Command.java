@@ -1,0 +1,27 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.message.Message;
+import java.util.List;
+
+/** One input of the {@link Rules}. */
+public sealed interface Command {
+  /** A message from a server or an operator. */
+  record Request(Message message) implements Command {}
+
+  /** The targets of one shard, preferred primary first. */
+  record Assignment(int shard, List<Integer> targets) {}
+
+  /** A decision of placement. The first one covers every shard, and makes the targets members. */
+  record SetTargets(List<Assignment> assignments) implements Command {}
+
+  /** Publishes the addresses of the controllers. */
+  record SetControllers(List<Address> addresses) implements Command {}
+
+  /** Raises the feature level. */
+  record SetMetadata(ClusterMetadata metadata) implements Command {}
+
+  /** Changes nothing. Its commit shows that the leader's state is current. */
+  record Barrier() implements Command {}
+}

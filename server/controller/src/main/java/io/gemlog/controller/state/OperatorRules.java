@@ -1,0 +1,117 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryPoint;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for an operator's commands. */
+public final class OperatorRules {
+
+  private OperatorRules() {}
+
+  static AdminResult setDrainState(ClusterState state, SetDrainState request) {
+    String name = ServerInfo.formatId(request.serverId());
+    ClusterView view = state.getView();
+    if (view.findServer(request.serverId()) == null) {
+      return AdminResult.ofRefusal(name + " has never registered");
+    }
+    ServerInfo server = view.getServer(request.serverId());
+    if (server.draining() == (request.drainState() == DrainState.ACTIVE)) {
+      state.publishServer(server.withDraining(!server.draining()));
+    }
+    ServerDetails details = state.getServerDetails(request.serverId());
+    long shardCount =
+        IntStream.range(0, view.getShardCount())
+            .mapToObj(view::getShard)
+            .filter(shard -> shard.involvesServer(request.serverId()))
+            .count();
+    if (request.drainState() == DrainState.DECOMMISSIONED && shardCount > 0) {
+      details.drainState = DrainState.DRAINING;
+      return AdminResult.ofRetry(
+          "%s is draining, and still has replicaCount=%d; each needs another server to move to"
+              .formatted(name, shardCount));
+    }
+    details.drainState = request.drainState();
+    return AdminResult.ofDone(
+        name
+            + switch (request.drainState()) {
+              case ACTIVE -> " is active";
+              case DRAINING -> " is draining, with replicaCount=" + shardCount;
+              case DECOMMISSIONED -> " is decommissioned, and may be stopped";
+            });
+  }
+
+  static AdminResult declareLost(ClusterState state, Member member) {
+    String name = ServerInfo.formatId(member.serverId());
+    ServerInfo server = state.getView().findServer(member.serverId());
+    if (server == null || server.incarnation() != member.incarnation()) {
+      return AdminResult.ofRefusal(member + " is not the latest incarnation of " + name);
+    }
+    if (server.hasDiskOf(member)) {
+      state.publishServer(server.toLost());
+    }
+    return AdminResult.ofDone("the disk of " + name + " is declared lost");
+  }
+
+  /** Returns why the shard cannot recover by itself, or null if it may. */
+  public static @Nullable String findSalvageReason(ClusterState state, ShardConfiguration current) {
+    if (current.hasFenceState(Fence.State.INCOMPLETE)) {
+      return state.getShardDetails(current.shard()).incompleteReason;
+    }
+    return current.getServerIds().stream()
+            .map(state.getView()::getServer)
+            .noneMatch(server -> server.hasDiskOf(server.toMember()))
+        ? "the disks of all of its servers are declared lost"
+        : null;
+  }
+
+  static AdminResult salvageShard(ClusterState state, Salvage request) {
+    ShardConfiguration current = state.findShard(request.shard());
+    if (current == null || current.version() != request.expectedVersion()) {
+      return AdminResult.ofRefusal(
+          "shard=%d is no longer at version=%d: check its status"
+              .formatted(request.shard(), request.expectedVersion()));
+    }
+    if (findSalvageReason(state, current) == null) {
+      return AdminResult.ofRefusal(
+          "shard=%d needs no salvage while %s may recover it: start them, or declare their disks lost"
+              .formatted(
+                  current.shard(),
+                  current.getHolders().stream().map(ServerInfo::formatId).toList()));
+    }
+    state.publishChange(
+        current.withFence(
+            state.getShardDetails(current.shard()).createFence(Fence.State.SALVAGING)),
+        "an operator asked for a salvage");
+    return AdminResult.ofDone("shard=" + current.shard() + " reopens with its logs sealed");
+  }
+
+  static AdminResult acceptLoss(ClusterState state, AcceptLoss request) {
+    ShardConfiguration current = state.findShard(request.shard());
+    if (current == null || current.recoveries().points().isEmpty()) {
+      return AdminResult.ofRefusal("shard=" + request.shard() + " has lost nothing");
+    }
+    RecoveryPoint latest = current.recoveries().getLatestPoint();
+    if (latest.epoch() != request.recoveryEpoch() || current.isFenced()) {
+      return AdminResult.ofRefusal(
+          "shard=" + request.shard() + " has begun another recovery: check its status");
+    }
+    if (!latest.accepted()) {
+      state.publishChange(current.withLossAccepted(), "an operator accepted the loss");
+    }
+    return AdminResult.ofDone(
+        "shard="
+            + current.shard()
+            + " accepts new logs; a sealed log stays readable until it is deleted");
+  }
+}

@@ -1,0 +1,96 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
+import io.gemlog.protocol.message.AdminMessage.DeclareLost;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
+import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides a command. Only the leader runs the rules, on a draft of its state, so a release may
+ * change them without changing the meaning of an entry.
+ */
+final class Rules {
+  private Rules() {}
+
+  /** Changes {@code state}, and returns the reply if the command has one. */
+  static @Nullable Message applyCommand(ClusterState state, Command command) {
+    switch (command) {
+      case Command.Request request -> {
+        return applyRequest(state, request.message());
+      }
+      case Command.SetTargets plan -> setTargets(state, plan.assignments());
+      case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
+      case Command.SetMetadata change -> state.publishMetadata(change.metadata());
+      case Command.Barrier _ -> {}
+    }
+    return null;
+  }
+
+  private static @Nullable Message applyRequest(ClusterState state, Message message) {
+    switch (message) {
+      case Register register -> ServerRules.applyRegistration(state, register);
+      case Report report -> ServerRules.applyReport(state, report);
+      case Propose propose ->
+          propose
+              .proposals()
+              .forEach(proposal -> ShardRules.applyProposal(state, propose.proposer(), proposal));
+      default -> {
+        return applyRequestWithReply(state, message);
+      }
+    }
+    return null;
+  }
+
+  private static Message applyRequestWithReply(ClusterState state, Message message) {
+    return switch (message) {
+      case RaiseFloors request -> ShardRules.raiseFloors(state, request);
+      case SetDrainState request -> OperatorRules.setDrainState(state, request);
+      case DeclareLost request -> OperatorRules.declareLost(state, request.server());
+      case AcceptLoss request -> OperatorRules.acceptLoss(state, request);
+      case Salvage request -> OperatorRules.salvageShard(state, request);
+      default -> throw new IllegalStateException("unexpected command=" + message);
+    };
+  }
+
+  /** Raises each version, so that a delayed proposal cannot add a learner that has been reset. */
+  private static void setTargets(ClusterState state, List<Command.Assignment> assignments) {
+    ClusterView view = state.getView();
+    if (view.getShardCount() == 0) {
+      placeShards(state, assignments);
+      return;
+    }
+    for (Command.Assignment assignment : assignments) {
+      state.publishShard(view.getShard(assignment.shard()).withTargets(assignment.targets()));
+    }
+  }
+
+  /** Creates every shard, unless a target has restarted since the plan was made. */
+  private static void placeShards(ClusterState state, List<Command.Assignment> assignments) {
+    List<ShardConfiguration> configurations = new ArrayList<>();
+    for (Command.Assignment assignment : assignments) {
+      List<Member> members =
+          assignment.targets().stream()
+              .map(serverId -> state.getView().getServer(serverId).toMember())
+              .toList();
+      if (!members.stream().allMatch(state::isReady)) {
+        return;
+      }
+      configurations.add(
+          new ShardConfiguration(
+              assignment.shard(), 1, 1, members, assignment.targets(), RecoveryHistory.EMPTY));
+    }
+    state.publishInitialShards(configurations);
+  }
+}

@@ -1,0 +1,90 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the configuration log keeps about a server without publishing it. */
+public final class ServerDetails {
+  private static final int MAX_ABSENT_DISKS = 8;
+
+  /** The id of the registered disk, or null if a forced recovery has lost it. */
+  @Nullable Long diskId;
+
+  /** With {@link #reportedPosition}, a state that the disk is known to have reached. */
+  long reportedIncarnation;
+
+  long reportedPosition;
+
+  /** The incarnation whose clean shutdown the latest registration found on a trusted disk, or 0. */
+  long cleanIncarnation;
+
+  private final List<AbsentDisk> absentDisks = new ArrayList<>();
+
+  boolean quarantined;
+  DrainState drainState = DrainState.ACTIVE;
+
+  public boolean isQuarantined() {
+    return quarantined;
+  }
+
+  public DrainState getDrainState() {
+    return drainState;
+  }
+
+  /** Forgets what is known of the disk's contents. */
+  void clearDiskHistory() {
+    reportedIncarnation = 0;
+    reportedPosition = 0;
+    cleanIncarnation = 0;
+  }
+
+  /**
+   * Beyond the limit, forgets the least used disk, so that many empty ones displace no real one.
+   */
+  void addAbsentDisk(AbsentDisk disk) {
+    absentDisks.add(disk);
+    if (absentDisks.size() > MAX_ABSENT_DISKS) {
+      absentDisks.remove(
+          Collections.min(absentDisks, Comparator.comparingLong(AbsentDisk::reportedPosition)));
+    }
+  }
+
+  /** Removes the record of {@code disk}, and returns it if the disk is intact. */
+  @Nullable AbsentDisk removeAbsentDisk(DiskState disk) {
+    AbsentDisk intact =
+        absentDisks.stream().filter(absent -> absent.isIntact(disk)).findFirst().orElse(null);
+    absentDisks.removeIf(absent -> absent.diskId() == disk.diskId());
+    return intact;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeNullable(diskId, (value, output) -> output.writeLong(value));
+    writer.writeVarLong(reportedIncarnation).writeVarLong(reportedPosition);
+    writer.writeVarLong(cleanIncarnation);
+    writer.writeBoolean(quarantined).writeEnum(drainState);
+    if (writer.getVersion() >= 2) {
+      writer.writeList(absentDisks, AbsentDisk::writeTo);
+    }
+  }
+
+  static ServerDetails readFrom(ByteReader reader) {
+    ServerDetails details = new ServerDetails();
+    details.diskId = reader.readNullable(ByteReader::readLong);
+    details.reportedIncarnation = reader.readVarLong();
+    details.reportedPosition = reader.readVarLong();
+    details.cleanIncarnation = reader.readVarLong();
+    details.quarantined = reader.readBoolean();
+    details.drainState = reader.readEnum(DrainState.values());
+    if (reader.getVersion() >= 2) {
+      details.absentDisks.addAll(reader.readList(AbsentDisk::readFrom));
+    }
+    return details;
+  }
+}

@@ -1,0 +1,148 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.IncarnationRange;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ProcessStart;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rules for incarnations, readiness and the trust in a server's disk. */
+public final class ServerRules {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerRules.class);
+  private static final int MAX_RECENT_STARTS = 8;
+
+  private ServerRules() {}
+
+  /** Returns whether {@code request} would take effect. */
+  public static boolean isAcceptable(ClusterState state, Register request) {
+    ServerInfo previous = state.getView().findServer(request.serverId());
+    if (previous == null
+        && request.disk().incarnation() > 0
+        && state.getView().getShardCount() == 0) {
+      LOG.error(
+          "Refusing {}: its disk has incarnation={} from before this bootstrap",
+          ServerInfo.formatId(request.serverId()),
+          request.disk().incarnation());
+      return false;
+    }
+    return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation());
+  }
+
+  /** Returns the registered server whose id {@code request} takes from another machine, or null. */
+  public static @Nullable ServerInfo findReplacedServer(ClusterState state, Register request) {
+    ServerInfo previous = state.getView().findServer(request.serverId());
+    return previous == null
+            || previous.location().address().equals(request.location().address())
+            || Objects.equals(state.getServerDetails(previous.id()).diskId, request.disk().diskId())
+        ? null
+        : previous;
+  }
+
+  static void applyRegistration(ClusterState state, Register request) {
+    if (!isAcceptable(state, request)) {
+      return;
+    }
+    int serverId = request.serverId();
+    DiskState disk = request.disk();
+    ServerInfo previous = state.getView().findServer(serverId);
+    // After a forced recovery, the disk may know an incarnation that the log has lost.
+    long incarnation = Math.max(request.expectedIncarnation(), disk.incarnation()) + 1;
+    long trustedSince = incarnation;
+    List<IncarnationRange> restored = List.of();
+    if (previous != null) {
+      ServerDetails known = state.getServerDetails(serverId);
+      AbsentDisk returned = exchangeDisks(previous, known, disk);
+      if (returned != null) {
+        restored = returned.incarnations();
+        known.reportedIncarnation = returned.reportedIncarnation();
+        known.reportedPosition = returned.reportedPosition();
+      } else if (isTrusted(previous, known, disk)) {
+        trustedSince = previous.trustedSinceIncarnation();
+        restored = previous.restoredIncarnations();
+      } else {
+        known.clearDiskHistory();
+      }
+    }
+    List<ProcessStart> starts = new ArrayList<>();
+    starts.add(
+        new ProcessStart(request.processId(), state.getView().getMetadata().decisionCount()));
+    if (previous != null && previous.incarnation() == incarnation - 1) {
+      starts.addAll(previous.recentStarts());
+    }
+    state.publishServer(
+        new ServerInfo(
+            serverId,
+            request.location(),
+            incarnation,
+            request.processId(),
+            false,
+            trustedSince,
+            restored,
+            starts.stream().limit(MAX_RECENT_STARTS).toList(),
+            previous != null && previous.draining()));
+
+    ServerDetails details = state.getServerDetails(serverId);
+    details.diskId = disk.diskId();
+    details.cleanIncarnation = 0;
+    if (disk.cleanShutdown()) {
+      // The shutdown proves the disk complete only as long as it is not rolled back behind it.
+      details.reportedIncarnation = disk.incarnation();
+      details.reportedPosition = disk.logPosition();
+      details.cleanIncarnation = disk.incarnation();
+    }
+  }
+
+  /** Remembers the disk that {@code disk} replaces, and returns the record of an intact return. */
+  private static @Nullable AbsentDisk exchangeDisks(
+      ServerInfo previous, ServerDetails details, DiskState disk) {
+    AbsentDisk returned = details.removeAbsentDisk(disk);
+    AbsentDisk replaced = AbsentDisk.of(previous, details);
+    if (replaced != null && replaced.diskId() != disk.diskId()) {
+      details.addAbsentDisk(replaced);
+    }
+    return returned;
+  }
+
+  private static boolean isTrusted(ServerInfo previous, ServerDetails details, DiskState disk) {
+    return (details.diskId == null ? disk.incarnation() > 0 : details.diskId == disk.diskId())
+        && !disk.damaged()
+        && previous.hasDiskOf(previous.toMember())
+        && disk.incarnation() >= details.reportedIncarnation
+        && disk.logPosition() >= details.reportedPosition;
+  }
+
+  /** Returns whether {@code report}, from a current incarnation, changes more than its position. */
+  public static boolean isUrgent(ClusterState state, Report report) {
+    return !state.isReady(report.sender())
+        || report.quarantined() != state.getServerDetails(report.sender().serverId()).quarantined;
+  }
+
+  /** Returns whether {@code report}, from a current incarnation, raises its position. */
+  public static boolean raisesPosition(ClusterState state, Report report) {
+    return report.logPosition()
+        > state.getServerDetails(report.sender().serverId()).reportedPosition;
+  }
+
+  static void applyReport(ClusterState state, Report report) {
+    Member sender = report.sender();
+    if (!state.isCurrent(sender)) {
+      return;
+    }
+    ServerInfo server = state.getView().getServer(sender.serverId());
+    if (!server.ready()) {
+      state.publishServer(server.toReady());
+    }
+    ServerDetails details = state.getServerDetails(sender.serverId());
+    details.reportedIncarnation = sender.incarnation();
+    details.reportedPosition = Math.max(details.reportedPosition, report.logPosition());
+    details.quarantined = report.quarantined();
+  }
+}

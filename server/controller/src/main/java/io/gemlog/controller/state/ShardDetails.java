@@ -1,0 +1,57 @@
+package io.gemlog.controller.state;
+
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Position;
+
+/** What the configuration log keeps about a shard, and publishes only in a {@link Fence}. */
+final class ShardDetails {
+  /** The durable tail of the latest sole member. */
+  Position floor = Position.ZERO;
+
+  /** The highest floor that a sole member has recorded in order to commit. */
+  Position raisedFloor = Position.ZERO;
+
+  /** False if a forced recovery may have lost higher floors. */
+  boolean floorExact = true;
+
+  /** Why the latest recovery was incomplete, or empty. */
+  String incompleteReason = "";
+
+  Fence createFence(Fence.State state) {
+    return new Fence(state, floor, raisedFloor, floorExact);
+  }
+
+  void raiseFloor(Position position) {
+    floor = position.isAfter(floor) ? position : floor;
+    raisedFloor = position.isAfter(raisedFloor) ? position : raisedFloor;
+  }
+
+  /** In version 1 it writes that no member has settled, which is the cautious value. */
+  void writeTo(ByteWriter writer) {
+    if (writer.getVersion() >= 2) {
+      floor.writeTo(writer);
+      raisedFloor.writeTo(writer);
+    } else {
+      floor.writeTo(writer.writeVarLong(Long.MAX_VALUE));
+      writer.writeVarLong(0);
+    }
+    writer.writeBoolean(floorExact).writeString(incompleteReason);
+  }
+
+  static ShardDetails readFrom(ByteReader reader) {
+    ShardDetails details = new ShardDetails();
+    if (reader.getVersion() >= 2) {
+      details.floor = Position.readFrom(reader);
+      details.raisedFloor = Position.readFrom(reader);
+    } else {
+      reader.readVarLong();
+      details.raiseFloor(Position.readFrom(reader));
+      reader.readList(ByteReader::readVarInt);
+    }
+    details.floorExact = reader.readBoolean();
+    details.incompleteReason = reader.readString();
+    return details;
+  }
+}

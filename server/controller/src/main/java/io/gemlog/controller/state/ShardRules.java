@@ -1,0 +1,222 @@
+package io.gemlog.controller.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.protocol.message.ControlMessage.Floor;
+import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rules for compare-and-set on a shard's configuration, and for floors. */
+final class ShardRules {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardRules.class);
+
+  private ShardRules() {}
+
+  static void applyProposal(ClusterState state, Member proposer, Proposal proposal) {
+    ShardConfiguration current = state.findShard(proposal.shard());
+    if (current == null
+        || current.version() != proposal.expectedVersion()
+        || !state.isCurrent(proposer)
+        || !mayPropose(state, current, proposer, proposal.kind())) {
+      return;
+    }
+    ShardDetails details = state.getShardDetails(current.shard());
+    switch (proposal.kind()) {
+      case FENCE ->
+          state.publishChange(
+              current.withFence(details.createFence(Fence.State.RECOVERING)),
+              "fenced: " + proposal.reason());
+      case INCOMPLETE -> {
+        LOG.warn("The recovery of shard={} is incomplete: {}", current.shard(), proposal.reason());
+        details.incompleteReason = proposal.reason();
+        state.publishChange(
+            current.withFence(details.createFence(Fence.State.INCOMPLETE)), proposal.reason());
+      }
+      default -> decideMembers(state, current, proposer, proposal);
+    }
+  }
+
+  /**
+   * A server for which commits do not wait may merely be cut off. It may fence only a shard that
+   * has no running member, or that depends on the controllers anyway.
+   */
+  private static boolean mayPropose(
+      ClusterState state, ShardConfiguration current, Member proposer, Proposal.Kind kind) {
+    return switch (kind) {
+      case MEMBERS -> !current.isFenced() && current.members().contains(proposer);
+      case COLD_RECOVERY -> false;
+      case FENCE ->
+          !current.isFenced()
+              && (current.hasCopyOn(proposer.serverId())
+                  || current.getCopyCount() == 1
+                  || current.members().stream().noneMatch(state::isCurrent));
+      case INCOMPLETE -> current.hasFenceState(Fence.State.RECOVERING);
+      case REOPEN -> current.isFenced();
+    };
+  }
+
+  private static void decideMembers(
+      ClusterState state, ShardConfiguration current, Member proposer, Proposal proposal) {
+    String violation = findViolation(state, current, proposer, proposal);
+    if (violation != null) {
+      LOG.debug("Rejected a proposal for shard={}: {}", current.shard(), violation);
+      state.publishChange(
+          current.withTargets(current.targets()),
+          "rejected, since " + violation + ": " + proposal.reason());
+      return;
+    }
+    ShardDetails details = state.getShardDetails(current.shard());
+    details.floorExact |= current.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
+    // A sole member that stays one may have raised its floor since it proposed.
+    if (proposal.getCopySet().size() == 1 && (current.isFenced() || current.getCopyCount() > 1)) {
+      details.floor = proposal.durablePosition();
+    }
+    state.publishChange(createNextConfiguration(state, current, proposal), proposal.reason());
+  }
+
+  private static ShardConfiguration createNextConfiguration(
+      ClusterState state, ShardConfiguration current, Proposal proposal) {
+    long version = current.version() + 1;
+    boolean keepsEpoch =
+        !current.isFenced() && proposal.members().getFirst().equals(current.getPrimary());
+
+    return new ShardConfiguration(
+        current.shard(),
+        version,
+        current.epoch() + (keepsEpoch ? 0 : 1),
+        proposal.members(),
+        current.targets(),
+        current.isFenced() ? recordRecovery(state, current, proposal) : current.recoveries(),
+        proposal.witnesses().stream()
+            .map(
+                member ->
+                    requireNonNullElse(
+                        findRetainedWitness(current, member), new Witness(member, version)))
+            .toList(),
+        selectFormerCopySets(current, proposal),
+        null);
+  }
+
+  private static RecoveryHistory recordRecovery(
+      ClusterState state, ShardConfiguration current, Proposal proposal) {
+    long processId =
+        state.getView().getServer(proposal.members().getFirst().serverId()).processId();
+    RecoveryHistory next =
+        current.recoveries().withBranch(current.epoch() + 1, processId, proposal.durablePosition());
+    return proposal.recovery() == null ? next : next.withPoint(proposal.recovery());
+  }
+
+  private static @Nullable Witness findRetainedWitness(ShardConfiguration current, Member member) {
+    Witness witness = current.findWitness(member.serverId());
+    return !current.isFenced() && witness != null && witness.member().equals(member)
+        ? witness
+        : null;
+  }
+
+  /** A member holds every record, so it replaces its server's earlier incarnations in each set. */
+  private static List<List<Member>> selectFormerCopySets(
+      ShardConfiguration current, Proposal proposal) {
+    Map<Integer, Member> members =
+        proposal.members().stream().collect(Collectors.toMap(Member::serverId, member -> member));
+    boolean wasAtFullStrength = current.getLearners().isEmpty();
+    boolean atFullStrength = members.keySet().containsAll(current.targets());
+    if (wasAtFullStrength && atFullStrength) {
+      return List.of();
+    }
+    List<List<Member>> copySets = current.getCopySets();
+    if (wasAtFullStrength || atFullStrength) {
+      // Members may have lost their disks before a join was decided, so the holders stay, as one
+      // set.
+      List<Member> holders =
+          Stream.concat(copySets.stream().flatMap(List::stream), proposal.members().stream())
+              .toList();
+      copySets = atFullStrength ? List.of(holders) : List.of(holders, current.getCopySet());
+    }
+    return copySets.stream()
+        .map(
+            copySet ->
+                copySet.stream()
+                    .map(member -> members.getOrDefault(member.serverId(), member))
+                    .distinct()
+                    .sorted(Comparator.comparingInt(Member::serverId))
+                    .toList())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns why {@code proposer} may not propose these members and witnesses, or null. */
+  private static @Nullable String findViolation(
+      ClusterState state, ShardConfiguration current, Member proposer, Proposal proposal) {
+    if (!proposal.members().contains(proposer)) {
+      return "proposer=" + proposer + " does not stay a member";
+    }
+    List<Member> copySet = proposal.getCopySet();
+    if (copySet.stream().map(Member::serverId).distinct().count() < copySet.size()) {
+      return "a server is named twice";
+    }
+    for (Member witness : proposal.witnesses()) {
+      if (findRetainedWitness(current, witness) == null && !state.isReady(witness)) {
+        return "witness=" + witness + " is not ready";
+      }
+    }
+    if (current.isFenced()) {
+      return proposal.members().size() == 1 ? null : "a recovery names more than one member";
+    }
+    return findMemberViolation(state, current, proposer, proposal.members());
+  }
+
+  private static @Nullable String findMemberViolation(
+      ClusterState state, ShardConfiguration current, Member proposer, List<Member> members) {
+    Member primary = members.getFirst();
+    if (!current.members().contains(primary) || !state.isCurrent(primary)) {
+      return "primary=" + primary + " is not a running member";
+    }
+    boolean fromPrimary = proposer.equals(current.getPrimary());
+    if (!fromPrimary && !primary.equals(proposer)) {
+      return "backup=" + proposer + " does not name itself primary";
+    }
+    for (Member member : members) {
+      if (current.members().contains(member)) {
+        continue;
+      }
+      if (!fromPrimary) {
+        return "backup=" + proposer + " adds member=" + member;
+      }
+      if (!state.isReady(member) || !current.targets().contains(member.serverId())) {
+        return "member=" + member + " is not a ready target";
+      }
+    }
+    return null;
+  }
+
+  static FloorsRaised raiseFloors(ClusterState state, RaiseFloors request) {
+    List<Integer> raised = new ArrayList<>();
+    for (Floor floor : state.isCurrent(request.sender()) ? request.floors() : List.<Floor>of()) {
+      ShardConfiguration current = state.findShard(floor.shard());
+      if (current != null
+          && current.epoch() == floor.epoch()
+          && current.getPrimary().equals(request.sender())) {
+        ShardDetails details = state.getShardDetails(floor.shard());
+        details.raiseFloor(floor.position());
+        details.floorExact |= floor.position().epoch() == floor.epoch();
+        raised.add(floor.shard());
+      }
+    }
+    return new FloorsRaised(request.requestId(), raised);
+  }
+}

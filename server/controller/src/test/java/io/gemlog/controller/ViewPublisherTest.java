@@ -1,0 +1,95 @@
+package io.gemlog.controller;
+
+import static io.gemlog.protocol.message.SessionMessage.PROTOCOL_VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.simulation.SimulatedProcess;
+import io.gemlog.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ViewPublisherTest {
+  private static final int SHARD_COUNT = 20_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess process = simulation.addMachine("controller").startProcess();
+  private final ClusterView view = new ClusterView();
+  private final ViewPublisher publisher = new ViewPublisher(process, () -> view, List.of());
+
+  @Test
+  void spreadsLargeDeltasOverTimeAndServesEveryFollowerInTurn() {
+    changeAllShards();
+    List<Follower> followers = Stream.generate(Follower::new).limit(10).toList();
+    process.runNow(
+        () ->
+            followers.forEach(follower -> publisher.handleFetch(new FetchView(0, true), follower)));
+    simulation.runFor(Duration.ofMillis(2));
+    assertThat(followers).filteredOn(follower -> follower.viewIndex > 0).hasSize(1);
+
+    // Followers at the front fall behind again before those at the back have had their turn.
+    for (int round = 0; round < 20; round++) {
+      changeAllShards();
+      process.runNow(publisher::requestPush);
+      simulation.runFor(Duration.ofMillis(5));
+    }
+    assertThat(followers).allMatch(follower -> follower.viewIndex > 0);
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(followers).allMatch(follower -> follower.viewIndex == view.getIndex());
+  }
+
+  private void changeAllShards() {
+    long index = view.getIndex() + 1;
+    List<Member> members = List.of(new Member(1, 1));
+    List<ShardConfiguration> shards =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(
+                shard ->
+                    new ShardConfiguration(
+                        shard, index, 1, members, List.of(1), RecoveryHistory.EMPTY))
+            .toList();
+    view.applyDelta(
+        new ClusterDelta(
+            index - 1, index, ClusterMetadata.LEVEL_1, SHARD_COUNT, List.of(), List.of(), shards));
+  }
+
+  private static final class Follower implements Connection {
+    long viewIndex;
+
+    @Override
+    public void send(Message message) {
+      ClusterDelta delta = ((ViewUpdate) message).delta();
+      assertThat(delta.afterIndex()).isEqualTo(viewIndex);
+      viewIndex = delta.index();
+    }
+
+    @Override
+    public int getVersion() {
+      return PROTOCOL_VERSION;
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {}
+
+    @Override
+    public void close() {}
+  }
+}

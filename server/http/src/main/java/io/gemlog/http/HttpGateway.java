@@ -1,0 +1,100 @@
+package io.gemlog.http;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.http.operations.Measurements;
+import io.gemlog.http.operations.OperationsApi;
+import io.gemlog.http.stream.ReaderLimit;
+import io.gemlog.http.stream.StreamApi;
+import io.gemlog.http.transport.Drain;
+import io.gemlog.http.transport.HttpListener;
+import io.gemlog.http.transport.HttpSettings;
+import io.gemlog.http.transport.Route;
+import io.gemlog.protocol.Address;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.runtime.security.NodeCredentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The HTTP API of one data server. It has event loops of its own, each with an ordinary {@link
+ * GemlogClient}, so any server answers for any log.
+ */
+public final class HttpGateway {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
+  private static final int MAX_LISTING_BYTES = 8 << 20;
+
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  private HttpGateway() {}
+
+  /**
+   * Starts listening, or returns null if {@code http-port} is {@code off}.
+   *
+   * @param credentials with these, the API is HTTPS and each route checks the bearer token
+   * @param measurements fetches those of the data server in this process
+   * @param readiness asks that server whether another may stop
+   * @param failureHandler gets an exception that has stopped the event loop
+   */
+  public static @Nullable HttpListener start(
+      Settings settings,
+      @Nullable NodeCredentials credentials,
+      Supplier<CompletableFuture<Measurements>> measurements,
+      Supplier<CompletableFuture<Boolean>> readiness,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
+    Address address = HttpSettings.findBindAddress(settings);
+    if (address == null) {
+      return null;
+    }
+    NettyRuntime runtime = new NettyRuntime("gemlog-http", failureHandler, credentials);
+    AdminClient admin =
+        new AdminClient(runtime, runtime, settings.get(NodeSettings.CONTROLLERS), STATUS_TIMEOUT);
+    Drain drain = new Drain(settings);
+    Map<String, Route> operationsRoutes =
+        new OperationsApi(admin, measurements, readiness, drain).createRoutes();
+    ReaderLimit readerLimit = new ReaderLimit(settings);
+    HttpListener listener =
+        new HttpListener(
+            settings,
+            drain,
+            runtime,
+            number -> new NettyRuntime("gemlog-http-" + number, failureHandler, credentials),
+            (loop, memory) -> {
+              Map<String, Route> routes = new TreeMap<>(operationsRoutes);
+              routes.putAll(
+                  new StreamApi(
+                          createClient(settings, loop),
+                          createClient(settings, loop),
+                          loop,
+                          settings,
+                          readerLimit,
+                          memory)
+                      .createRoutes());
+              return routes;
+            });
+    listener.bind(address);
+    LOGGER.info("The HTTP API listens on {}", address);
+    return listener;
+  }
+
+  private static GemlogClient createClient(Settings settings, NettyRuntime runtime) {
+    return GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
+        .clusterId(settings.get(NodeSettings.CLUSTER_ID))
+        .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
+        .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
+        .maxResultBytes(MAX_LISTING_BYTES)
+        .build(runtime, runtime);
+  }
+}

@@ -1,0 +1,247 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** POST: appends entries, closes the log, or both. */
+final class AppendRequest extends WriteRequest {
+  private static final String WRITER_SEQUENCE_PROPERTY = "stream-seq";
+
+  private final boolean closing;
+  private final boolean createsLog;
+  private final long expectedLastEntryNumber;
+
+  private final @Nullable String writerSequence;
+
+  /** Null if the request only closes the log, or has entries for a log of any type. */
+  private final @Nullable ContentType contentType;
+
+  private final List<byte[]> entries;
+
+  private final @Nullable ProducerProperties producerProperties;
+  private @Nullable Producer producer;
+
+  AppendRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter) {
+    super(client, exchange, log);
+    this.closing = StreamHeaders.requestsClose(exchange);
+    if (closing) {
+      exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    }
+    this.createsLog = exchange.hasParameter("absent", "empty");
+    this.expectedLastEntryNumber = StreamHeaders.parseIfMatch(exchange);
+    this.producer = Producer.parseHeaders(exchange);
+    this.producerProperties =
+        producer == null
+            ? null
+            : new ProducerProperties(
+                producer, exchange.getAuthorization().findSubject(), client::getFeatureLevel);
+    this.writerSequence = exchange.findHeader(StreamHeaders.SEQUENCE);
+    byte[] body = getBody();
+    String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
+    if ("length-prefixed".equals(exchange.findParameter("format"))) {
+      this.contentType = null;
+      this.entries = replaceBody(LengthPrefixedEntries.splitBody(body));
+    } else if (body.length == 0 && closing) {
+      this.contentType = null;
+      this.entries = List.of();
+    } else if (header == null || header.isEmpty()) {
+      throw HttpError.ofInvalid("an append needs a body and a Content-Type header");
+    } else {
+      this.contentType = ContentType.parse(header);
+      this.entries = replaceBody(splitter.splitBody(contentType, body));
+      if (entries.isEmpty()) {
+        throw HttpError.ofInvalid(
+            "an append needs a body that is neither empty nor an empty JSON array");
+      }
+    }
+  }
+
+  @Override
+  void start() {
+    // The stored Stream-Seq is unpredictable, and so is a producer's position before a new epoch.
+    if (writerSequence != null || (producer != null && producer.sequence() == 0)) {
+      readState();
+      return;
+    }
+    Map<String, String> expected = new TreeMap<>();
+    if (contentType != null) {
+      expected.put(ContentType.MEDIA_TYPE_PROPERTY, contentType.getStoredMediaType());
+    }
+    if (producer != null) {
+      getProducerProperties().expectPrevious(expected);
+    }
+    submitWrite(expected, new TreeMap<>());
+  }
+
+  @Override
+  List<String> getPropertyKeys() {
+    List<String> keys = new ArrayList<>(super.getPropertyKeys());
+    if (writerSequence != null) {
+      keys.add(WRITER_SEQUENCE_PROPERTY);
+    }
+    if (producer != null) {
+      keys.addAll(getProducerProperties().getKeys());
+    }
+    return keys;
+  }
+
+  private ProducerProperties getProducerProperties() {
+    return requireNonNull(producerProperties);
+  }
+
+  @Override
+  void handleState(LogState state) {
+    if (!createsLog) {
+      StreamErrors.checkExists(log, state);
+    }
+    boolean closed = LifecycleProperties.isClosed(state);
+    Producer accepted = producer == null ? null : getProducerProperties().findAccepted(state);
+    if (producer != null && accepted != null && producer.isDuplicateOf(accepted)) {
+      handleDuplicate(state, accepted);
+    } else if (closed && entries.isEmpty() && producer == null) {
+      StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
+      respond(NO_CONTENT, exchange.createHeaders(), state.lastEntryNumber(), true);
+    } else if (closed) {
+      throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
+          .withHeader(StreamHeaders.CLOSED, true)
+          .withHeader(
+              StreamHeaders.NEXT_OFFSET,
+              exchange.getOffsets().formatOffset(state.lastEntryNumber()));
+    } else {
+      submitWriteIfValid(state, accepted);
+    }
+  }
+
+  private void submitWriteIfValid(LogState state, @Nullable Producer accepted) {
+    Map<String, String> expected = new TreeMap<>();
+    Map<String, String> updates = new TreeMap<>();
+    if (contentType != null) {
+      String mediaType = ContentType.of(state).mediaType();
+      if (!contentType.mediaType().equals(mediaType)) {
+        throw new HttpError(
+            CONFLICT,
+            "content-type-mismatch",
+            "Content-Type=%s does not match %s of log=%s".formatted(contentType, mediaType, log));
+      }
+      expected.put(
+          ContentType.MEDIA_TYPE_PROPERTY,
+          state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY));
+    }
+    if (producer != null) {
+      producer.checkFollows(accepted);
+      getProducerProperties().expectUnchanged(state, expected);
+      if (isRegistration(producer)) {
+        ProducerEviction.addRegistration(updates, getProducerProperties().getUpdatedKey(), state);
+      }
+    }
+    StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
+    if (writerSequence != null) {
+      String stored = state.properties().getValue(WRITER_SEQUENCE_PROPERTY);
+      if (writerSequence.compareTo(stored) <= 0) {
+        throw new HttpError(
+            CONFLICT,
+            "sequence-regression",
+            "Stream-Seq=\"%s\" is not above \"%s\"".formatted(writerSequence, stored));
+      }
+      expected.put(WRITER_SEQUENCE_PROPERTY, stored);
+      updates.put(WRITER_SEQUENCE_PROPERTY, writerSequence);
+    }
+    submitWrite(expected, updates);
+  }
+
+  private boolean isRegistration(Producer sender) {
+    return sender.sequence() == 0 && entries.isEmpty() && !closing;
+  }
+
+  private void submitWrite(Map<String, String> expected, Map<String, String> updates) {
+    if (producer != null) {
+      getProducerProperties().addUpdates(updates);
+    }
+    if (closing) {
+      updates.put(LifecycleProperties.CLOSED, "true");
+    }
+    var condition =
+        new WriteCondition(
+            expectedLastEntryNumber,
+            createsLog ? WriteCondition.Existence.ANY : WriteCondition.Existence.PRESENT,
+            LogProperties.of(expected));
+    awaitAttempt(client.appendBatchIf(log, condition, entries, LogProperties.of(updates)));
+  }
+
+  @Override
+  void handleAcknowledgment(Acknowledgment acknowledgment) {
+    ResponseHeaders headers = exchange.createHeaders();
+    long last = acknowledgment.lastEntryNumber();
+    StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
+    if (producer != null) {
+      producer.addHeaders(headers);
+      if (isRegistration(producer)) {
+        ProducerEviction.handleRegistration(client, log, producer);
+      }
+    }
+    respond(producer == null || entries.isEmpty() ? NO_CONTENT : OK, headers, last, closing);
+  }
+
+  /**
+   * The Yjs provider reconnects with the same id and epoch at sequence 0, so only the content tells
+   * whether its update is a duplicate. A new one is appended without a producer.
+   */
+  private void handleDuplicate(LogState state, Producer accepted) {
+    if (contentType == null || !YjsRequests.isUpdate(exchange, log, entries)) {
+      respondToDuplicate(state, accepted);
+      return;
+    }
+    exchange.await(
+        YjsRequests.isRecentEntry(client, log, entries),
+        stored -> {
+          if (stored) {
+            respondToDuplicate(state, accepted);
+          } else {
+            producer = null;
+            start();
+          }
+        });
+  }
+
+  /**
+   * A conditional writer gets the position after its own entries. With the log's current end, its
+   * next append would pass over a rival's entries unseen.
+   */
+  private void respondToDuplicate(LogState state, Producer accepted) {
+    ResponseHeaders headers = exchange.createHeaders();
+    accepted.addHeaders(headers);
+    long last = state.lastEntryNumber();
+    if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
+      last = Math.min(last, expectedLastEntryNumber + entries.size());
+      StreamHeaders.addEntryRange(headers, expectedLastEntryNumber + 1, last);
+    }
+    boolean endsClosedLog = LifecycleProperties.isClosed(state) && last == state.lastEntryNumber();
+    respond(NO_CONTENT, headers, last, endsClosedLog);
+  }
+
+  private void respond(
+      HttpResponseStatus status, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
+    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closed);
+    exchange.respond(status, headers);
+  }
+}

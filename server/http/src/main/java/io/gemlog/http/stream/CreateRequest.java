@@ -1,0 +1,152 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** PUT: creates a log, or confirms that it exists with the same configuration. */
+final class CreateRequest extends WriteRequest {
+  /** The properties that must be equal for a repeated PUT to succeed. */
+  private static final List<String> CONFIGURATION_KEYS =
+      List.of(
+          ContentType.MEDIA_TYPE_PROPERTY,
+          LifecycleProperties.TTL_SECONDS,
+          LifecycleProperties.EXPIRES_AT_MILLIS,
+          LifecycleProperties.CLOSED);
+
+  private static final WriteCondition IF_ABSENT =
+      new WriteCondition(
+          WriteCondition.ANY_ENTRY_NUMBER, WriteCondition.Existence.ABSENT, LogProperties.EMPTY);
+
+  private final ContentType contentType;
+  private final boolean closing;
+  private final LogProperties properties;
+  private final List<byte[]> entries;
+
+  CreateRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter) {
+    super(client, exchange, log);
+    if (exchange.findHeader(StreamHeaders.FORKED_FROM) != null) {
+      throw StreamErrors.createUnsupported("forks (Stream-Forked-From)");
+    }
+    if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null) {
+      throw StreamErrors.createUnsupported("If-Match on PUT");
+    }
+    String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
+    this.contentType =
+        header == null || header.isEmpty() ? ContentType.DEFAULT : ContentType.parse(header);
+    if (!contentType.isValid()) {
+      throw HttpError.ofInvalid(
+          "Content-Type=\"" + header + "\" is not TYPE/SUBTYPE, or is too long");
+    }
+    this.closing = StreamHeaders.requestsClose(exchange);
+    Map<String, String> values = new TreeMap<>();
+    addExpiry(exchange, values);
+    if (closing) {
+      values.put(LifecycleProperties.CLOSED, "true");
+    }
+    if (!values.isEmpty()) {
+      exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    }
+    contentType.addProperties(values);
+    values.values().removeIf(String::isEmpty);
+    this.properties = LogProperties.of(values);
+    this.entries = replaceBody(splitter.splitBody(contentType, getBody()));
+  }
+
+  /** Creates an empty log with {@code properties}, or fails with a conflict if it exists. */
+  static CompletableFuture<Acknowledgment> createEmptyLog(
+      GemlogClient client, String log, LogProperties properties) {
+    return client.appendBatchIf(log, IF_ABSENT, List.of(), properties);
+  }
+
+  private static void addExpiry(Exchange exchange, Map<String, String> values) {
+    String ttl = exchange.findHeader(StreamHeaders.TTL);
+    String expiresAt = exchange.findHeader(StreamHeaders.EXPIRES_AT);
+    if (ttl != null && expiresAt != null) {
+      throw HttpError.ofInvalid("Stream-TTL and Stream-Expires-At exclude each other");
+    }
+    if (ttl != null) {
+      values.put(
+          LifecycleProperties.TTL_SECONDS,
+          Long.toString(StreamHeaders.parseNumber("Stream-TTL", ttl)));
+    }
+    if (expiresAt != null) {
+      try {
+        long millis = OffsetDateTime.parse(expiresAt).toInstant().toEpochMilli();
+        values.put(LifecycleProperties.EXPIRES_AT_MILLIS, Long.toString(Math.max(0, millis)));
+      } catch (DateTimeException | ArithmeticException e) {
+        throw HttpError.ofInvalid(
+            "Stream-Expires-At=\"" + expiresAt + "\" is not an RFC 3339 timestamp");
+      }
+    }
+  }
+
+  @Override
+  void start() {
+    if (exchange.getAuthorization().permitsLog(Operation.APPEND, log)) {
+      createLog();
+    } else {
+      readState();
+    }
+  }
+
+  private void createLog() {
+    exchange.getAuthorization().checkLog(Operation.APPEND, log);
+    awaitAttempt(client.appendBatchIf(log, IF_ABSENT, entries, properties));
+  }
+
+  @Override
+  void handleState(LogState state) {
+    if (!state.exists()) {
+      createLog();
+      return;
+    }
+    if ("*".equals(exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH))) {
+      throw new HttpError(PRECONDITION_FAILED, "precondition-failed", "log=" + log + " exists");
+    }
+    for (String key : CONFIGURATION_KEYS) {
+      String stored = state.properties().getValue(key);
+      if (!stored.equals(properties.getValue(key))) {
+        String message =
+            "log=%s exists with %s=\"%s\" instead of \"%s\""
+                .formatted(log, key, stored, properties.getValue(key));
+        throw new HttpError(CONFLICT, "configuration-mismatch", message);
+      }
+    }
+    exchange.respond(OK, createHeaders(ContentType.of(state), state.lastEntryNumber()));
+  }
+
+  @Override
+  void handleAcknowledgment(Acknowledgment acknowledgment) {
+    long last = acknowledgment.lastEntryNumber();
+    ResponseHeaders headers = createHeaders(contentType, last);
+    StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
+    exchange.respond(CREATED, headers.add(HttpHeaderNames.LOCATION, exchange.getLocation()));
+  }
+
+  private ResponseHeaders createHeaders(ContentType storedType, long lastEntryNumber) {
+    ResponseHeaders headers =
+        exchange.createHeaders().add(HttpHeaderNames.CONTENT_TYPE, storedType.toString());
+    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closing);
+    return headers;
+  }
+}

@@ -1,0 +1,184 @@
+package io.gemlog.http.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.http.transport.Content;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a log as server-sent events. A reader whose socket has not accepted one page when the next
+ * arrives leaves its tail, and later resumes from its own position. A slow client thus holds one
+ * page at most.
+ */
+final class EventStream extends LiveReader {
+  private static final String MEDIA_TYPE = "text/event-stream";
+
+  /** Without this header, nginx holds events until its buffer is full. */
+  private static final AsciiString PROXY_BUFFERING = AsciiString.cached("x-accel-buffering");
+
+  /** No budget counts a page while the carry before it is read. */
+  private static final int MAX_UNCHARGED_PAGE_BYTES = 4 << 10;
+
+  private final long lifetimeNanos;
+
+  /** Null until the response has started. */
+  private @Nullable ContentType contentType;
+
+  private EventEncoding encoding = EventEncoding.BASE64;
+  private byte[] carry = SplitText.NO_CARRY;
+
+  /** Until the response starts, the position for which {@link #carry} was read. */
+  private long carryPosition;
+
+  private boolean sending;
+  private boolean overdue;
+
+  EventStream(LiveReaders readers, ReadCursor cursor, long lifetimeNanos) {
+    super(readers, cursor);
+    this.lifetimeNanos = lifetimeNanos;
+  }
+
+  @Override
+  long getTimeoutNanos() {
+    return lifetimeNanos;
+  }
+
+  @Override
+  boolean isSending() {
+    return sending;
+  }
+
+  @Override
+  void handlePage(Page page) {
+    if (contentType == null) {
+      handleFirstPage(page);
+    } else if (contentType.equals(page.contentType)) {
+      sendPage(page);
+    } else {
+      endResponse(); // The log was recreated, and its encoding may differ.
+    }
+  }
+
+  private void handleFirstPage(Page page) {
+    encoding = EventEncoding.of(cursor.getFormat(page), page.contentType);
+    long position = page.getFirstEntryNumber() - 1;
+    if (encoding != EventEncoding.TEXT) {
+      carry = SplitText.NO_CARRY;
+    } else if (carryPosition != position) {
+      readCarry(position, page.heapBytes <= MAX_UNCHARGED_PAGE_BYTES ? page : null);
+      return;
+    } else if (SplitText.isIncompleteCharacter(carry) && continuesByteRead()) {
+      encoding = EventEncoding.BASE64;
+    }
+    startResponse(page);
+  }
+
+  /** Then continues with {@code firstPage}, or reads that again if it is null. */
+  private void readCarry(long position, @Nullable Page firstPage) {
+    sending = true;
+    awaitRead(
+        cursor.readCarry(position),
+        storedCarry -> {
+          carry = storedCarry;
+          carryPosition = position;
+          if (firstPage == null) {
+            cursor.rewindTo(position);
+            readPage();
+          } else {
+            handleFirstPage(firstPage);
+          }
+        });
+  }
+
+  /**
+   * Returns whether the client already has every byte before its offset, and so needs the rest of a
+   * character, which is not text. The stock client catches up without SSE, and echoes a cursor from
+   * its second live request on. An EventSource, which sends Accept, only ever gets whole
+   * characters.
+   */
+  private boolean continuesByteRead() {
+    String offset = exchange.findParameter("offset");
+    return offset != null
+        && !offset.equals("now")
+        && exchange.findParameter("cursor") == null
+        && !MEDIA_TYPE.equals(exchange.findHeader(HttpHeaderNames.ACCEPT));
+  }
+
+  private void sendPage(Page page) {
+    Content dataEvent = encodeDataEvent(page);
+    if (encoding == EventEncoding.TEXT) {
+      carry = SplitText.advanceCarry(carry, page.entries);
+    }
+    sending = true;
+    // The callback must not retain the page, whose entries and body no budget counts.
+    boolean closed = page.closed;
+    boolean followsTail = page.upToDate || isInTail();
+    exchange.sendChunk(
+        dataEvent,
+        page.encodeControlEvent(exchange.getOffsets(), getStreamCursor()),
+        () -> continueAfterPage(closed, followsTail));
+  }
+
+  private Content encodeDataEvent(Page page) {
+    return page.encodeDataEvent(exchange.getOffsets(), encoding, carry);
+  }
+
+  private void startResponse(Page firstPage) {
+    try {
+      exchange.checkCapacity(encodeDataEvent(firstPage)); // A refusal still has a status.
+    } catch (HttpError refusal) {
+      handleFailure(refusal);
+      return;
+    }
+    contentType = firstPage.contentType;
+    ResponseHeaders headers = exchange.createHeaders();
+    headers.add(HttpHeaderNames.CONTENT_TYPE, MEDIA_TYPE);
+    headers.add(HttpHeaderNames.CACHE_CONTROL, "no-cache, no-store, no-transform");
+    headers.add(PROXY_BUFFERING, "no");
+    if (encoding == EventEncoding.BASE64) {
+      headers.add(StreamHeaders.SSE_DATA_ENCODING, "base64");
+    }
+    exchange.startStreaming(headers);
+    sendPage(firstPage);
+  }
+
+  private void continueAfterPage(boolean closed, boolean followsTail) {
+    sending = false;
+    if (closed || overdue) {
+      endResponse();
+    } else if (followsTail) {
+      joinTail(requireNonNull(contentType));
+    } else {
+      readPage();
+    }
+  }
+
+  @Override
+  void handleTimeout() {
+    overdue = true;
+    if (!sending) {
+      endResponse();
+    }
+  }
+
+  /** Once the status is sent, the client learns of a failure from its next request. */
+  @Override
+  void handleFailure(Throwable failure) {
+    if (contentType == null) {
+      super.handleFailure(failure);
+    } else {
+      endResponse();
+    }
+  }
+
+  private void endResponse() {
+    if (!hasEnded()) {
+      end();
+      exchange.endStreaming();
+    }
+  }
+}

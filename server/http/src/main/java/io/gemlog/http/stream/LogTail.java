@@ -1,0 +1,260 @@
+package io.gemlog.http.stream;
+
+import io.gemlog.client.RejectedException;
+import io.gemlog.client.TailSubscriber;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.HeapSize;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.runtime.FairTask;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Flow;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscription to a log, shared by the live readers at its end. The entries that arrive while
+ * one page is being sent form the next. When the log is closed, deleted or trimmed past the tail,
+ * the subscription ends and each reader finds out why with a read. The readers also continue with
+ * reads, which can wait, when the backlog has no memory. Owned by the loop.
+ */
+final class LogTail extends FairTask implements TailSubscriber {
+  /** The limit on live readers covers a backlog of this size. */
+  private static final int MAX_UNRESERVED_BYTES = 4 << 10;
+
+  private static final int MAX_UNPUBLISHED_BYTES = 1 << 20;
+
+  /**
+   * A primary of protocol version 1 does not report the end of the log. The tail then reads it for
+   * a page of this size, which flow control may have cut within a batch.
+   */
+  private static final int LARGE_PAGE_BYTES = 64 << 10;
+
+  private final LiveReaders owner;
+  private final String log;
+  private final WriteCondition condition;
+  private final ContentType contentType;
+  private final Set<LiveReader> readers = new LinkedHashSet<>();
+
+  private List<Entry> unpublished = new ArrayList<>();
+
+  private long unpublishedBytes;
+  private long reservedBytes;
+
+  /** The page that {@link #recipients} have yet to get, or null. */
+  private @Nullable Page page;
+
+  private Iterator<LiveReader> recipients = Collections.emptyIterator();
+
+  /** The number of the last entry of the latest page. */
+  private long position;
+
+  /** The highest entry number that the log is known to have. */
+  private long lastEntryNumber;
+
+  /** The last entry number that the primary has reported. */
+  private long reportedEntryNumber;
+
+  private boolean readingState;
+
+  private Flow.@Nullable Subscription subscription;
+
+  /** What each reader does after the last page. It is null until the subscription has ended. */
+  private @Nullable Consumer<LiveReader> continuation;
+
+  LogTail(
+      LiveReaders owner,
+      String log,
+      WriteCondition condition,
+      ContentType contentType,
+      long position) {
+    super(owner.loop);
+    this.owner = owner;
+    this.log = log;
+    this.condition = condition;
+    this.contentType = contentType;
+    this.position = position;
+  }
+
+  /**
+   * Returns the condition that the log is open, and has the existence and media type of {@code
+   * state}.
+   */
+  static WriteCondition createCondition(LogState state) {
+    String mediaType = state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY);
+    return new WriteCondition(
+        WriteCondition.ANY_ENTRY_NUMBER,
+        state.exists() ? WriteCondition.Existence.PRESENT : WriteCondition.Existence.ABSENT,
+        LogProperties.of(
+            Map.of(ContentType.MEDIA_TYPE_PROPERTY, mediaType, LifecycleProperties.CLOSED, "")));
+  }
+
+  /** Subscribes in a later task, so that a rejection cannot precede the first reader. */
+  void start() {
+    owner.loop.execute(
+        () -> owner.client.subscribeWhile(log, position + 1, condition).subscribe(this));
+  }
+
+  boolean canServe(WriteCondition readerCondition, long readerPosition) {
+    return position <= readerPosition && condition.equals(readerCondition);
+  }
+
+  void addReader(LiveReader reader) {
+    readers.add(reader);
+  }
+
+  void removeReader(LiveReader reader) {
+    readers.remove(reader);
+    if (readers.isEmpty()) {
+      unsubscribe(LiveReader::readPage);
+    }
+  }
+
+  private void unsubscribe(Consumer<LiveReader> readerContinuation) {
+    if (continuation != null) {
+      return;
+    }
+    continuation = readerContinuation;
+    requestSteps();
+    owner.removeTail(log, this);
+    if (subscription != null) {
+      subscription.cancel();
+    }
+  }
+
+  @Override
+  public void onSubscribe(Flow.Subscription started) {
+    subscription = started;
+    if (continuation != null) {
+      started.cancel();
+    } else {
+      started.request(Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  public void onLastEntryNumber(long entryNumber) {
+    reportedEntryNumber = entryNumber;
+    lastEntryNumber = Math.max(lastEntryNumber, entryNumber);
+  }
+
+  @Override
+  public void onNext(Entry entry) {
+
+    lastEntryNumber = Math.max(lastEntryNumber, entry.number());
+    if (continuation != null || !tryAddEntry(entry)) {
+      unsubscribe(LiveReader::readPage);
+      return;
+    }
+    if (entry.number() > reportedEntryNumber
+        && unpublishedBytes >= LARGE_PAGE_BYTES
+        && !readingState) {
+      readState();
+    }
+    requestSteps();
+  }
+
+  private boolean tryAddEntry(Entry entry) {
+    int heapBytes = HeapSize.roundLength(entry.getCostBytes());
+    if (unpublishedBytes + heapBytes > MAX_UNRESERVED_BYTES) {
+      if (unpublishedBytes >= MAX_UNPUBLISHED_BYTES || !owner.memory.tryReserve(heapBytes)) {
+        return false;
+      }
+      reservedBytes += heapBytes;
+    }
+    unpublished.add(entry);
+    unpublishedBytes += heapBytes;
+    return true;
+  }
+
+  private void readState() {
+    readingState = true;
+    var _ =
+        owner
+            .client
+            .getState(log, PropertySummary.KEYS)
+            .whenComplete(
+                (state, failure) -> {
+                  readingState = false;
+                  if (failure == null) {
+                    lastEntryNumber = Math.max(lastEntryNumber, state.lastEntryNumber());
+                  }
+                  requestSteps();
+                });
+  }
+
+  @Override
+  protected boolean runStep() {
+    if (page != null) {
+      sendToNextRecipient(page);
+    } else if (!unpublished.isEmpty()) {
+      if (readingState) {
+        return false;
+      }
+      startPage();
+    } else if (continuation != null && !readers.isEmpty()) {
+      readers.iterator().next().handleTailEnd(continuation);
+    }
+    return page != null || !unpublished.isEmpty() || (continuation != null && !readers.isEmpty());
+  }
+
+  private void startPage() {
+    position = unpublished.getLast().number();
+    boolean upToDate = position == lastEntryNumber;
+    page = new Page(contentType, unpublished, position, upToDate, /* closed= */ false);
+    recipients = List.copyOf(readers).iterator();
+    unpublished = new ArrayList<>();
+    unpublishedBytes = 0;
+    owner.memory.releaseReservation(reservedBytes);
+    reservedBytes = 0;
+    sendToNextRecipient(page); // Its response takes over the memory.
+  }
+
+  private void sendToNextRecipient(Page current) {
+    if (recipients.hasNext()) {
+      LiveReader reader = recipients.next();
+      if (readers.contains(reader)) {
+        reader.handleTailPage(current);
+      }
+    }
+    if (!recipients.hasNext()) {
+      page = null;
+      mergeIntoPeer();
+    }
+  }
+
+  private void mergeIntoPeer() {
+    LogTail peer =
+        owner.findTail(
+            log,
+            other ->
+                !other.equals(this)
+                    && other.position == position
+                    && other.condition.equals(condition));
+    if (peer != null) {
+      List.copyOf(readers).forEach(reader -> reader.moveToTail(peer));
+    }
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    unsubscribe(
+        failure instanceof RejectedException
+            ? reader -> reader.handleFailure(failure)
+            : LiveReader::readPage);
+  }
+
+  @Override
+  public void onComplete() {
+    throw new IllegalStateException("the subscription to log=" + log + " completed");
+  }
+}

@@ -1,0 +1,142 @@
+package io.gemlog.http.stream;
+
+import io.gemlog.client.LogSlice;
+import io.gemlog.http.transport.Content;
+import io.gemlog.http.transport.Offsets;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.HeapSize;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogState;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive entries for a reader, with their encodings. All readers at the same position of a log
+ * share one page, so each encoding is computed once. Owned by the loop.
+ */
+final class Page {
+  /** Each reader encodes a larger page as it sends it, so that no whole copy of it exists. */
+  private static final int MAX_STORED_ENCODING_BYTES = 3 << 19;
+
+  final ContentType contentType;
+  final List<Entry> entries;
+
+  /** The number of the last entry before the reader's next position. */
+  final long endEntryNumber;
+
+  final boolean upToDate;
+
+  /** Whether the log is closed and has no entry after these. */
+  final boolean closed;
+
+  final long dataBytes;
+  final long heapBytes;
+
+  private final Content.Source source;
+  private final Map<EntryFormat, Content> bodies = new EnumMap<>(EntryFormat.class);
+  private final Map<EventEncoding, Content> dataEvents = new EnumMap<>(EventEncoding.class);
+  private byte[] textCarry = SplitText.NO_CARRY;
+  private byte @Nullable [] controlEvent;
+  private long controlCursor;
+  private @Nullable BitSet jsonValueIndexes;
+
+  Page(
+      ContentType contentType,
+      List<Entry> entries,
+      long endEntryNumber,
+      boolean upToDate,
+      boolean closed) {
+    this.contentType = contentType;
+    this.entries = entries;
+    this.endEntryNumber = endEntryNumber;
+    this.upToDate = upToDate;
+    this.closed = closed;
+    long totalLength = 0;
+    long roundedLength = 0;
+    for (Entry entry : entries) {
+      totalLength += entry.data().length;
+      roundedLength += HeapSize.roundLength(entry.getCostBytes());
+    }
+    this.dataBytes = totalLength;
+    this.heapBytes = roundedLength;
+    this.source = new Content.Source(heapBytes);
+  }
+
+  static Page ofSlice(LogSlice slice) {
+    LogState state = slice.state();
+    List<Entry> entries = slice.entries();
+    return new Page(
+        ContentType.of(state),
+        entries,
+        entries.isEmpty() ? state.lastEntryNumber() : entries.getLast().number(),
+        slice.isAtEnd(),
+        slice.isAtEnd() && LifecycleProperties.isClosed(state));
+  }
+
+  /** Returns the number of the first entry, or of the next if there is none. */
+  long getFirstEntryNumber() {
+    return endEntryNumber - entries.size() + 1;
+  }
+
+  /** Returns the part after {@code entryNumber}, which is below {@link #endEntryNumber}. */
+  Page skipThrough(long entryNumber) {
+    int count = (int) (entryNumber + 1 - getFirstEntryNumber());
+    return count == 0
+        ? this
+        : new Page(
+            contentType, entries.subList(count, entries.size()), endEntryNumber, upToDate, closed);
+  }
+
+  boolean isJsonValue(int entryIndex) {
+    if (jsonValueIndexes == null) {
+      jsonValueIndexes = new BitSet(entries.size());
+      for (int index = 0; index < entries.size(); index++) {
+        jsonValueIndexes.set(index, JsonMessages.isValue(entries.get(index).data()));
+      }
+    }
+    return jsonValueIndexes.get(entryIndex);
+  }
+
+  Content encodeBody(EntryFormat format) {
+    return bodies.computeIfAbsent(format, _ -> createContent(() -> new BodyEncoder(this, format)));
+  }
+
+  /**
+   * Returns the data event, which is empty without entries. {@code carry} is that of {@link
+   * SplitText}.
+   */
+  Content encodeDataEvent(Offsets offsets, EventEncoding encoding, byte[] carry) {
+    if (encoding == EventEncoding.TEXT && !Arrays.equals(textCarry, carry)) {
+      textCarry = carry;
+      dataEvents.remove(encoding);
+    }
+    return dataEvents.computeIfAbsent(
+        encoding,
+        _ ->
+            entries.isEmpty()
+                ? Content.ofBytes(new byte[0])
+                : createContent(
+                    () ->
+                        new EventEncoder(
+                            this, encoding, carry, offsets.formatOffset(endEntryNumber))));
+  }
+
+  byte[] encodeControlEvent(Offsets offsets, long cursor) {
+    if (controlEvent == null || controlCursor != cursor) {
+      controlCursor = cursor;
+      controlEvent =
+          EventEncoder.encodeControlEvent(this, offsets.formatOffset(endEntryNumber), cursor);
+    }
+    return controlEvent;
+  }
+
+  private Content createContent(Iterable<byte[]> parts) {
+    return heapBytes <= MAX_STORED_ENCODING_BYTES
+        ? Content.ofParts(parts.iterator())
+        : Content.ofLazyParts(source, parts);
+  }
+}

@@ -1,0 +1,231 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.IncompleteLogException;
+import io.gemlog.client.LogSlice;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The position of one GET request in its log, and the reads that advance it. Owned by the loop. */
+final class ReadCursor {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PAGE_ENTRIES = 10_000;
+
+  /** Values of {@link #position} that the first read resolves. */
+  private static final long START = -1;
+
+  private static final long NOW = -2;
+  private static final long LAST_ENTRIES = -3;
+
+  final Exchange exchange;
+  final String log;
+  private final GemlogClient client;
+  private final GemlogClient bulkClient;
+  private final ReadPacer pacer;
+  private final boolean entriesFormat;
+  private final boolean absentIsEmpty;
+  private final boolean cacheable;
+  private final int lastEntryCount;
+
+  /** The number of the last entry that the client has. */
+  private long position;
+
+  ReadCursor(
+      GemlogClient client,
+      GemlogClient bulkClient,
+      ReadPacer pacer,
+      Exchange exchange,
+      String log,
+      boolean live) {
+    this.client = client;
+    this.bulkClient = bulkClient;
+    this.pacer = pacer;
+    this.exchange = exchange;
+    this.log = log;
+    this.entriesFormat = exchange.hasParameter("format", "entries");
+    this.absentIsEmpty =
+        exchange.hasParameter("absent", "empty") || YjsRequests.addressesAwareness(exchange);
+    String offset = exchange.findParameter("offset");
+    String last = exchange.findParameter("last");
+    String lastEventId = live ? exchange.findHeader(StreamHeaders.LAST_EVENT_ID) : null;
+    if (offset != null && last != null) {
+      throw HttpError.ofInvalid("parameters offset and last exclude each other");
+    }
+    if (offset == null && last == null && live) {
+      throw HttpError.ofInvalid("a live read needs the parameter offset or last");
+    }
+    this.lastEntryCount = last == null ? 0 : parseLastEntryCount(last);
+    if (lastEventId != null) {
+      this.position = exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
+    } else {
+      this.position = last == null ? parsePosition(offset) : LAST_ENTRIES;
+    }
+    this.cacheable = position >= START;
+  }
+
+  private long parsePosition(@Nullable String offset) {
+    return switch (offset) {
+      case null -> START;
+      case "-1" -> START;
+      case "now" -> NOW;
+      default -> exchange.getOffsets().parseOffset("offset", offset);
+    };
+  }
+
+  private static int parseLastEntryCount(String text) {
+    long count = StreamHeaders.parseNumber("last", text);
+    if (count > MAX_PAGE_ENTRIES) {
+      throw HttpError.ofInvalid("last=" + count + " exceeds the limit of " + MAX_PAGE_ENTRIES);
+    }
+    return (int) count;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  void advancePast(Page page) {
+    position = page.endEntryNumber;
+  }
+
+  void rewindTo(long entryNumber) {
+    position = entryNumber;
+  }
+
+  EntryFormat getFormat(Page page) {
+    if (entriesFormat) {
+      return EntryFormat.ENTRIES;
+    }
+    return page.contentType.isJson() ? EntryFormat.JSON_MESSAGES : EntryFormat.BYTES;
+  }
+
+  /** Starts a linearizable read at the position. Pass its result to {@link #getPage}. */
+  CompletableFuture<ReadPacer.Result> startRead() {
+    if (position == LAST_ENTRIES && lastEntryCount > 0) {
+      return readEntries(0, lastEntryCount);
+    }
+    // Unlike a read of the state alone, a read beyond the end restarts the TTL.
+    return readEntries(
+        position < START ? Long.MAX_VALUE : Math.max(position + 1, 1), MAX_PAGE_ENTRIES);
+  }
+
+  private CompletableFuture<ReadPacer.Result> readEntries(long fromEntryNumber, int maxEntries) {
+    var range = new ReadPacer.Range(fromEntryNumber, maxEntries);
+    return pacer.submitRead(
+        log, range, exchange::isConnected, bulk -> readRange(bulk ? bulkClient : client, range));
+  }
+
+  private CompletableFuture<LogSlice> readRange(GemlogClient reader, ReadPacer.Range range) {
+    long fromEntryNumber = range.fromEntryNumber();
+    CompletableFuture<LogSlice> read =
+        reader.readWithProperties(
+            log, fromEntryNumber, range.maxEntries(), MAX_PAGE_BYTES, PropertySummary.KEYS);
+    return read.exceptionallyCompose(
+        failure ->
+            failure instanceof IncompleteLogException sealed
+                    && fromEntryNumber > 0
+                    && startsAt(sealed.getSurvivingSlice(), fromEntryNumber)
+                ? CompletableFuture.completedFuture(extendEnd(sealed.getSurvivingSlice()))
+                : read);
+  }
+
+  private static boolean startsAt(LogSlice slice, long fromEntryNumber) {
+    return !slice.entries().isEmpty()
+        && slice.entries().getFirst().number()
+            == Math.max(fromEntryNumber, slice.state().firstEntryNumber());
+  }
+
+  /** No page of a sealed log is up to date, so its reader goes on to the error. */
+  private static LogSlice extendEnd(LogSlice slice) {
+    LogState state = slice.state();
+    return new LogSlice(
+        new LogState(
+            true, state.firstEntryNumber(), state.lastEntryNumber() + 1, state.properties()),
+        slice.entries());
+  }
+
+  CompletableFuture<LogSlice> restartTtl() {
+    return client.read(log, Long.MAX_VALUE, 1);
+  }
+
+  CompletableFuture<byte[]> readCarry(long entryNumber) {
+    return SplitText.readCarry(
+        number -> readEntries(number, 1).thenApply(result -> result.page().entries), entryNumber);
+  }
+
+  /** Returns the page that continues the position, or throws {@link HttpError}. */
+  Page getPage(ReadPacer.Result result) {
+    LogState state = result.state();
+    if (!absentIsEmpty) {
+      StreamErrors.checkExists(log, state);
+    }
+    long last = state.lastEntryNumber();
+    if (position > last) {
+      throw new HttpError(
+              BAD_REQUEST,
+              "offset-beyond-end",
+              "offset=%d is beyond lastEntryNumber=%d of log=%s".formatted(position, last, log))
+          .withHeader(StreamHeaders.NEXT_OFFSET, exchange.getOffsets().formatOffset(last));
+    }
+    long first = state.firstEntryNumber();
+    if (position >= 0 && position + 1 < first) {
+      throw new HttpError(
+              GONE,
+              "trimmed",
+              "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
+                  .formatted(position + 1, log, first))
+          .withHeader(StreamHeaders.FIRST_ENTRY, first);
+    }
+    return result.page();
+  }
+
+  /** Returns the headers that describe the position after {@code page}. */
+  ResponseHeaders createHeaders(Page page) {
+    ResponseHeaders headers = exchange.createHeaders();
+    StreamHeaders.addPosition(exchange, headers, page.endEntryNumber, page.closed);
+    StreamHeaders.addEntryRange(headers, page.getFirstEntryNumber(), page.endEntryNumber);
+    if (page.upToDate) {
+      headers.add(StreamHeaders.UP_TO_DATE, StreamHeaders.TRUE);
+    }
+    // A cache must revalidate, or a read would not see every acknowledged append.
+    return headers.add(HttpHeaderNames.CACHE_CONTROL, cacheable ? "private, no-cache" : "no-store");
+  }
+
+  /** Responds with {@code page}. Entry numbers are never reused, so their range identifies it. */
+  void respondWithPage(Page page, ResponseHeaders headers) {
+    String contentType = entriesFormat ? "application/json" : page.contentType.toString();
+    String ending = page.closed ? "closed" : page.upToDate ? "end" : "partial";
+    String tag =
+        "\""
+            + page.getFirstEntryNumber()
+            + ":"
+            + exchange.getOffsets().formatOffset(page.endEntryNumber)
+            + ":"
+            + ending
+            + ":"
+            + Integer.toHexString(contentType.hashCode())
+            + "\"";
+    headers.add(HttpHeaderNames.ETAG, tag);
+    String cachedTags = exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH);
+    if (cachedTags != null && cachedTags.contains(tag)) {
+      exchange.respond(NOT_MODIFIED, headers);
+    } else {
+
+      exchange.respond(
+          OK,
+          headers.add(HttpHeaderNames.CONTENT_TYPE, contentType),
+          page.encodeBody(getFormat(page)));
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.gemlog.http.stream;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.Json;
+import io.gemlog.http.transport.SocketHandshake;
+
+/**
+ * Opens a WebSocket. Its first message identifies the cluster, so that a client sends nothing to
+ * one that was recreated.
+ */
+final class SocketRequest {
+
+  private final GemlogClient client;
+  private final Exchange exchange;
+  private final SocketHandshake handshake;
+
+  SocketRequest(GemlogClient client, Exchange exchange) {
+    this.client = client;
+    this.exchange = exchange;
+    this.handshake = new SocketHandshake(exchange);
+  }
+
+  /** The client must know its cluster. */
+  void acceptSocket() {
+    long bootstrapId = client.getBootstrapId();
+    handshake.acceptSocket(
+        Json.encodeValue(
+            json -> {
+              json.writeStartObject();
+              json.writeStringField("clusterTag", exchange.getOffsets().getClusterTag());
+              if (bootstrapId != 0) {
+                json.writeStringField("bootstrapId", Long.toHexString(bootstrapId));
+              }
+              json.writeEndObject();
+            }));
+  }
+}

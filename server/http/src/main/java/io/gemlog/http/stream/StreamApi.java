@@ -1,0 +1,261 @@
+package io.gemlog.http.stream;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.HttpSettings;
+import io.gemlog.http.transport.PageMemory;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.http.transport.Route;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The routes of the Durable Streams protocol and of Gemlog's extensions. Owned by the loop. */
+public final class StreamApi {
+  private static final String STREAM_PREFIX = "/v1/stream/";
+  private static final String TRIM_PREFIX = "/v1/trim/";
+  private static final String LIST_PATH = "/v1/streams";
+  private static final String SOCKET_PATH = "/v1/socket";
+
+  /** The protocol's subscription and webhook endpoints have names under this prefix. */
+  private static final String RESERVED_PREFIX = "__ds/";
+
+  /** By default this gives 50 s, just below the 60 s after which common proxies give up. */
+  private static final int PRODUCER_TIMEOUT_FACTOR = 5;
+
+  private final GemlogClient client;
+
+  /** Has a longer timeout, because the stock producer never repeats a failed append. */
+  private final GemlogClient producerClient;
+
+  private final EventLoop loop;
+  private final ClusterDiscovery discovery;
+  private final long operationTimeoutNanos;
+  private final LiveReaders liveReaders;
+  private final PageFetcher listedPages;
+  private final ReadPacer readPacer;
+  private final GemlogClient bulkClient;
+  private final long longPollTimeoutNanos;
+  private final long sseLifetimeNanos;
+
+  /** The buffer budget bounds its queue. */
+  private final Executor jsonWorker =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("gemlog-json").factory());
+
+  /**
+   * {@code bulkClient} gets the reads that a {@link ReadPacer} selects. Both clients must run on
+   * {@code loop}, the loop of the HTTP connections.
+   */
+  public StreamApi(
+      GemlogClient client,
+      GemlogClient bulkClient,
+      EventLoop loop,
+      Settings settings,
+      ReaderLimit readerLimit,
+      PageMemory memory) {
+    this.client = client;
+    this.bulkClient = bulkClient;
+    this.operationTimeoutNanos = settings.get(HttpSettings.OPERATION_TIMEOUT);
+    this.producerClient =
+        client.withTimeout(Duration.ofNanos(PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
+    this.loop = loop;
+    this.discovery = new ClusterDiscovery(client, loop);
+    this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
+    this.listedPages = new PageFetcher(operationTimeoutNanos);
+    this.readPacer = new ReadPacer(loop::getNanoTime, operationTimeoutNanos, memory);
+    this.longPollTimeoutNanos = settings.get(HttpSettings.LONG_POLL_TIMEOUT);
+    this.sseLifetimeNanos = settings.get(HttpSettings.SSE_LIFETIME);
+  }
+
+  public Map<String, Route> createRoutes() {
+    return Map.of(
+        STREAM_PREFIX,
+        this::handleStream,
+        TRIM_PREFIX,
+        this::trimLog,
+        LIST_PATH,
+        this::listLogs,
+        SOCKET_PATH,
+        this::openSocket);
+  }
+
+  private void handleStream(Exchange exchange) {
+    String name = exchange.getPath().substring(STREAM_PREFIX.length());
+    if (name.startsWith(RESERVED_PREFIX)) {
+      throw StreamErrors.createUnsupported("subscriptions and webhooks (" + RESERVED_PREFIX + ")");
+    }
+    exchange.getAuthorization().checkLog(getRequiredOperation(exchange, name), name);
+    checkParameters(exchange, name);
+    long timeoutNanos =
+        (hasProducer(exchange) ? PRODUCER_TIMEOUT_FACTOR : 1) * operationTimeoutNanos;
+    discovery.runOnceKnown(exchange, timeoutNanos, () -> resolveLog(exchange, name));
+  }
+
+  private void resolveLog(Exchange exchange, String name) {
+    if (YjsRequests.isDisconnect(exchange, name)) {
+      YjsRequests.respondToDisconnect(client, exchange, name);
+    } else {
+      YjsRequests.resolveLog(client, exchange, name, log -> dispatchMethod(exchange, log));
+    }
+  }
+
+  private static void checkParameters(Exchange exchange, String log) {
+    if (exchange.getMethod().equals(HttpMethod.DELETE)
+        && exchange.findParameter("before") != null) {
+      throw HttpError.ofInvalid(
+          "DELETE removes the whole log; parameter before belongs to POST " + TRIM_PREFIX + log);
+    }
+    switch (exchange.getMethod().name()) {
+      case "GET", "HEAD" -> RangeParameters.checkSupported(exchange, "offset", "last");
+      default -> RangeParameters.checkSupported(exchange);
+    }
+  }
+
+  /** Closing a log and setting its expiry also need {@link Operation#MANAGE}. */
+  private static Operation getRequiredOperation(Exchange exchange, String log) {
+    return switch (exchange.getMethod().name()) {
+      case "GET", "HEAD" -> Operation.READ;
+      case "POST", "PUT" -> isViewerRequest(exchange, log) ? Operation.READ : Operation.APPEND;
+      case "DELETE" -> Operation.MANAGE;
+      default -> throw HttpError.ofMethod(exchange.getMethod(), "GET, HEAD, PUT, POST, DELETE");
+    };
+  }
+
+  /** The stock Yjs provider opens and leaves a document with requests that need not write. */
+  private static boolean isViewerRequest(Exchange exchange, String log) {
+    boolean opensLog =
+        exchange.getMethod().equals(HttpMethod.PUT) && exchange.getBody().length == 0;
+    return (opensLog || YjsRequests.isDisconnect(exchange, log))
+        && exchange.getAuthorization().permitsLog(Operation.READ, log);
+  }
+
+  private void dispatchMethod(Exchange exchange, String log) {
+    switch (exchange.getMethod().name()) {
+      case "POST" ->
+          BodySplitter.prepareSplitter(
+              exchange,
+              jsonWorker,
+              splitter ->
+                  new AppendRequest(selectClient(exchange), exchange, log, splitter).start());
+      case "GET" -> readLog(exchange, log);
+      case "HEAD" ->
+          exchange.await(
+              client.getState(log, PropertySummary.KEYS),
+              state -> describeLog(exchange, log, state));
+      case "PUT" ->
+          BodySplitter.prepareSplitter(
+              exchange,
+              jsonWorker,
+              splitter -> new CreateRequest(client, exchange, log, splitter).start());
+      case "DELETE" ->
+          new RemoveRequest(client, exchange, log, condition -> client.deleteIf(log, condition))
+              .start();
+      default -> throw new IllegalStateException("unchecked method=" + exchange.getMethod());
+    }
+  }
+
+  private GemlogClient selectClient(Exchange append) {
+    return hasProducer(append) ? producerClient : client;
+  }
+
+  private static boolean hasProducer(Exchange exchange) {
+    return exchange.findHeader(StreamHeaders.PRODUCER_ID) != null;
+  }
+
+  private void readLog(Exchange exchange, String log) {
+    if (!exchange.isConnected() || YjsRequests.redirectSnapshotRequest(exchange)) {
+      exchange.discardBody();
+      return;
+    }
+    String live = exchange.findParameter("live");
+    ReadCursor cursor = new ReadCursor(client, bulkClient, readPacer, exchange, log, live != null);
+    switch (live) {
+      case null ->
+          exchange.await(
+              cursor.startRead(),
+              result -> {
+                Page page = cursor.getPage(result);
+                cursor.respondWithPage(page, cursor.createHeaders(page));
+              });
+      case "long-poll" -> new LongPoll(liveReaders, cursor, longPollTimeoutNanos).start();
+      case "sse" -> {
+        // The jitter spreads the reconnections of clients that connected together.
+        long lifetimeNanos = sseLifetimeNanos - loop.getRandom().nextLong(sseLifetimeNanos / 4 + 1);
+        new EventStream(liveReaders, cursor, lifetimeNanos).start();
+      }
+      default -> throw HttpError.ofInvalid("live=\"" + live + "\" is neither long-poll nor sse");
+    }
+  }
+
+  private static void describeLog(Exchange exchange, String log, LogState state) {
+    StreamErrors.checkExists(log, state);
+    ResponseHeaders headers = exchange.createHeaders();
+    headers.add(HttpHeaderNames.CONTENT_TYPE, ContentType.of(state).toString());
+    headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    headers.add(
+        HttpHeaderNames.ETAG,
+        "\"" + exchange.getOffsets().formatOffset(state.lastEntryNumber()) + "\"");
+    StreamHeaders.addPosition(
+        exchange, headers, state.lastEntryNumber(), LifecycleProperties.isClosed(state));
+    StreamHeaders.addEntryRange(headers, state.firstEntryNumber(), state.lastEntryNumber());
+    long ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
+    if (ttlSeconds >= 0) {
+      headers.add(StreamHeaders.TTL, ttlSeconds);
+    }
+    long expiresAtMillis =
+        LifecycleProperties.getNumber(state, LifecycleProperties.EXPIRES_AT_MILLIS);
+    if (expiresAtMillis >= 0) {
+      headers.add(StreamHeaders.EXPIRES_AT, Instant.ofEpochMilli(expiresAtMillis).toString());
+    }
+    exchange.respond(OK, headers);
+  }
+
+  private void trimLog(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.POST);
+    RangeParameters.checkSupported(exchange, "before");
+    String log = exchange.getPath().substring(TRIM_PREFIX.length());
+    exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    long before =
+        StreamHeaders.parseNumber("before", Objects.toString(exchange.findParameter("before"), ""));
+    discovery.runOnceKnown(
+        exchange,
+        operationTimeoutNanos,
+        () ->
+            new RemoveRequest(
+                    client, exchange, log, condition -> client.trimIf(log, condition, before))
+                .start());
+  }
+
+  private void listLogs(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.GET);
+    RangeParameters.checkSupported(exchange, "after", "limit");
+    new ListRequest(client, listedPages, exchange).start();
+  }
+
+  private void openSocket(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.GET);
+    discovery.runOnceKnown(
+        exchange, /* timeoutNanos= */ 0, new SocketRequest(client, exchange)::acceptSocket);
+  }
+
+  private static void checkMethod(Exchange exchange, HttpMethod expected) {
+    if (!exchange.getMethod().equals(expected)) {
+      throw HttpError.ofMethod(exchange.getMethod(), expected.name());
+    }
+  }
+}

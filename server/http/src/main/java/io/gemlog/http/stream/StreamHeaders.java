@@ -1,0 +1,94 @@
+package io.gemlog.http.stream;
+
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.WriteCondition;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The header names of the Durable Streams protocol and of Gemlog's extensions, with their parsers.
+ */
+final class StreamHeaders {
+  static final AsciiString NEXT_OFFSET = AsciiString.cached("stream-next-offset");
+  static final AsciiString UP_TO_DATE = AsciiString.cached("stream-up-to-date");
+  static final AsciiString CLOSED = AsciiString.cached("stream-closed");
+  static final AsciiString CURSOR = AsciiString.cached("stream-cursor");
+  static final AsciiString SEQUENCE = AsciiString.cached("stream-seq");
+  static final AsciiString TTL = AsciiString.cached("stream-ttl");
+  static final AsciiString EXPIRES_AT = AsciiString.cached("stream-expires-at");
+  static final AsciiString FORKED_FROM = AsciiString.cached("stream-forked-from");
+  static final AsciiString SSE_DATA_ENCODING = AsciiString.cached("stream-sse-data-encoding");
+  static final AsciiString PRODUCER_ID = AsciiString.cached("producer-id");
+  static final AsciiString PRODUCER_EPOCH = AsciiString.cached("producer-epoch");
+  static final AsciiString PRODUCER_SEQUENCE = AsciiString.cached("producer-seq");
+  static final AsciiString PRODUCER_EXPECTED_SEQUENCE = AsciiString.cached("producer-expected-seq");
+  static final AsciiString PRODUCER_RECEIVED_SEQUENCE = AsciiString.cached("producer-received-seq");
+  static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
+  static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
+  static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
+  static final AsciiString TRUE = AsciiString.cached("true");
+
+  /** The largest integer that JavaScript represents exactly. */
+  private static final long MAX_NUMBER = (1L << 53) - 1;
+
+  private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,15}");
+
+  /** That of a GET has further fields, and a proxy that compresses a response makes it weak. */
+  private static final Pattern ENTITY_TAG =
+      Pattern.compile("(?:W/)?\"(?:[0-9]+:)?([0-9_]+)(?::[a-z]+:[0-9a-f]+)?\"");
+
+  private StreamHeaders() {}
+
+  static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches() && Long.parseLong(text) <= MAX_NUMBER;
+  }
+
+  static long parseNumber(CharSequence parameter, String text) {
+    if (!isNumber(text)) {
+      throw HttpError.ofInvalid(
+          parameter + "=\"" + text + "\" is not a decimal integer from 0 to " + MAX_NUMBER);
+    }
+    return Long.parseLong(text);
+  }
+
+  static boolean requestsClose(Exchange exchange) {
+    return "true".equalsIgnoreCase(exchange.findHeader(CLOSED));
+  }
+
+  /**
+   * Returns the last entry number that If-Match requires, or {@link
+   * WriteCondition#ANY_ENTRY_NUMBER}.
+   */
+  static long parseIfMatch(Exchange exchange) {
+    String tag = exchange.findHeader(HttpHeaderNames.IF_MATCH);
+    if (tag == null || tag.equals("*")) {
+      return WriteCondition.ANY_ENTRY_NUMBER;
+    }
+    return exchange.getOffsets().parseOffset("If-Match", extractOffset(tag));
+  }
+
+  /** Returns the offset in the ETag of any response, or else {@code tag} itself. */
+  static String extractOffset(String tag) {
+    Matcher matcher = ENTITY_TAG.matcher(tag);
+    return matcher.matches() ? matcher.group(1) : tag;
+  }
+
+  /** Adds the position after {@code lastEntryNumber}, and whether the log ends there for good. */
+  static void addPosition(
+      Exchange exchange, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
+    headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(lastEntryNumber));
+    if (closed) {
+      headers.add(CLOSED, TRUE);
+    }
+  }
+
+  static void addEntryRange(ResponseHeaders headers, long firstEntryNumber, long lastEntryNumber) {
+    if (firstEntryNumber <= lastEntryNumber) {
+      headers.add(FIRST_ENTRY, firstEntryNumber).add(LAST_ENTRY, lastEntryNumber);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.gemlog.http.stream;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A request that ends in one conditional write. The first attempt predicts the log's state, so the
+ * usual request needs no read. After a conflict, the request reads the state, and from that either
+ * responds or tries again. Each response is thus right at the instant of one write or one read.
+ */
+abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveRequest {
+  final GemlogClient client;
+  final Exchange exchange;
+  final String log;
+  private int attemptCount;
+
+  WriteRequest(GemlogClient client, Exchange exchange, String log) {
+    this.client = client;
+    this.exchange = exchange;
+    this.log = log;
+  }
+
+  abstract void start();
+
+  /** Returns the keys of the properties that {@link #handleState} needs. */
+  List<String> getPropertyKeys() {
+    return PropertySummary.KEYS;
+  }
+
+  /** Responds, throws {@link HttpError} or starts another attempt. */
+  abstract void handleState(LogState state);
+
+  abstract void handleAcknowledgment(Acknowledgment acknowledgment);
+
+  /**
+   * Returns the body. An encoded one is refused, since readers would get it without its encoding.
+   */
+  final byte[] getBody() {
+    String encoding = exchange.findHeader(HttpHeaderNames.CONTENT_ENCODING);
+    if (encoding != null && !encoding.isEmpty() && !encoding.equalsIgnoreCase("identity")) {
+      throw StreamErrors.createUnsupported("Content-Encoding=" + encoding);
+    }
+    return exchange.getBody();
+  }
+
+  /**
+   * Returns {@code entries} in the form that the client sends, and frees the body that has them.
+   */
+  final List<byte[]> replaceBody(List<byte[]> entries) {
+    EntryBatch batch = EntryBatch.of(entries);
+    exchange.replaceBodyWithCopy(batch.encoded().length);
+    return batch.asPayloads();
+  }
+
+  final void awaitAttempt(CompletableFuture<Acknowledgment> attempt) {
+    exchange.await(attempt, this::handleAcknowledgment, this::handleFailure);
+  }
+
+  final void readState() {
+    StreamErrors.checkAttemptCount(log, ++attemptCount);
+    exchange.await(client.getState(log, getPropertyKeys()), this::handleState);
+  }
+
+  private void handleFailure(Throwable failure) {
+    if (failure instanceof ConflictException) {
+      readState();
+    } else {
+      exchange.fail(failure);
+    }
+  }
+}

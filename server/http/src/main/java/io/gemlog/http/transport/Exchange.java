@@ -1,0 +1,404 @@
+package io.gemlog.http.transport;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its response. A subclass for each protocol does the framing. Only the HTTP event
+ * loop may call it.
+ */
+public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, SocketExchange {
+  static final byte[] NO_BODY = new byte[0];
+  static final long UNKNOWN_LENGTH = -1;
+  private static final AsciiString CONTENT_TYPE_OPTIONS =
+      AsciiString.cached("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+  private static final AsciiString SANDBOX = AsciiString.cached("sandbox; default-src 'none'");
+  private static final AsciiString RESOURCE_POLICY =
+      AsciiString.cached("cross-origin-resource-policy");
+  private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
+
+  private static final AsciiString PRODUCER_SEQUENCE = AsciiString.cached("producer-seq");
+  private static final List<AsciiString> PROXY_HEADERS =
+      Stream.of("forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto")
+          .map(AsciiString::cached)
+          .toList();
+
+  final HttpWorker worker;
+  final Channel channel;
+  final RequestBody body;
+  private final HttpMethod method;
+  private final RequestTarget target;
+  private @Nullable Authorization authorization;
+
+  private boolean responseStarted;
+  private Transfers.@Nullable Transfer transfer;
+  private int chargedHeadBytes;
+  private Runnable disconnectHandler = () -> {};
+  private Runnable drainHandler = () -> {};
+
+  Exchange(HttpWorker worker, Channel channel, HttpMethod method, String uri) {
+    this.worker = worker;
+    this.channel = channel;
+    this.method = method;
+    this.target = new RequestTarget(uri);
+    this.body = new RequestBody(worker.budget);
+  }
+
+  /** Returns the first value of the header {@code name}, which is in lower case, or null. */
+  public abstract @Nullable String findHeader(AsciiString name);
+
+  public abstract boolean isConnected();
+
+  /** Writes the end of a chunk. {@code onSent} may run before this returns. */
+  abstract void writeChunk(byte[] chunk, Runnable onSent);
+
+  /** Writes a part that ends neither a chunk nor the response. */
+  abstract void writePart(byte[] part, Runnable onSent);
+
+  /** Ends a response whose headers have declared its length. */
+  abstract void writeLastPart(byte[] part);
+
+  public abstract void endStreaming();
+
+  abstract @Nullable String findAuthority();
+
+  /** Sends the interim status 100. */
+  abstract void writeContinue();
+
+  abstract void writeResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content);
+
+  /** The headers leave with the first part or chunk. */
+  abstract void writeLeadingHeaders(
+      HttpResponseStatus status, ResponseHeaders headers, boolean lengthDeclared);
+
+  /** Ends the response in a way that the client recognizes as incomplete. */
+  abstract void abortResponse();
+
+  /**
+   * Prepares for a body of {@code contentLength} bytes or of {@link #UNKNOWN_LENGTH}, or throws
+   * {@link HttpError}.
+   */
+  final void expectBody(long contentLength) {
+    getAuthorization(); // A client without a valid token gets no buffer.
+    if (contentLength != UNKNOWN_LENGTH) {
+      body.expectLength(contentLength);
+    }
+    if (HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(findHeader(HttpHeaderNames.EXPECT))) {
+      writeContinue();
+    }
+  }
+
+  /**
+   * Charges the target and {@code headers} until {@link #releaseHead}, or throws {@link HttpError}.
+   */
+  final void chargeHead(
+      Iterator<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> headers) {
+    int bytes = target.estimateBytes();
+    while (headers.hasNext()) {
+      var header = headers.next();
+      bytes +=
+          HeadBudget.FIELD_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    chargedHeadBytes = worker.headBudget.chargeHead(bytes);
+  }
+
+  final void releaseHead() {
+    worker.headBudget.releaseBytes(chargedHeadBytes);
+    chargedHeadBytes = 0;
+  }
+
+  final boolean isWaitingForMemory() {
+    return worker.memoryQueue.containsBody(body);
+  }
+
+  /** Returns whether the incomplete request must get {@link #createTimeoutRefusal}. */
+  final boolean isRequestOverdue(boolean senderIsSlow) {
+    return isWaitingForMemory()
+        ? worker.memoryQueue.isOverdue(body, worker.transferTimeoutNanos)
+        : senderIsSlow;
+  }
+
+  final HttpError createTimeoutRefusal() {
+    return isWaitingForMemory() ? body.createRefusal() : worker.createSlowSenderRefusal();
+  }
+
+  public HttpMethod getMethod() {
+    return method;
+  }
+
+  /** Returns the percent-decoded path, or throws {@link HttpError}. */
+  public String getPath() {
+    return target.getPath();
+  }
+
+  public Offsets getOffsets() {
+    return worker.offsets;
+  }
+
+  /**
+   * Returns the URL of the request without its query. It is relative if the request has passed a
+   * proxy, which may have changed the scheme, the authority and the start of the path.
+   */
+  public String getLocation() {
+    String rawPath = target.getRawPath();
+    return isProxied() ? "." + rawPath.substring(rawPath.lastIndexOf('/')) : getBaseUrl() + rawPath;
+  }
+
+  boolean isProxied() {
+    return PROXY_HEADERS.stream().anyMatch(name -> findHeader(name) != null);
+  }
+
+  /** Returns the scheme and the authority by which the client addressed this server. */
+  String getBaseUrl() {
+    String scheme = worker.usesTls() ? "https://" : "http://";
+    return scheme + Objects.toString(findAuthority(), "localhost");
+  }
+
+  /** Returns the value of a query parameter, which must not be repeated, or null. */
+  public @Nullable String findParameter(String name) {
+    return target.findParameter(name);
+  }
+
+  /** Returns whether a parameter is present, or throws {@link HttpError} for another value. */
+  public boolean hasParameter(String name, String onlyValue) {
+    String value = findParameter(name);
+    if (value != null && !value.equals(onlyValue)) {
+      throw HttpError.ofInvalid("%s=\"%s\" is not \"%s\"".formatted(name, value, onlyValue));
+    }
+    return value != null;
+  }
+
+  public Set<String> getParameterNames() {
+    return target.getParameterNames();
+  }
+
+  /**
+   * Verifies the bearer token, or throws {@link HttpError}. A route that never calls this is
+   * public.
+   */
+  public Authorization getAuthorization() {
+    if (authorization == null) {
+      authorization = worker.authenticateRequest(findHeader(HttpHeaderNames.AUTHORIZATION));
+    }
+    return authorization;
+  }
+
+  public byte[] getBody() {
+    return body.getBytes();
+  }
+
+  /** Frees the body, whose charge then covers the route's copy of {@code copyLength} bytes. */
+  public void replaceBodyWithCopy(int copyLength) {
+    body.replaceWithCopy(copyLength);
+  }
+
+  /**
+   * Passes the result of {@code future}, from any thread, to {@code action} on the loop, or
+   * responds with its failure.
+   */
+  public <T> void await(CompletableFuture<T> future, Consumer<T> action) {
+    await(future, action, this::fail);
+  }
+
+  /** Awaits like {@link #await(CompletableFuture, Consumer)}, but passes a failure to a handler. */
+  public <T> void await(
+      CompletableFuture<T> future, Consumer<T> action, Consumer<Throwable> failureHandler) {
+    future.handle(
+        (result, failure) -> {
+          Runnable task =
+              failure == null ? () -> action.accept(result) : () -> failureHandler.accept(failure);
+          if (channel.eventLoop().inEventLoop()) {
+            runGuarded(task);
+          } else {
+            channel.eventLoop().execute(() -> runGuarded(task));
+          }
+          return null;
+        });
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, unless the returned future is cancelled. */
+  public Future<?> schedule(long delayNanos, Runnable task) {
+    return channel.eventLoop().schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs {@code task}, and responds with any exception that it throws. */
+  public void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  /** Runs {@code handler} if the client disconnects before the response is complete. */
+  public void setDisconnectHandler(Runnable handler) {
+    disconnectHandler = handler;
+  }
+
+  /**
+   * Runs {@code handler}, possibly repeatedly, when a stopping server needs the response to end.
+   */
+  public void setDrainHandler(Runnable handler) {
+    drainHandler = handler;
+  }
+
+  /**
+   * Returns the headers that every response has. They keep a browser from running stored bytes as a
+   * page of this origin, so a route that serves a page replaces Content-Security-Policy.
+   */
+  public ResponseHeaders createHeaders() {
+    ResponseHeaders headers = new ResponseHeaders();
+    headers.add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+    headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, SANDBOX);
+    headers.add(RESOURCE_POLICY, SAME_ORIGIN);
+    worker.cors.addHeaders(this, headers);
+    return headers;
+  }
+
+  public void respond(HttpResponseStatus status, ResponseHeaders headers) {
+    sendResponse(status, headers, NO_BODY);
+  }
+
+  /**
+   * Responds to a request without effect, or throws if {@code content} exceeds the buffer budget.
+   */
+  public void respond(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
+    respond(status, headers, Content.ofBytes(content));
+  }
+
+  /** Responds like {@link #respond(HttpResponseStatus, ResponseHeaders, byte[])}. */
+  public void respond(HttpResponseStatus status, ResponseHeaders headers, Content content) {
+    checkCapacity(content);
+    if (content.onlyPart != null || method.equals(HttpMethod.HEAD)) {
+      sendResponse(status, headers, Objects.requireNonNullElse(content.onlyPart, NO_BODY));
+    } else {
+      markResponseStarted();
+      writeLeadingHeaders(
+          status,
+          headers.add(HttpHeaderNames.CONTENT_LENGTH, content.getLength()),
+          /* lengthDeclared= */ true);
+      startTransfer(content, this::writeLastPart);
+    }
+  }
+
+  /**
+   * Sends a chunk, or throws if it exceeds the buffer budget. The next call must wait for {@code
+   * onSent}, which may run before this returns.
+   */
+  public void sendChunk(Content content, Runnable onSent) {
+    sendChunk(content, NO_BODY, onSent);
+  }
+
+  /** Sends {@code content} and a short {@code suffix} as one chunk. */
+  public void sendChunk(Content content, byte[] suffix, Runnable onSent) {
+    checkCapacity(content);
+    if (content.onlyPart != null) {
+      writeChunk(appendSuffix(content.onlyPart, suffix), onSent);
+    } else {
+      startTransfer(content, lastPart -> writeChunk(appendSuffix(lastPart, suffix), onSent));
+    }
+  }
+
+  private static byte[] appendSuffix(byte[] part, byte[] suffix) {
+    return ByteBuffer.allocate(part.length + suffix.length).put(part).put(suffix).array();
+  }
+
+  /** Throws {@link HttpError} if {@code content} exceeds the buffer budget. */
+  public void checkCapacity(Content content) {
+    long bytes = content.source.heapBytes;
+    BufferBudget.Use use =
+        content.onlyPart == null ? BufferBudget.Use.MESSAGE_START : BufferBudget.Use.SMALL_MESSAGE;
+    if (content.source.transferCount == 0 && !worker.budget.hasCapacity(bytes, use)) {
+      throw worker.budget.createRefusal(bytes);
+    }
+  }
+
+  void startTransfer(Content content, Consumer<byte[]> lastPartWriter) {
+    transfer = worker.transfers.createTransfer(this, content, lastPartWriter);
+    transfer.start();
+  }
+
+  final long getTransferBytes() {
+    return transfer == null ? 0 : transfer.source.heapBytes;
+  }
+
+  final void endTransfer() {
+    if (transfer != null) {
+      transfer.release();
+      transfer = null;
+    }
+  }
+
+  /** Responds with the error for {@code failure}, or disconnects if the response has started. */
+  public void fail(Throwable failure) {
+    HttpError error = HttpError.of(failure);
+    String sequence = findHeader(PRODUCER_SEQUENCE);
+    if (sequence != null && ResponseHeaders.isValidValue(sequence)) {
+      error = error.adaptToProducer(sequence);
+    }
+    if (responseStarted) {
+      abortResponse();
+    } else {
+      ResponseHeaders headers = createHeaders();
+      sendResponse(error.getStatus(), headers, error.encodeResponse(headers));
+    }
+  }
+
+  private void sendResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
+    markResponseStarted();
+    if (method.equals(HttpMethod.HEAD)
+        || status.equals(NO_CONTENT)
+        || status.equals(NOT_MODIFIED)) {
+      writeResponse(status, headers, NO_BODY);
+    } else {
+      writeResponse(status, headers.add(HttpHeaderNames.CONTENT_LENGTH, content.length), content);
+    }
+  }
+
+  /** Starts a response of unknown length. The headers leave with the first chunk. */
+  public void startStreaming(ResponseHeaders headers) {
+    markResponseStarted();
+    writeLeadingHeaders(HttpResponseStatus.OK, headers, /* lengthDeclared= */ false);
+  }
+
+  private void markResponseStarted() {
+    responseStarted = true;
+    body.release();
+  }
+
+  void notifyDisconnected() {
+    endTransfer();
+    disconnectHandler.run();
+  }
+
+  void notifyDraining() {
+    runGuarded(drainHandler);
+  }
+
+  /**
+   * Returns the body's memory to the budget, for a route that ignores the body and responds late.
+   */
+  public void discardBody() {
+    body.release();
+  }
+}

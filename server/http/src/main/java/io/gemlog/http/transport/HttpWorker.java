@@ -1,0 +1,295 @@
+package io.gemlog.http.transport;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_TIMEOUT;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.runtime.security.NodeCredentials;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.ssl.OptionalSslHandler;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP connections of one event loop, which owns it. It enforces their timeouts and routes
+ * their requests.
+ */
+final class HttpWorker {
+  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long ACTIVITY_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** The time that each byte of a body adds to its deadline, for a minimum rate of 32 KiB/s. */
+  private static final long NANOS_PER_BODY_BYTE = TimeUnit.SECONDS.toNanos(1) / (32 << 10);
+
+  /** The transfer or idle timeout while other clients lack memory or connections. */
+  private static final long SHORTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  final BufferBudget budget;
+  final HeadBudget headBudget;
+  final MemoryQueue memoryQueue;
+  final Transfers transfers;
+
+  /** The connections whose latest input ended within a request, least recent first. */
+  final SequencedSet<Http1Connection> incompleteSenders = new LinkedHashSet<>();
+
+  final AdmissionLimit streamLimit;
+  final Http1Encoder http1Encoder = new Http1Encoder();
+  final CorsPolicy cors;
+  final Offsets offsets;
+  final Drain drain;
+  final long transferTimeoutNanos;
+  final long idleTimeoutNanos;
+  private final NettyRuntime runtime;
+  private final ReadScheduler readScheduler;
+  private final HostPolicy hosts;
+  private final @Nullable NodeCredentials credentials;
+  private final Map<String, Route> routes;
+  private final List<String> prefixes;
+  private final AdmissionLimit connectionLimit;
+  private final Map<Channel, HttpConnection> connections = new HashMap<>();
+
+  /** Includes the channels that are on their way to this loop. */
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  private volatile long activeUntilNanos = Long.MIN_VALUE;
+  private boolean drainSeen;
+  private long seenShortageCount;
+  private boolean connectionsExhausted;
+
+  HttpWorker(
+      NettyRuntime runtime,
+      Settings settings,
+      SharedLimits limits,
+      MemoryQueue memoryQueue,
+      Drain drain,
+      Map<String, Route> routes) {
+    this.credentials = runtime.getCredentials();
+    this.runtime = runtime;
+    this.readScheduler = new ReadScheduler(runtime);
+    this.drain = drain;
+    this.hosts =
+        new HostPolicy(
+            settings.get(NodeSettings.ADDRESS).host(),
+            settings.get(HttpSettings.HOSTS),
+            settings.get(HttpSettings.CORS_ORIGINS));
+    this.routes = Map.copyOf(routes);
+    this.prefixes =
+        routes.keySet().stream()
+            .filter(path -> path.length() > 1 && path.endsWith("/"))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    this.budget = limits.budget();
+    this.headBudget = limits.heads();
+    this.memoryQueue = memoryQueue;
+    this.transfers = new Transfers(runtime, budget);
+    this.offsets = new Offsets(settings.get(NodeSettings.CLUSTER_ID));
+    this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));
+    this.transferTimeoutNanos = settings.get(HttpSettings.TRANSFER_TIMEOUT);
+    this.idleTimeoutNanos = settings.get(HttpSettings.IDLE_TIMEOUT);
+    this.connectionLimit = limits.connections();
+    this.streamLimit = limits.streams();
+    runtime.execute(() -> runtime.scheduleRepeatedly(SWEEP_INTERVAL_NANOS, this::enforceDeadlines));
+  }
+
+  /** Any thread may call this. */
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  /** Returns whether a connection was open within the last minute. Any thread may call this. */
+  boolean hasRecentClients() {
+    return getConnectionCount() > 0 || getNanoTime() < activeUntilNanos;
+  }
+
+  /**
+   * Takes over an accepted channel that the connection limit has counted. Any thread may call this.
+   */
+  void addChannel(Channel channel, @Nullable HttpError refusal) {
+    connectionCount.incrementAndGet();
+    runtime.execute(
+        () -> {
+          if (runtime.adoptChannel(channel)) {
+            startConnection(channel, refusal);
+          } else {
+            removeChannel(channel);
+          }
+        });
+  }
+
+  private void removeChannel(Channel channel) {
+    connections.remove(channel);
+    activeUntilNanos = getNanoTime() + ACTIVITY_WINDOW_NANOS;
+    connectionCount.decrementAndGet();
+    connectionLimit.release();
+  }
+
+  private void startConnection(Channel channel, @Nullable HttpError refusal) {
+    readScheduler.addChannel(channel);
+    Http1Connection connection = new Http1Connection(this, channel);
+    connectionsExhausted |= refusal != null;
+    if (refusal != null && !evictIncompleteSender()) {
+      connection.refuseAdmission(refusal);
+    }
+    ChannelPipeline pipeline = channel.pipeline();
+    if (credentials != null) {
+      pipeline.addLast(createTlsHandler(credentials, connection));
+    }
+    pipeline.addLast(
+        new ProtocolDetector(connection::onInput, () -> switchToHttp2(connection)),
+        new RequestDecoder(connection::onInput),
+        connection);
+    connections.put(channel, connection);
+    channel.closeFuture().addListener(_ -> removeChannel(channel));
+  }
+
+  private boolean evictIncompleteSender() {
+    if (incompleteSenders.isEmpty()) {
+      return false;
+    }
+    incompleteSenders.removeFirst().channel.close();
+    return true;
+  }
+
+  /** Plaintext gets as far as its request, so that the refusal is one that the sender can read. */
+  private static ChannelHandler createTlsHandler(
+      NodeCredentials credentials, Http1Connection connection) {
+    return new OptionalSslHandler(credentials.getHttpContext()) {
+      @Override
+      protected @Nullable ChannelHandler newNonSslHandler(ChannelHandlerContext context) {
+        connection.refuseAdmission(HttpError.ofInvalid("this server needs TLS: use https://"));
+        return null;
+      }
+    };
+  }
+
+  private void switchToHttp2(Http1Connection replaced) {
+    Channel channel = replaced.channel;
+    switchProtocol(
+        channel, () -> new Http2Connection(this, channel, replaced.findAdmissionRefusal()));
+  }
+
+  /** Replaces the HTTP/1.1 handlers of {@code channel} with those that {@code installer} adds. */
+  void switchProtocol(Channel channel, Supplier<HttpConnection> installer) {
+    channel.pipeline().remove(Http1Connection.class).releaseChannel();
+    channel.pipeline().remove(RequestDecoder.class);
+    connections.replace(channel, installer.get());
+    InputCompactor.installCompactor(channel.pipeline());
+  }
+
+  private void enforceDeadlines() {
+    long nowNanos = getNanoTime();
+    long shortageCount = budget.getShortageCount();
+    long transferCutoffNanos =
+        getCutoffNanos(
+            transferTimeoutNanos, connectionsExhausted || shortageCount > seenShortageCount);
+    long idleCutoffNanos = getCutoffNanos(idleTimeoutNanos, connectionsExhausted);
+    seenShortageCount = shortageCount;
+    connectionsExhausted = false;
+    for (HttpConnection connection : List.copyOf(connections.values())) {
+      connection.enforceDeadlines(nowNanos, transferCutoffNanos, idleCutoffNanos);
+    }
+    if (drain.hasStarted()) {
+      continueDrain(nowNanos);
+    }
+  }
+
+  private long getCutoffNanos(long timeoutNanos, boolean shortage) {
+    return getNanoTime() + (shortage ? Math.max(0, timeoutNanos - SHORTAGE_TIMEOUT_NANOS) : 0);
+  }
+
+  /** Live reads also end at the start, so that their connections are not left idle at the end. */
+  private void continueDrain(long nowNanos) {
+    boolean closing = drain.isClosing();
+    for (HttpConnection connection : List.copyOf(connections.values())) {
+      if (closing || !drainSeen) {
+        connection.endLiveReads();
+      }
+      if (closing) {
+        connection.closeGracefully(nowNanos);
+      }
+    }
+    drainSeen = true;
+  }
+
+  /** Gives a large body time on a slow link, while a sender that stops still times out. */
+  long extendReceiveDeadline(long deadlineNanos, int receivedBytes) {
+    return Math.min(
+        deadlineNanos + receivedBytes * NANOS_PER_BODY_BYTE, getNanoTime() + transferTimeoutNanos);
+  }
+
+  HttpError createSlowSenderRefusal() {
+    return new HttpError(
+        REQUEST_TIMEOUT,
+        "slow-sender",
+        "the request did not arrive within http-transfer-timeout=%dms"
+            .formatted(TimeUnit.NANOSECONDS.toMillis(transferTimeoutNanos)));
+  }
+
+  void execute(Runnable task) {
+    runtime.execute(task);
+  }
+
+  DeferredTask createDeferredTask(Runnable task) {
+    return new DeferredTask(runtime, task);
+  }
+
+  long getNanoTime() {
+    return runtime.getNanoTime();
+  }
+
+  boolean usesTls() {
+    return credentials != null;
+  }
+
+  Authorization authenticateRequest(@Nullable String authorizationHeader) {
+    return Authorization.verifyHeader(credentials, authorizationHeader, runtime.getClockMillis());
+  }
+
+  void routeRequest(Exchange exchange) {
+    if (credentials == null) {
+      hosts.checkAuthority(exchange.findAuthority());
+    }
+    if (exchange.getMethod().equals(HttpMethod.OPTIONS)) {
+      cors.respondToPreflight(exchange);
+    } else {
+      cors.checkOrigin(exchange);
+      getRoute(exchange.getPath()).handleRequest(exchange);
+    }
+  }
+
+  private Route getRoute(String path) {
+    for (String prefix : prefixes) {
+      if (path.startsWith(prefix)) {
+        return requireNonNull(routes.get(prefix));
+      }
+    }
+    Route route = routes.get(path);
+    if (route == null) {
+      String paths =
+          routes.keySet().stream()
+              .map(known -> prefixes.contains(known) ? known + "NAME" : known)
+              .sorted()
+              .collect(Collectors.joining(", "));
+      throw new HttpError(NOT_FOUND, "unknown-path", "path=" + path + " is not one of " + paths);
+    }
+    return route;
+  }
+}

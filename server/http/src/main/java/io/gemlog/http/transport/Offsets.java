@@ -1,0 +1,69 @@
+package io.gemlog.http.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * The protocol's offsets: a tag of the cluster, then the number of the last entry before a
+ * position. Both are padded, so that offsets sort as text. A recreated or restored cluster gives
+ * some numbers to other entries, and the tag lets it refuse its predecessor's offsets. Owned by the
+ * loop.
+ */
+public final class Offsets {
+  private static final String ZEROS = "0000000000000000";
+  private static final Pattern OFFSET = Pattern.compile("(?:([0-9]{16})_)?([0-9]{1,16})");
+
+  private static final long TAG_MODULUS = 1_000_000_000_000_000L;
+
+  private String clusterTag;
+  private long bootstrapId;
+
+  Offsets(String clusterId) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(clusterId.getBytes(UTF_8));
+    clusterTag = padNumber(checksum.getValue());
+  }
+
+  /** Must precede every other call. An upgraded cluster keeps the tag that its offsets had. */
+  public void setBootstrapId(long bootstrapId) {
+    if (this.bootstrapId != bootstrapId && ClusterMetadata.isOriginalId(bootstrapId)) {
+      this.bootstrapId = bootstrapId;
+      clusterTag = padNumber(bootstrapId % TAG_MODULUS);
+    }
+  }
+
+  public String getClusterTag() {
+    return clusterTag;
+  }
+
+  public String formatOffset(long entryNumber) {
+    return clusterTag + "_" + padNumber(entryNumber);
+  }
+
+  /** Accepts an offset of this cluster, or an entry number that is plain or follows zeros. */
+  public long parseOffset(String parameter, String text) {
+    Matcher matcher = OFFSET.matcher(text);
+    if (!matcher.matches()) {
+      throw HttpError.ofInvalid(
+          parameter + "=\"" + text + "\" is neither an offset nor an entry number");
+    }
+    String tag = matcher.group(1);
+    if (tag != null && !tag.equals(clusterTag) && !tag.equals(ZEROS)) {
+      throw new HttpError(
+          HttpResponseStatus.GONE,
+          "other-cluster",
+          parameter + "=" + text + " was issued by another cluster: read again from offset=-1");
+    }
+    return Long.parseLong(matcher.group(2));
+  }
+
+  private static String padNumber(long number) {
+    String digits = Long.toString(number);
+    return ZEROS.substring(digits.length()) + digits;
+  }
+}

@@ -1,0 +1,209 @@
+package io.gemlog.http.transport;
+
+import io.gemlog.http.transport.SocketMessage.Kind;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A WebSocket that carries concurrent HTTP requests, each a {@link SocketExchange} with its own
+ * token. Its handshake has passed the origin and host checks. See journal/browser-transport.md.
+ * Owned by the loop.
+ */
+final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements HttpConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SocketConnection.class);
+  private static final int MAX_OPEN_REQUESTS = 2000;
+  private static final WebSocketDecoderConfig DECODER_CONFIG =
+      WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(SocketMessage.MAX_BYTES).build();
+
+  final HttpWorker worker;
+  final Channel channel;
+  final SocketOutput output;
+  private final Map<Integer, SocketExchange> exchanges = new HashMap<>();
+
+  /** The exchanges with an incomplete body. */
+  private final Set<SocketExchange> uploads = new HashSet<>();
+
+  private long idleDeadlineNanos;
+  private boolean drainAnnounced;
+
+  /** Installs the codec at the end of the channel's pipeline, and sends {@code hello}. */
+  SocketConnection(HttpWorker worker, Channel channel, byte[] hello) {
+    this.worker = worker;
+    this.channel = channel;
+    this.output = new SocketOutput(worker, channel);
+    restartIdleTimeout();
+    var aggregator = new WebSocketFrameAggregator(SocketMessage.MAX_BYTES);
+    aggregator.setMaxCumulationBufferComponents(2); // Each fragment retains a whole read buffer.
+    channel
+        .pipeline()
+        .addLast(
+            new WebSocket13FrameEncoder(/* maskPayload= */ false),
+            new WebSocket13FrameDecoder(DECODER_CONFIG),
+            aggregator,
+            this);
+    output.writeMessages(Kind.HELLO, 0, hello, Exchange.NO_BODY);
+  }
+
+  private void restartIdleTimeout() {
+    idleDeadlineNanos = worker.getNanoTime() + worker.idleTimeoutNanos;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    restartIdleTimeout();
+    switch (frame) {
+      case BinaryWebSocketFrame _ -> handleMessage(SocketMessage.decode(frame.content()));
+      case PingWebSocketFrame _ when channel.isWritable() ->
+          channel.writeAndFlush(new PongWebSocketFrame(frame.content().copy()));
+      case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
+      case CloseWebSocketFrame _ -> closeWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
+      default -> closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+    }
+  }
+
+  private void handleMessage(SocketMessage message) {
+    switch (message.kind()) {
+      case PING -> output.writeControl(Kind.PING, message.requestId());
+      case ABORT -> cancelExchange(message.requestId());
+      case PART, END -> {
+        if (message.head().isReadable()) {
+          startExchange(message);
+        }
+        SocketExchange exchange = exchanges.get(message.requestId());
+        // The rest of a refused request is discarded.
+        if (exchange != null && exchange.isReceiving()) {
+          exchange.addContent(message.body(), message.kind() == Kind.END);
+        }
+      }
+      case CHUNK_END, HELLO, DRAINING ->
+          throw new DecoderException("only a server may send kind=" + message.kind());
+    }
+  }
+
+  private void startExchange(SocketMessage message) {
+    int requestId = message.requestId();
+    if (exchanges.containsKey(requestId)) {
+      throw new DecoderException("requestId=" + requestId + " is in use");
+    }
+    if (exchanges.size() >= MAX_OPEN_REQUESTS) {
+      output.writeControl(Kind.ABORT, requestId);
+      return;
+    }
+    SocketExchange exchange =
+        new SocketExchange(this, requestId, SocketHeads.decodeRequest(message.head()));
+    exchanges.put(requestId, exchange);
+    HttpError refusal = worker.streamLimit.acquire();
+    if (refusal != null) {
+      exchange.fail(refusal);
+    }
+  }
+
+  /** Decides whether the incomplete body of {@code exchange} may continue. */
+  void admitBody(SocketExchange exchange) {
+    uploads.add(exchange);
+    worker.memoryQueue.admitBody(
+        exchange.body,
+        () -> {
+          exchange.restartReceiveTimeout();
+          updateAutoRead();
+        });
+    updateAutoRead();
+  }
+
+  void endUpload(SocketExchange exchange) {
+    if (!uploads.isEmpty() && uploads.remove(exchange)) {
+      updateAutoRead();
+    }
+  }
+
+  /** Interleaved bodies cannot wait, since they would wait for each other. */
+  private void updateAutoRead() {
+    ReadScheduler.setReadEnabled(
+        channel, uploads.size() != 1 || !uploads.iterator().next().isWaitingForMemory());
+  }
+
+  /** Returns the memory of the large responses in progress. */
+  long getTransferBytes() {
+    return exchanges.values().stream().mapToLong(Exchange::getTransferBytes).sum();
+  }
+
+  /** Forgets an exchange that is open. */
+  void removeExchange(int requestId) {
+    exchanges.remove(requestId);
+    worker.streamLimit.release();
+    restartIdleTimeout();
+  }
+
+  private void cancelExchange(int requestId) {
+    SocketExchange exchange = exchanges.get(requestId);
+    if (exchange != null) {
+      exchange.cancel();
+    }
+  }
+
+  @Override
+  public void enforceDeadlines(long nowNanos, long transferCutoffNanos, long idleCutoffNanos) {
+    if (transferCutoffNanos >= output.getDeadlineNanos()) {
+      channel.close();
+    } else if (exchanges.isEmpty() && idleCutoffNanos >= idleDeadlineNanos) {
+      closeWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
+    } else {
+      exchanges.values().stream()
+          .filter(exchange -> exchange.isOverdue(transferCutoffNanos))
+          .toList()
+          .forEach(exchange -> exchange.fail(exchange.createTimeoutRefusal()));
+    }
+  }
+
+  @Override
+  public void endLiveReads() {
+    if (!drainAnnounced) {
+      drainAnnounced = true;
+      output.writeControl(Kind.DRAINING, 0);
+    }
+    List.copyOf(exchanges.values()).forEach(Exchange::notifyDraining);
+  }
+
+  @Override
+  public void closeGracefully(long nowNanos) {
+    if (exchanges.isEmpty() && output.getDeadlineNanos() == NO_DEADLINE) {
+      closeWithStatus(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
+    }
+  }
+
+  private void closeWithStatus(WebSocketCloseStatus status) {
+    channel.writeAndFlush(new CloseWebSocketFrame(status));
+    channel.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    List.copyOf(exchanges.keySet()).forEach(this::cancelExchange);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing the WebSocket from {}", channel.remoteAddress(), cause);
+    closeWithStatus(WebSocketCloseStatus.PROTOCOL_ERROR);
+  }
+}

@@ -1,0 +1,233 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.storage.ShardStorage;
+import io.gemlog.storage.ShardStorage.DamagedRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the stored changes that failed their checksum, one range at a time. Any replica that has
+ * committed the range can supply it, so it asks the members, then the targets, and then every other
+ * server, which may hold a retired replica. Each source, this replica included, supplies the
+ * changes up to its own next damaged block, so one intact copy of each block suffices.
+ *
+ * <p>Only a running member repairs. A source omits the changes that a committed trim or delete has
+ * made obsolete, and another replica might never receive that trim or delete.
+ */
+final class DamageRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepair.class);
+  private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final ReplicationContext context;
+  private final Replica replica;
+
+  /** By damaged range, the part that is not yet restored. It outlasts a search that fails. */
+  private final Map<DamagedRange, ChangeRange> remainingRanges = new HashMap<>();
+
+  private @Nullable Search search;
+  private long nextSearchNanos;
+
+  /** When the replica last had no damage, or repaired a range. */
+  private long progressNanos;
+
+  DamageRepair(ReplicationContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    this.progressNanos = context.loop().getNanoTime();
+  }
+
+  void onTick(long nowNanos) {
+    if (!replica.isRunningMember()) {
+      progressNanos = nowNanos;
+      return;
+    }
+    if (search != null) {
+      search.onTick(nowNanos);
+      return;
+    }
+    List<DamagedRange> ranges = replica.getStorage().getDamagedRanges();
+    // A compaction may have removed a partly restored chunk.
+    remainingRanges.keySet().retainAll(ranges);
+    if (ranges.isEmpty()) {
+      progressNanos = nowNanos;
+    } else if (nowNanos >= nextSearchNanos) {
+      // A random range, so that one that no server can supply does not block the others.
+      search = new Search(ranges.get(context.loop().getRandom().nextInt(ranges.size())));
+      search.startPass();
+    }
+  }
+
+  /** Returns whether damage has remained for a long time without any repair. */
+  boolean isStalled() {
+    return context.loop().getNanoTime() - progressNanos >= STALL_TIMEOUT_NANOS
+        && !replica.getStorage().getDamagedRanges().isEmpty();
+  }
+
+  void close() {
+    if (search != null) {
+      search.finish();
+    }
+  }
+
+  /** Restores the changes of one damaged range, in passes over the servers while any adds some. */
+  private final class Search implements ShardStorage.Callback<ChangePage> {
+    private final DamagedRange damaged;
+
+    private final Deque<Integer> serverIds = new ArrayDeque<>();
+    private boolean suppliedByPeer;
+    private boolean finished;
+    private @Nullable Peer source;
+    private boolean fetching;
+    private long connectDeadlineNanos;
+
+    Search(DamagedRange damaged) {
+      this.damaged = damaged;
+    }
+
+    void startPass() {
+      if (finished) {
+        return;
+      }
+      replica
+          .getStorage()
+          .readChanges(getRemainingRange(), context.settings().transferPageBytes(), this);
+    }
+
+    @Override
+    public void onResult(ChangePage localPage) {
+      if (finished) {
+        return;
+      }
+      restorePage(localPage);
+      context.transfers().runWhenWritable(this::startPass);
+    }
+
+    @Override
+    public void onUnavailable(String reason) {
+      if (!finished) {
+        askPeers();
+      }
+    }
+
+    private ChangeRange getRemainingRange() {
+      return remainingRanges.getOrDefault(damaged, damaged.range());
+    }
+
+    private void askPeers() {
+      suppliedByPeer = false;
+      ShardConfiguration configuration = replica.getConfiguration();
+      Stream.of(
+              configuration.members().reversed().stream().map(Member::serverId),
+              configuration.targets().stream(),
+              context.view().getServers().stream().map(ServerInfo::id))
+          .flatMap(ids -> ids)
+          .distinct()
+          .forEachOrdered(serverIds::add);
+      selectNextSource();
+    }
+
+    private void selectNextSource() {
+      releaseSource();
+      while (source == null && !serverIds.isEmpty()) {
+        source = context.peers().findLatestPeer(serverIds.removeFirst());
+      }
+      if (source != null) {
+        context.peers().openTemporaryLink(source);
+        connectDeadlineNanos = context.loop().getNanoTime() + CONNECT_TIMEOUT_NANOS;
+      } else if (suppliedByPeer) {
+        startPass();
+      } else {
+        LOGGER.debug("No server supplied the damaged {} of shard={}", damaged, replica.getShard());
+        nextSearchNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
+        finish();
+      }
+    }
+
+    void onTick(long nowNanos) {
+      if (fetching || source == null) {
+        return;
+      }
+      if (source.isConnected()) {
+        fetching = true;
+        fetchChanges(source);
+      } else if (nowNanos >= connectDeadlineNanos) {
+        selectNextSource();
+      }
+    }
+
+    private void fetchChanges(Peer peer) {
+      context
+          .transfers()
+          .fetchChanges(peer, replica.getShard(), getRemainingRange(), page -> onPage(peer, page));
+    }
+
+    private void onPage(Peer peer, @Nullable ChangePage page) {
+      if (!fetching) {
+        return;
+      }
+      if (page == null) {
+        selectNextSource();
+        return;
+      }
+      suppliedByPeer = true;
+      if (!replica.getConfiguration().members().contains(peer.getMember())) {
+        LOGGER.debug("The source of the repair, {}, is not a member", peer);
+      }
+      restorePage(page);
+      if (!finished) {
+        fetchChanges(peer);
+      }
+    }
+
+    private void restorePage(ChangePage page) {
+      ShardStorage storage = replica.getStorage();
+      // After a salvage, the source may have changes that a partial transfer never supplied here.
+      List<StoredChange> changes =
+          page.changes().stream()
+              .filter(stored -> stored.sequence() <= storage.getLogSequence(stored.change().name()))
+              .toList();
+      progressNanos = context.loop().getNanoTime();
+      if (page.last()) {
+        LOGGER.info("Repairing changeCount={} of shard={}", changes.size(), replica.getShard());
+        storage.repairRange(damaged, changes);
+        remainingRanges.remove(damaged);
+        finish();
+      } else {
+        storage.restoreChanges(changes);
+        remainingRanges.put(
+            damaged, damaged.range().resumeAfter(page.changes().getLast().getKey()));
+      }
+    }
+
+    void finish() {
+      finished = true;
+      releaseSource();
+      search = null;
+    }
+
+    private void releaseSource() {
+      if (source != null) {
+        context.peers().closeTemporaryLink(source);
+      }
+      source = null;
+      fetching = false;
+    }
+  }
+}

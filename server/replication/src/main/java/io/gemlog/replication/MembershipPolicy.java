@@ -1,0 +1,228 @@
+package io.gemlog.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.transfer.Throttle;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses a primary's proposals: it removes failed members and witnesses first, then moves towards
+ * the targets.
+ */
+final class MembershipPolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPolicy.class);
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final ReplicaSet replicaSet;
+  private final long epochStartSequence;
+
+  /** The learner whose request for a stream waits for the throttle, or null. */
+  private @Nullable Peer waitingLearner;
+
+  MembershipPolicy(
+      ReplicationContext context, Replica replica, ReplicaSet replicaSet, long epochStartSequence) {
+    this.context = context;
+    this.replica = replica;
+    this.replicaSet = replicaSet;
+    this.epochStartSequence = epochStartSequence;
+  }
+
+  /** A server that keeps failing waits out its backoff, unless the shard is down to one member. */
+  void onStreamRequested(Peer learner) {
+    if (replica.getConfiguration().members().size() == 1 && replicaSet.mayJoin(learner)) {
+      replicaSet.addLearner(learner);
+    } else if (learner.isAdmitted(context.loop().getNanoTime())) {
+      waitingLearner = learner;
+      startWaitingStream();
+    }
+  }
+
+  /** Saves wait for a learner from here on, so a server that cannot keep up gets no more shards. */
+  private void startWaitingStream() {
+    Peer learner = waitingLearner;
+    Throttle throttle = context.throttle();
+    if (learner != null
+        && (replica.getConfiguration().lacksCopies()
+            ? throttle.tryRepairStep()
+            : throttle.tryPlannedStep())) {
+      waitingLearner = null;
+      if (learner.isAdmitted(context.loop().getNanoTime())) {
+        replicaSet.addLearner(learner);
+      }
+    }
+  }
+
+  void evaluateMembership() {
+    Proposal undecided = replica.getUndecidedProposal();
+    replicaSet.dropLearners(
+        learner ->
+            isLagging(learner)
+                && (undecided == null || !undecided.members().contains(learner.getMember())));
+    replicaSet.updateAwaitedLearners(undecided);
+    if (undecided != null
+        || removeFailedCopies()
+        || addWitnesses()
+        || removeFullWitness()
+        || replica.getStorage().getCommitSequence() < epochStartSequence) {
+      return;
+    }
+    startWaitingStream();
+    if (replicaSet.hasJoiningLearners()) {
+      addLearners();
+    } else {
+      moveToTargets();
+    }
+  }
+
+  private boolean isLagging(OutboundStream learner) {
+    return learner.getStatus().isAtLeast(PeerStatus.SUSPECTED)
+        || isStalled(learner)
+        || requireNonNull(learner.getPeer()).getQueuedBytes()
+            > context.settings().maxPendingBytes();
+  }
+
+  /** Covers what heartbeats cannot see, such as a connection that delivers nothing. */
+  private boolean isStalled(OutboundStream stream) {
+    return stream.getStalledNanos() >= context.settings().soleStallTimeoutNanos();
+  }
+
+  /** Returns whether a backup or witness must be removed, which postpones every other change. */
+  private boolean removeFailedCopies() {
+    for (OutboundStream copy : replicaSet.getCopies()) {
+      if (copy.getStatus().isAtLeast(PeerStatus.SLOW)) {
+        List<Member> failed = Survivors.selectFailed(context, replica.getConfiguration());
+        if (!failed.isEmpty()) {
+          replica.proposeRemoval(failed, Survivors.describeFailures(context, failed));
+          return true;
+        }
+      }
+      if (isStalled(copy)) {
+        LOGGER.debug(
+            "Removing {} from shard={}: it acknowledges nothing",
+            copy.getMember(),
+            replica.getShard());
+        requireNonNull(copy.getPeer()).markLinksStalled();
+        replica.proposeRemoval(
+            List.of(copy.getMember()), copy.getMember() + " acknowledges nothing");
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether it has proposed a witness that was unavailable when a member was removed. */
+  private boolean addWitnesses() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    int copyCount = configuration.getCopyCount();
+    WitnessSelector selector = new WitnessSelector(context, configuration);
+    boolean learnerJoining = replicaSet.hasJoiningLearners() || waitingLearner != null;
+    if (copyCount < configuration.targets().size()
+        && selector.hasCandidate()
+        && (selector.isUrgent(copyCount)
+            || (!learnerJoining && context.throttle().tryRepairStep()))) {
+      replica.proposeMembers(configuration.members(), "a witness has become available");
+    }
+    return replica.getUndecidedProposal() != null;
+  }
+
+  /** Returns whether it has proposed to remove a full witness, in which no delete frees space. */
+  private boolean removeFullWitness() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    for (Witness witness : configuration.witnesses()) {
+      if (context.detector().getFullDisks().isFull(witness.member())
+          && (configuration.getCopyCount() > context.settings().minReplicas()
+              || new WitnessSelector(context, configuration).hasCandidate())) {
+        replica.proposeRemoval(List.of(witness.member()), witness.member() + " has a full disk");
+      }
+    }
+    return replica.getUndecidedProposal() != null;
+  }
+
+  /** Commits wait for such a learner, so it stays at the commit point. */
+  private void addLearners() {
+    List<Member> joiners =
+        replicaSet.getLearners().stream()
+            .filter(
+                learner ->
+                    learner.isAwaited()
+                        && learner.getAcknowledgedSequence() >= replicaSet.getJoinSequence())
+            .map(OutboundStream::getMember)
+            .toList();
+    if (!joiners.isEmpty()) {
+      List<Member> members =
+          Stream.concat(replica.getConfiguration().members().stream(), joiners.stream()).toList();
+      replica.proposeMembers(members, joiners + " caught up");
+    }
+  }
+
+  private void moveToTargets() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    List<Integer> targets = configuration.targets();
+    boolean preferred = targets.getFirst() == context.self().serverId();
+    boolean hasFormerHolders = !configuration.formerCopySets().isEmpty();
+    if ((preferred && configuration.members().size() <= targets.size() && !hasFormerHolders)
+        || !areCopiesHealthy()) {
+      return;
+    }
+    List<Member> retained =
+        selectMembers(
+            member -> member.equals(context.self()) || targets.contains(member.serverId()));
+    Member successor = configuration.findMember(targets.getFirst());
+    long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
+    // A change of targets can restore full strength, but only a proposal releases the holders.
+    if ((retained.size() < configuration.members().size() || hasFormerHolders)
+        && configuration.getLearners().isEmpty()) {
+      replica.proposeMembers(retained, "every target is a member");
+    } else if (!preferred
+        && successor != null
+        && stableNanos >= context.settings().handoffDelayNanos()
+        && (mayBecomePrimary(successor) || !targets.contains(context.self().serverId()))
+        && context.throttle().tryPlannedStep()) {
+
+      proposePrimary(successor, "handoff to the preferred primary");
+    }
+  }
+
+  private boolean mayBecomePrimary(Member backup) {
+    return requireNonNull(context.peers().findPeer(backup))
+        .mayBecomePrimary(context.loop().getNanoTime());
+  }
+
+  void handOffToBackup() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    if (!configuration.getBackups().isEmpty()
+        && areCopiesHealthy()
+        && !replicaSet.hasJoiningLearners()
+        && replica.getStorage().getCommitSequence() >= epochStartSequence) {
+      proposePrimary(Survivors.selectSuccessor(configuration), "handoff before a shutdown");
+    }
+  }
+
+  private void proposePrimary(Member successor, String reason) {
+    List<Member> members =
+        Stream.concat(
+                Stream.of(successor), selectMembers(member -> !member.equals(successor)).stream())
+            .toList();
+    replica.proposeMembers(members, reason);
+  }
+
+  private boolean areCopiesHealthy() {
+    return replicaSet.getCopies().stream().allMatch(copy -> copy.getStatus() == PeerStatus.HEALTHY);
+  }
+
+  private List<Member> selectMembers(Predicate<Member> condition) {
+    return replica.getConfiguration().members().stream().filter(condition).toList();
+  }
+}

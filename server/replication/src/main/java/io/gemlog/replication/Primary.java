@@ -1,0 +1,349 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.replication.peer.FullDisks;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.recovery.SalvageMerge;
+import io.gemlog.storage.ShardStorage;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The member that orders a shard's records, commits them and confirms its reads, for one epoch. Its
+ * {@link PrimaryListener} decides what the records are, and serves the clients.
+ */
+public final class Primary implements ReplicaRole {
+  /** The states, in their order. A primary may skip any but the first. */
+  public enum State {
+    /** The first record of the epoch has not committed, nor have the inherited records. */
+    STARTING,
+    /**
+     * Too few copies keep those records from committing. All but the undecided logs are current.
+     */
+    READ_ONLY,
+    /** The storage shows everything ever committed. */
+    SERVING,
+    STOPPED
+  }
+
+  /**
+   * After a recovery, other restarted servers get this long to join before writes with one copy.
+   */
+  private static final long REJOIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A backlog commits in this many iterations of the loop, unless that makes the slices small. */
+  private static final int BACKLOG_SLICE_COUNT = 8;
+
+  private static final int MIN_SLICE_RECORDS = 32;
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final ShardStorage storage;
+  private final long epoch;
+  private final long epochStartSequence;
+  private final long soleWritesAllowedNanos;
+  private final ReplicaSet replicaSet;
+  private final MembershipPolicy policy;
+  private final ReadQueue reads;
+  private final PrimaryListener listener;
+  private State state = State.STARTING;
+  private Set<LogName> undecidedLogs = Set.of();
+
+  /** The one uncommitted record whose latency is being measured, or 0. */
+  private long timedSequence;
+
+  private long timedStartNanos;
+
+  /** The end of the current slice while a backlog commits, and otherwise unlimited. */
+  private long commitLimit = Long.MAX_VALUE;
+
+  private final Runnable sliceTask = this::commitSlice;
+  private long sliceRecords;
+  private long backlogEndSequence;
+  private long reportedSequence;
+  private boolean waitingForLease;
+
+  Primary(ReplicationContext context, Replica replica, boolean afterRecovery) {
+    this.context = context;
+    this.replica = replica;
+    this.storage = replica.getStorage();
+    this.epoch = replica.getConfiguration().epoch();
+    this.soleWritesAllowedNanos =
+        afterRecovery ? context.loop().getNanoTime() + REJOIN_WAIT_NANOS : 0;
+
+    this.epochStartSequence = beginEpoch();
+    this.reportedSequence = epochStartSequence;
+    this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
+    this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
+    this.reads = new ReadQueue(context.reads(), replicaSet);
+    this.listener = context.listeners().createListener(this);
+    startReadLeaseWait();
+    advanceCommit();
+  }
+
+  /** Returns the sequence whose commit makes this primary's storage current. */
+  private long beginEpoch() {
+    RecoveryHistory recoveries = replica.getConfiguration().recoveries();
+    if (recoveries.getSeal().isAfter(storage.getCommitPosition())) {
+      // At feature level 1, a salvage leaves this step to the primary.
+      new SalvageMerge(storage, recoveries.getSeal()).finish();
+    }
+    // Servers of version 1 take any record after a seal for a second salvage.
+    if (!recoveries.isSealed() || context.view().getFeatureLevel() >= 2) {
+      storage.appendRecord(
+          new ShardRecord(epoch, storage.getLastSequence() + 1, null, Change.NONE));
+    }
+    return storage.getLastSequence();
+  }
+
+  /** The previous primary may still answer reads on a confirmation that this server gave it. */
+  private void startReadLeaseWait() {
+    long leaseNanos = context.settings().readLeaseNanos();
+    waitingForLease = leaseNanos > 0;
+    if (waitingForLease) {
+      context
+          .loop()
+          .schedule(
+              leaseNanos,
+              () -> {
+                waitingForLease = false;
+                if (state != State.STOPPED) {
+                  advanceCommit();
+                }
+              });
+    }
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  private void changeState(State next) {
+    state = next;
+    listener.onStateChanged(next);
+  }
+
+  public ShardConfiguration getConfiguration() {
+    return replica.getConfiguration();
+  }
+
+  /** Returns the number of members and witnesses that hold a record which commits now. */
+  public int getCopyCount() {
+    return replica.getCopyCount();
+  }
+
+  /** Returns a number of copies that every record had when it committed, or has now. */
+  public int getMinCopyCount() {
+    return replica.getMinCopyCount();
+  }
+
+  public HistoryMark getHistoryMark() {
+    return replica.getHistoryMark();
+  }
+
+  public FullDisks getFullDisks() {
+    return context.detector().getFullDisks();
+  }
+
+  /**
+   * Returns the logs of the inherited records while {@link State#READ_ONLY}, and otherwise none.
+   */
+  public Set<LogName> getUndecidedLogs() {
+    return undecidedLogs;
+  }
+
+  /** Returns the committed state, which is current as far as {@link #getState} says. */
+  public ShardStorage getStorage() {
+    return storage;
+  }
+
+  /** Returns why a primary that has started must not append a client's record now, or null. */
+  public @Nullable String findAppendDelay() {
+    if (state != State.SERVING || !replica.hasMinReplicas()) {
+      return "shard=%d has copyCount=%d, and commits nothing until min-replicas=%d have caught up"
+          .formatted(replica.getShard(), replica.getCopyCount(), context.settings().minReplicas());
+    }
+    return replica.getCopyCount() == 1 && context.loop().getNanoTime() < soleWritesAllowedNanos
+        ? "shard=" + replica.getShard() + " is waiting for restarted replicas"
+        : null;
+  }
+
+  /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
+  public void confirmRead(ReadCallback read) {
+    reads.addRead(read);
+  }
+
+  /** Tells the backups the commit point now, instead of with the next record or tick. */
+  public void sendCommitPoint() {
+    replicaSet.sendCommitPoint();
+  }
+
+  /** Proposes a backup as the primary, unless the shard is in the middle of another change. */
+  void handOff() {
+    policy.handOffToBackup();
+  }
+
+  /** Returns the number of records committed since the last call. */
+  long takeRecordCount() {
+    long count = Math.max(0, storage.getCommitSequence() - reportedSequence);
+    reportedSequence += count;
+    return count;
+  }
+
+  /** Stores and replicates the next record, while {@link State#SERVING}. */
+  public ShardRecord appendRecord(@Nullable Receipt receipt, Change change) {
+    ShardRecord record = new ShardRecord(epoch, storage.getLastSequence() + 1, receipt, change);
+    storage.appendRecord(record);
+    replicaSet.sendRecord(record);
+    if (timedSequence == 0 && receipt != null) {
+      timedSequence = record.sequence();
+      timedStartNanos = context.loop().getNanoTime();
+    }
+    return record;
+  }
+
+  private void onProgress() {
+    advanceCommit();
+    reads.requestProgress();
+  }
+
+  private void advanceCommit() {
+
+    if (!replica.hasMinReplicas()) {
+      serveReadsOnly();
+      return;
+    }
+    long target = Math.min(replicaSet.getReplicatedSequence(), commitLimit);
+    // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
+    if (target < epochStartSequence || waitingForLease) {
+      return;
+    }
+    // In a short loop of their own, the cache misses of the records overlap.
+    for (long sequence = storage.getCommitSequence() + 1; sequence <= target; sequence++) {
+      if (storage.getRecord(sequence).change() instanceof LogChange change) {
+        context.metrics().recordCommit(change);
+      }
+    }
+    while (storage.getCommitSequence() < target) {
+      if (storage.commitNextRecord().change() instanceof LogChange change) {
+        listener.onCommit(change);
+      }
+    }
+    if (timedSequence != 0 && timedSequence <= target) {
+      recordCommitLatency();
+    }
+    if (state != State.SERVING) {
+      undecidedLogs = Set.of();
+      changeState(State.SERVING);
+    }
+    listener.onCommitsFinished();
+  }
+
+  private void recordCommitLatency() {
+    timedSequence = 0;
+    long latencyNanos = context.loop().getNanoTime() - timedStartNanos;
+    context.metrics().recordCommitLatency(latencyNanos);
+    context.throttle().recordCommitLatency(latencyNanos);
+  }
+
+  /** An earlier primary may have committed the inherited records, but no other log is in doubt. */
+  private void serveReadsOnly() {
+    if (state == State.STARTING && !waitingForLease) {
+      undecidedLogs = new HashSet<>();
+      for (long sequence = storage.getCommitSequence() + 1;
+          sequence < epochStartSequence;
+          sequence++) {
+        if (storage.getRecord(sequence).change() instanceof LogChange change) {
+          undecidedLogs.add(change.name());
+        }
+      }
+      changeState(State.READ_ONLY);
+    }
+  }
+
+  @Override
+  public void evaluateMembership() {
+    policy.evaluateMembership();
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    replicaSet.onTick();
+    listener.onTick(nowNanos);
+  }
+
+  @Override
+  public void onMessage(Peer sender, ShardMessage message) {
+    switch (message) {
+      case Acknowledge acknowledge -> {
+        replicaSet.onAcknowledge(sender, acknowledge);
+        advanceCommit();
+        if (replicaSet.hasJoiningLearners()) {
+          policy.evaluateMembership();
+        }
+      }
+      case RequestStream _ -> policy.onStreamRequested(sender);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onConnected(Peer peer) {
+    replicaSet.onConnected(peer);
+  }
+
+  @Override
+  public void onDurable() {
+    replicaSet.raiseFloorIfDue();
+    advanceCommit();
+  }
+
+  @Override
+  public void onReconfigured() {
+    replicaSet.onReconfigured();
+    if (state == State.SERVING && commitLimit == Long.MAX_VALUE) {
+      long backlog = storage.getLastSequence() - storage.getCommitSequence();
+      sliceRecords = Math.max(backlog / BACKLOG_SLICE_COUNT, MIN_SLICE_RECORDS);
+      backlogEndSequence = storage.getLastSequence();
+      commitLimit = storage.getCommitSequence();
+      commitSlice();
+    } else {
+      onProgress();
+    }
+  }
+
+  /**
+   * The removal of a backup releases the backlogs of many shards at once. In slices, the oldest
+   * writes of all are answered first, and clients and new primaries need not wait for the rest.
+   */
+  private void commitSlice() {
+    if (state != State.STOPPED) {
+      commitLimit += sliceRecords;
+      if (commitLimit < backlogEndSequence) {
+        context.loop().schedule(0, sliceTask);
+      } else {
+        commitLimit = Long.MAX_VALUE;
+      }
+      onProgress();
+    }
+  }
+
+  @Override
+  public void close() {
+    replicaSet.close();
+    changeState(State.STOPPED);
+    reads.abortReads();
+  }
+}

@@ -1,0 +1,63 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.replication.peer.PeerStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a started server has restored the copies that its stop removed, so that the next
+ * server may stop. From then on it stays ready: otherwise one fault could take every server out of
+ * its balancer. See journal/stock-clients.md. Owned by the loop.
+ */
+final class Readiness {
+  /** Servers that start together have normally recovered their shards by then. */
+  private static final long RECOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Bounds the wait for other targets of a shard, which may never return. */
+  private static final long REPLACEMENT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final ReplicationContext context;
+  private final long startNanos;
+  private boolean restored;
+
+  Readiness(ReplicationContext context) {
+    this.context = context;
+    this.startNanos = context.loop().getNanoTime();
+  }
+
+  boolean isReady(List<Replica> replicas) {
+    if (restored) {
+      return true;
+    }
+    List<ShardConfiguration> pendingShards =
+        replicas.stream().map(Replica::getConfiguration).filter(this::lacksOwnCopy).toList();
+    restored = pendingShards.isEmpty() && !replicas.isEmpty();
+    return pendingShards.stream().noneMatch(this::canProgress);
+  }
+
+  private boolean lacksOwnCopy(ShardConfiguration configuration) {
+    long currentMemberCount =
+        configuration.members().stream()
+            .filter(member -> context.view().getServer(member.serverId()).isCurrent(member))
+            .count();
+    return !configuration.members().contains(context.self())
+        && currentMemberCount < configuration.targets().size();
+  }
+
+  /**
+   * A shard without a running member needs other servers, which an orchestrator may start only once
+   * this one is ready.
+   */
+  private boolean canProgress(ShardConfiguration configuration) {
+    long uptimeNanos = context.loop().getNanoTime() - startNanos;
+    int serverId = context.self().serverId();
+    if (!configuration.targets().contains(serverId) && uptimeNanos >= REPLACEMENT_TIMEOUT_NANOS) {
+      return false;
+    }
+    return !configuration.involvesServer(serverId)
+        || uptimeNanos < RECOVERY_TIMEOUT_NANOS
+        || configuration.members().stream()
+            .anyMatch(member -> context.peers().getStatus(member) != PeerStatus.FAILED);
+  }
+}

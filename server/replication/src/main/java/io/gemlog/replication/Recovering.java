@@ -1,0 +1,293 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryPoint;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.recovery.CompletenessProof;
+import io.gemlog.replication.recovery.SalvageMerge;
+import io.gemlog.replication.witness.SegmentCallback;
+import io.gemlog.storage.ShardStorage;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server of a fenced shard, for one version of the configuration. The servers exchange their
+ * inventories, and the one with the highest replica extends it from the witnesses' segments and
+ * reopens the shard. Copying never discards a committed record, so it is safe if several servers
+ * take themselves for the highest. See journal/fenced-recovery.md.
+ */
+final class Recovering implements ReplicaRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovering.class);
+
+  /** A seal's sequence is a multiple of this plus a server id, so no two servers take the same. */
+  private static final long SEAL_STEP = 1L << Integer.SIZE;
+
+  private final ReplicationContext context;
+  private final Replica replica;
+  private final ShardStorage storage;
+  private final ShardConfiguration configuration;
+  private final InventoryExchange exchange;
+  private final SegmentFetcher fetcher;
+
+  /** When two tails were last not available, or the start. */
+  private long twoBoundsSinceNanos;
+
+  private long nextReportNanos;
+
+  /** The result of this server's merge, which it proposes once that is durable. */
+  private @Nullable RecoveryPoint salvage;
+
+  Recovering(ReplicationContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    this.storage = replica.getStorage();
+    this.configuration = replica.getConfiguration();
+    this.exchange = new InventoryExchange(context, replica);
+    this.fetcher = new SegmentFetcher(this::readSegmentPage);
+    this.twoBoundsSinceNanos = context.loop().getNanoTime();
+    this.nextReportNanos = twoBoundsSinceNanos + context.settings().coldRecoveryWaitNanos();
+  }
+
+  private void readSegmentPage(
+      SegmentFetcher.Source source, long afterSequence, SegmentCallback callback) {
+    context
+        .transfers()
+        .runWhenSpaceIsFree(
+            () -> {
+              Peer peer = context.peers().findPeer(source.holder());
+              if (peer != null) {
+                context
+                    .transfers()
+                    .fetchRecords(
+                        peer, replica.getShard(), source.range(), afterSequence, callback);
+              } else if (source.holder().equals(context.self())) {
+                context
+                    .segments()
+                    .readRecords(replica.getShard(), source.range(), afterSequence, callback);
+              } else {
+                callback.onUnavailable(source.holder() + " has stopped");
+              }
+            });
+  }
+
+  /** Returns the id of a running server that keeps failing to supply a segment, or null. */
+  @Nullable Integer findStalledSource() {
+    return fetcher.getDamagedServerIds().stream().findFirst().orElse(null);
+  }
+
+  @Override
+  public void evaluateMembership() {
+    exchange.sendIfDue();
+    if (fetcher.isFetching() || replica.getUndecidedProposal() != null) {
+      return;
+    }
+    if (salvage != null) {
+      reopenOnceDurable(salvage, "salvage");
+      return;
+    }
+    CompletenessProof proof =
+        new CompletenessProof(configuration, context.view(), exchange.getInventories());
+    if (!proof.hasTwoBounds()) {
+      twoBoundsSinceNanos = context.loop().getNanoTime();
+    }
+    if (selectRecoveringServer(proof.inventories()) != context.self().serverId()) {
+      return;
+    }
+    if (!configuration.hasFenceState(Fence.State.SALVAGING)) {
+      for (int serverId : fetcher.getDamagedServerIds()) {
+        proof = proof.omitSegmentsIfRedundant(serverId);
+      }
+      recoverShard(proof);
+    } else if (hasAllResponses(proof)) {
+      salvageShard(proof);
+    }
+  }
+
+  /** Breaks ties in the order of the members and then the targets, which keeps primaries spread. */
+  private int selectRecoveringServer(Map<Integer, Inventory> inventories) {
+    List<Integer> preferred =
+        Stream.concat(
+                configuration.members().stream().map(Member::serverId),
+                configuration.targets().stream())
+            .toList()
+            .reversed();
+    return Collections.max(
+            inventories.entrySet(),
+            Map.Entry.<Integer, Inventory>comparingByValue(
+                    Comparator.comparing(Inventory::usable).thenComparing(Inventory::tail))
+                .thenComparingInt(entry -> preferred.lastIndexOf(entry.getKey())))
+        .getKey();
+  }
+
+  private void recoverShard(CompletenessProof proof) {
+    long waitedNanos = context.loop().getNanoTime() - twoBoundsSinceNanos;
+    boolean proven =
+        proof.isCertain()
+            || proof.isBestPossible()
+            || (proof.hasTwoBounds()
+                && (proof.hasAllCopies()
+                    || waitedNanos >= context.settings().coldRecoveryWaitNanos()));
+    if (!proven || !replica.isUsable()) {
+      reportIfIncomplete(proof, "every disk that could have acknowledged some records is lost");
+    } else if (!proof.getRequiredTail().isAfter(storage.getLastPosition())) {
+      boolean leavesNothingOut =
+          proof.isCertain() || (proof.hasAllDisks() && findStalledSource() == null);
+      reopenOnceDurable(
+          leavesNothingOut ? null : createPoint(storage.getLastPosition(), null),
+          "recovery from serverIds=" + proof.inventories().keySet());
+    } else if (!tryExtendReplica(proof)) {
+      reportIfIncomplete(proof, "no disk has the record after " + storage.getLastPosition());
+    }
+  }
+
+  /** Starts to copy a segment that continues this replica, or returns false if there is none. */
+  private boolean tryExtendReplica(CompletenessProof proof) {
+    List<SegmentFetcher.Source> sources =
+        findHigherSegments(proof)
+            .filter(source -> storage.reachesPosition(source.range().start()))
+            .toList();
+    if (sources.isEmpty()) {
+      return false;
+    }
+    // A random one, so that a damaged segment does not keep an intact one from being tried.
+    SegmentFetcher.Source source = sources.get(context.loop().getRandom().nextInt(sources.size()));
+    LOGGER.debug("Extending shard={} from {}", replica.getShard(), source);
+    storage.commitThrough(source.range().start().sequence());
+    fetcher.fetchSegment(
+        source,
+        storage.getCommitSequence(),
+        record -> {
+          storage.storeRecord(record);
+          storage.commitThrough(Math.min(record.sequence(), source.range().commit().sequence()));
+        },
+        this::evaluateMembership);
+    return true;
+  }
+
+  private Stream<SegmentFetcher.Source> findHigherSegments(CompletenessProof proof) {
+    return proof.inventories().entrySet().stream()
+        .flatMap(
+            entry ->
+                entry.getValue().segments().stream()
+                    .map(
+                        range ->
+                            new SegmentFetcher.Source(
+                                context.view().getServer(entry.getKey()).toMember(), range)))
+        .filter(source -> source.range().tail().isAfter(storage.getLastPosition()))
+        .filter(source -> source.range().tail().sequence() > storage.getCommitSequence());
+  }
+
+  /** A target that is no holder may have survivors too, so it is awaited while it runs. */
+  private boolean hasAllResponses(CompletenessProof proof) {
+    return proof.hasAllHolders()
+        && configuration.targets().stream()
+            .filter(serverId -> !proof.inventories().containsKey(serverId))
+            .map(context.peers()::findLatestPeer)
+            .allMatch(peer -> peer == null || peer.getStatus() == PeerStatus.FAILED);
+  }
+
+  /** The first report waits for targets that are still starting. */
+  private void reportIfIncomplete(CompletenessProof proof, String reason) {
+    long nowNanos = context.loop().getNanoTime();
+    if (hasAllResponses(proof)
+        && configuration.hasFenceState(Fence.State.RECOVERING)
+        && nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + context.settings().coldRecoveryWaitNanos();
+      context
+          .proposals()
+          .sendOnce(Proposal.ofFence(configuration, Proposal.Kind.INCOMPLETE, reason));
+    }
+  }
+
+  private void salvageShard(CompletenessProof proof) {
+    Position tail = proof.getRequiredTail();
+    List<SegmentFetcher.Source> sources =
+        findHigherSegments(proof)
+            .sorted(Comparator.comparing(source -> source.range().start()))
+            .toList();
+    Position seal = new Position(configuration.epoch(), selectSealSequence(sources));
+    LOGGER.warn(
+        "Salvaging shard={} through {} with segmentCount={}",
+        replica.getShard(),
+        tail,
+        sources.size());
+    mergeSegments(new SalvageMerge(storage, seal), sources, createPoint(tail, seal));
+  }
+
+  private long selectSealSequence(List<SegmentFetcher.Source> sources) {
+    ShardStorage.Transfer transfer = storage.getTransfer();
+    long sequence =
+        Math.max(
+            storage.getLastSequence(),
+            transfer == null ? 0 : transfer.snapshot().position().sequence());
+    for (SegmentFetcher.Source source : sources) {
+      sequence = Math.max(sequence, source.range().tail().sequence());
+    }
+    return (sequence / SEAL_STEP + 1) * SEAL_STEP + context.self().serverId();
+  }
+
+  private void mergeSegments(
+      SalvageMerge merge, List<SegmentFetcher.Source> sources, RecoveryPoint point) {
+    if (sources.isEmpty()) {
+      merge.finish();
+      salvage = point;
+      return;
+    }
+    SegmentRange range = sources.getFirst().range();
+    List<SegmentFetcher.Source> higher =
+        sources.stream().filter(source -> source.range().tail().isAfter(range.tail())).toList();
+    merge.beginSegment(range.start());
+    fetcher.fetchSegment(
+        sources.getFirst(),
+        Math.max(range.start().sequence(), storage.getCommitSequence()),
+        record -> merge.addRecord(record, record.sequence() <= range.commit().sequence()),
+        () -> mergeSegments(merge, higher, point));
+  }
+
+  private RecoveryPoint createPoint(Position tail, @Nullable Position seal) {
+    return new RecoveryPoint(configuration.epoch() + 1, tail, seal, /* accepted= */ false);
+  }
+
+  private void reopenOnceDurable(@Nullable RecoveryPoint point, String reason) {
+    if (storage.getDurableSequence() == storage.getLastSequence()) {
+      replica.proposeReopening(point, reason);
+    }
+  }
+
+  @Override
+  public void onMessage(Peer sender, ShardMessage message) {
+    if (message instanceof Inventory inventory) {
+      exchange.onInventory(sender.getMember(), inventory);
+      evaluateMembership();
+    }
+  }
+
+  @Override
+  public void onConnected(Peer peer) {
+    exchange.onConnected(peer);
+  }
+
+  @Override
+  public void onDurable() {
+    evaluateMembership();
+  }
+
+  @Override
+  public void close() {
+    fetcher.close();
+  }
+}

@@ -1,0 +1,394 @@
+package io.gemlog.replication;
+
+import static io.gemlog.protocol.Checks.checkState;
+
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.RecoveryPoint;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's part in one shard: it installs each configuration, derives the role from it, and
+ * holds the proposal for the next. Owned by the loop.
+ */
+final class Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /**
+   * Every server receives every configuration, and is silent until it has. This allows twice the
+   * controllers' pace: 20 s for 1,000 servers with 40,000 shards, and under 1 ms for 6 with 240.
+   */
+  private static final long FIRST_VIEW_NANOS_PER_COPY = 500;
+
+  private static final long FENCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final ReplicationContext context;
+  private final ShardStorage storage;
+  private final DamageRepair damageRepair;
+  private final WitnessDuty witnessDuty;
+  private ShardConfiguration configuration;
+  private @Nullable ShardConfiguration predecessor;
+
+  private ReplicaRole role;
+  private ReplicaRole.Type roleType = ReplicaRole.Type.RETIRED;
+  private Follower follower;
+  private SealCheck sealCheck;
+  private @Nullable Proposal undecidedProposal;
+
+  // These two repeat the fields above for the hot path, whose compiled code a failover would
+  // otherwise invalidate: it brings a proposal, and a list of members of another class.
+  private @Nullable Position proposedFloor;
+  private int copyCount;
+
+  private long installedNanos;
+  private long nextFenceNanos;
+
+  /** The replica has no role until {@link #installConfiguration} is called. */
+  Replica(ReplicationContext context, int shard, ShardStorage storage) {
+    this.context = context;
+    this.storage = storage;
+    this.configuration =
+        new ShardConfiguration(shard, 0, 0, List.of(), List.of(), RecoveryHistory.EMPTY);
+    this.role = new Retired();
+    this.follower = new Follower(context, this, storage);
+    this.sealCheck = new SealCheck(context, this);
+    this.witnessDuty = new WitnessDuty(context, this);
+    this.damageRepair = new DamageRepair(context, this);
+  }
+
+  int getShard() {
+    return configuration.shard();
+  }
+
+  ShardConfiguration getConfiguration() {
+    return configuration;
+  }
+
+  /** Returns the mark of a response that is created now. */
+  HistoryMark getHistoryMark() {
+    Position commit = storage.getCommitPosition();
+    return new HistoryMark(
+        configuration.recoveries().lineage().branchId(), commit.epoch(), commit.sequence());
+  }
+
+  /** Returns the version before the current one, or null if this replica did not install it. */
+  @Nullable ShardConfiguration getPredecessor() {
+    return predecessor;
+  }
+
+  int getCopyCount() {
+    return copyCount;
+  }
+
+  /** Returns a number of copies that every record had when it committed, or has now. */
+  int getMinCopyCount() {
+    int smallestSize = copyCount;
+    for (List<Member> copySet : configuration.formerCopySets()) {
+      smallestSize = Math.min(smallestSize, copySet.size());
+    }
+    return Math.max(
+        Math.max(smallestSize, context.settings().minReplicas()), configuration.members().size());
+  }
+
+  /** Returns whether the shard has enough copies to commit anything. */
+  boolean hasMinReplicas() {
+    return copyCount >= context.settings().minReplicas();
+  }
+
+  SealCheck getSealCheck() {
+    return sealCheck;
+  }
+
+  WitnessDuty getWitnessDuty() {
+    return witnessDuty;
+  }
+
+  boolean isRunningMember() {
+    return roleType == ReplicaRole.Type.PRIMARY || roleType == ReplicaRole.Type.BACKUP;
+  }
+
+  ShardStorage getStorage() {
+    return storage;
+  }
+
+  ReplicaRole getRole() {
+    return role;
+  }
+
+  /** Returns the receiving end of the stream, which outlives the change from learner to backup. */
+  Follower getFollower() {
+    return follower;
+  }
+
+  long getInstalledNanos() {
+    return installedNanos;
+  }
+
+  @Nullable Proposal getUndecidedProposal() {
+    return undecidedProposal;
+  }
+
+  Position getDurablePosition() {
+    return storage.getPosition(Math.max(storage.getDurableSequence(), storage.getCommitSequence()));
+  }
+
+  /**
+   * Returns false if a recovery has abandoned changes that this replica has committed or copied.
+   */
+  boolean isUsable() {
+    ShardStorage.Transfer transfer = storage.getTransfer();
+    return configuration
+        .recoveries()
+        .admitsPosition(
+            transfer == null ? storage.getCommitPosition() : transfer.snapshot().position());
+  }
+
+  /**
+   * Returns whether others may copy the changes up to {@code sequence}, or a snapshot if that is 0.
+   * A replica that predates the seal can still supply a repair.
+   */
+  boolean canSupply(long sequence) {
+    return sequence <= storage.getCommitSequence()
+        && (isUsable()
+            || (sequence > 0
+                && !configuration.recoveries().excludesPosition(storage.getCommitPosition())));
+  }
+
+  /** Returns whether this member has damaged data that no other server has supplied. */
+  boolean isRepairStalled() {
+    return isRunningMember() && damageRepair.isStalled();
+  }
+
+  /**
+   * Returns the highest sequence that this replica may commit or acknowledge. An undecided proposal
+   * that leaves it alone may already have made its durable tail at that time the floor.
+   */
+  long getAcknowledgeLimit() {
+    Position floor = proposedFloor;
+    if (floor == null) {
+      return Long.MAX_VALUE;
+    }
+    // After a truncation, the same sequence is a record of a later epoch, which is above the floor.
+    if (storage.holdsPosition(floor)) {
+      return floor.sequence();
+    }
+    LOGGER.debug(
+        "The proposed floor={} of shard={} is no longer uncommitted here", floor, getShard());
+    return storage.getCommitSequence();
+  }
+
+  /**
+   * Adopts {@code next}, which decides any proposal and, if the epoch has risen, fences the old
+   * one.
+   */
+  void installConfiguration(ShardConfiguration next) {
+    ShardConfiguration previous = configuration;
+    if (next.version() == previous.version()) {
+      return;
+    }
+    checkState(
+        next.version() > previous.version() && next.epoch() >= previous.epoch(),
+        "%s does not follow %s",
+        next,
+        previous);
+    configuration = next;
+    predecessor = next.version() == previous.version() + 1 ? previous : null;
+    installedNanos = context.loop().getNanoTime();
+    undecidedProposal = null;
+    proposedFloor = null;
+    copyCount = next.getCopyCount();
+    context.proposals().markDecided(getShard());
+    if (next.lacksCopies() && next.members().size() < previous.members().size()) {
+      context.peers().recordFailover();
+    }
+    if (next.epoch() != previous.epoch()) {
+      follower = new Follower(context, this, storage);
+      sealCheck = new SealCheck(context, this);
+    }
+    witnessDuty.onReconfigured();
+    ReplicaRole.Type nextType = selectRoleType();
+    if (nextType == roleType && next.epoch() == previous.epoch() && !next.isFenced()) {
+      role.onReconfigured();
+    } else {
+      transitionToRole(nextType);
+    }
+  }
+
+  private ReplicaRole.Type selectRoleType() {
+    Member self = context.self();
+    Member member = configuration.findMember(self.serverId());
+    if (configuration.isFenced()) {
+      return configuration.involvesServer(self.serverId())
+          ? ReplicaRole.Type.RECOVERING
+          : ReplicaRole.Type.RETIRED;
+    }
+    if (member == null) {
+      boolean learning = configuration.targets().contains(self.serverId()) && isUsable();
+      return learning ? ReplicaRole.Type.LEARNER : ReplicaRole.Type.RETIRED;
+    }
+    if (!member.equals(self)) {
+      return context.view().getFeatureLevel() < 2
+          ? ReplicaRole.Type.RESTARTED_MEMBER
+          : ReplicaRole.Type.RETIRED;
+    }
+    return configuration.getPrimary().equals(self)
+        ? ReplicaRole.Type.PRIMARY
+        : ReplicaRole.Type.BACKUP;
+  }
+
+  private void transitionToRole(ReplicaRole.Type type) {
+    LOGGER.debug("Becoming {} of {}", type, configuration);
+    role.close();
+    damageRepair.close();
+    role =
+        switch (type) {
+          case PRIMARY -> new Primary(context, this, /* afterRecovery= */ !isRunningMember());
+          case BACKUP -> new Backup(context, this);
+          case LEARNER -> new Learner(context, this);
+          case RESTARTED_MEMBER -> new RestartedMember(context, this);
+          case RECOVERING -> new Recovering(context, this);
+          case RETIRED -> new Retired();
+        };
+    roleType = type;
+  }
+
+  /** Proposes {@code members} as a running member. */
+  void proposeMembers(List<Member> members, String reason) {
+    proposeChange(Proposal.Kind.MEMBERS, members, List.of(), null, reason);
+  }
+
+  /**
+   * Proposes this running member as the primary, without the {@code failed} members and witnesses.
+   */
+  void proposeRemoval(List<Member> failed, String reason) {
+    List<Member> members = new ArrayList<>(configuration.members());
+    members.removeAll(failed);
+    members.remove(context.self());
+    members.addFirst(context.self());
+    proposeChange(Proposal.Kind.MEMBERS, members, failed, null, reason);
+  }
+
+  /** Prepares a removal and discards it, so that a real one runs linked and compiled code. */
+  void rehearseRemoval() {
+    List<Member> members = List.of(context.self());
+    List<Member> failed = Survivors.selectFailed(context, configuration);
+    List<Member> witnesses =
+        new WitnessSelector(context, configuration).selectWitnesses(members, failed);
+    Proposal proposal =
+        createProposal(
+            Proposal.Kind.MEMBERS,
+            members,
+            witnesses,
+            null,
+            Survivors.describeFailures(context, failed));
+    ByteWriter.encode(
+        SessionMessage.PROTOCOL_VERSION,
+        new ControlMessage.Propose(context.self(), List.of(proposal))::writeTo);
+  }
+
+  /** Proposes to end the fence, with this server as the only member. */
+  void proposeReopening(@Nullable RecoveryPoint recovery, String reason) {
+    proposeChange(Proposal.Kind.REOPEN, List.of(context.self()), List.of(), recovery, reason);
+  }
+
+  /**
+   * Adds witnesses to {@code members} and proposes them, unless an earlier proposal is undecided.
+   */
+  private void proposeChange(
+      Proposal.Kind kind,
+      List<Member> members,
+      List<Member> removed,
+      @Nullable RecoveryPoint recovery,
+      String reason) {
+    if (undecidedProposal != null || isForming()) {
+      return;
+    }
+    List<Member> witnesses =
+        new WitnessSelector(context, configuration).selectWitnesses(members, removed);
+    boolean alone = members.size() + witnesses.size() == 1;
+    // Going alone caps acknowledgments until the controllers answer, even if the others return.
+    if (!alone || context.controllers().hasLeader()) {
+      LOGGER.debug(
+          "Proposing members={} witnesses={} for shard={}: {}",
+          members,
+          witnesses,
+          getShard(),
+          reason);
+      undecidedProposal = createProposal(kind, members, witnesses, recovery, reason);
+      proposedFloor = alone ? undecidedProposal.durablePosition() : null;
+      context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
+      context.proposals().sendUntilDecided(undecidedProposal);
+    }
+  }
+
+  private Proposal createProposal(
+      Proposal.Kind kind,
+      List<Member> members,
+      List<Member> witnesses,
+      @Nullable RecoveryPoint recovery,
+      String reason) {
+    return new Proposal(
+        getShard(),
+        configuration.version(),
+        members,
+        getDurablePosition(),
+        kind,
+        null,
+        reason,
+        witnesses,
+        recovery);
+  }
+
+  /** Proposes whatever change is due. It runs after every event that could require one. */
+  void evaluateMembership() {
+    role.evaluateMembership();
+    if (!isRunningMember() && needsFence() && context.loop().getNanoTime() >= nextFenceNanos) {
+      nextFenceNanos = context.loop().getNanoTime() + FENCE_INTERVAL_NANOS;
+      context
+          .proposals()
+          .sendOnce(Proposal.ofFence(configuration, Proposal.Kind.FENCE, "no member responds"));
+    }
+  }
+
+  private boolean needsFence() {
+    return context.view().getFeatureLevel() >= 2
+        && !configuration.isFenced()
+        && configuration.involvesServer(context.self().serverId())
+        && configuration.members().stream()
+            .allMatch(member -> context.peers().getStatus(member) == PeerStatus.FAILED);
+  }
+
+  /** Returns whether the other members may still be waiting for the cluster's first view. */
+  private boolean isForming() {
+    ClusterView view = context.view();
+    return configuration.version() == 1
+        && context.loop().getNanoTime() - installedNanos
+            < FIRST_VIEW_NANOS_PER_COPY * view.getShardCount() * view.getServerCount();
+  }
+
+  void onTick(long nowNanos) {
+    role.onTick(nowNanos);
+    evaluateMembership();
+    damageRepair.onTick(nowNanos);
+  }
+
+  void close() {
+    transitionToRole(ReplicaRole.Type.RETIRED);
+  }
+}

@@ -1,0 +1,116 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.SlowServer;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
+import io.gemlog.protocol.message.ControlMessage.ShardLoad;
+import io.gemlog.protocol.message.ControlMessage.SlowPeers;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the state of a server's replicas to the controllers and the metrics. Owned by the loop.
+ */
+final class ReplicaReporter {
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ReplicationContext context;
+  private final Storage storage;
+  private final ReplicaGauges gauges;
+  private long lastReportNanos;
+
+  ReplicaReporter(ReplicationContext context, Storage storage) {
+    this.context = context;
+    this.storage = storage;
+    this.gauges = new ReplicaGauges(context);
+    this.lastReportNanos = context.loop().getNanoTime();
+  }
+
+  boolean isReportDue(long nowNanos) {
+    return nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS;
+  }
+
+  void reportReplicas(List<Replica> replicas, long nowNanos) {
+    sendReport(replicas, nowNanos);
+    gauges.updateGauges(replicas, nowNanos);
+    context.metrics().set(Metric.DISK_HEADROOM_BYTES, storage.getDiskHeadroomBytes());
+    context.metrics().set(Metric.LOG_INDEX_BYTES, storage.getIndexMemory().getUsedBytes());
+    context.metrics().set(Metric.LOG_INDEX_LIMIT_BYTES, storage.getIndexMemory().getLimitBytes());
+    sendAlerts(replicas);
+    List<SlowServer> slowServers = context.peers().listSlowServers();
+    if (!slowServers.isEmpty()) {
+      context.controllers().send(new SlowPeers(context.self(), slowServers));
+    }
+  }
+
+  private void sendReport(List<Replica> replicas, long nowNanos) {
+
+    List<ShardLoad> loads = new ArrayList<>();
+    for (Replica replica : replicas) {
+
+      long recordCount =
+          replica.getRole() instanceof Primary primary ? primary.takeRecordCount() : 0;
+      if (recordCount > 0) {
+        loads.add(
+            new ShardLoad(
+                replica.getShard(),
+                TimeUnit.SECONDS.toNanos(recordCount) / (nowNanos - lastReportNanos)));
+      }
+    }
+    lastReportNanos = nowNanos;
+    context
+        .controllers()
+        .broadcast(
+            new Report(
+                context.self(),
+                storage.getDurableLogPosition(),
+                context.detector().isQuarantined(),
+                List.of(),
+                loads));
+  }
+
+  private void sendAlerts(List<Replica> replicas) {
+    List<BlockedShard> alerts =
+        replicas.stream().map(this::findAlert).filter(Objects::nonNull).toList();
+    if (!alerts.isEmpty()) {
+      context.controllers().send(new ShardAlerts(context.self(), alerts));
+    }
+  }
+
+  /** Returns what {@code replica} needs from an operator, or null. */
+  private @Nullable BlockedShard findAlert(Replica replica) {
+    String server = ServerInfo.formatId(context.self().serverId());
+    Position lostCommit = new Retention(context, replica).findLostCommit();
+    if (lostCommit != null) {
+      return new BlockedShard(
+          replica.getShard(),
+          "entries are lost: %s has committed through sequence=%d, which a recovery without it left out. To save them, stop it and run `gemlog dump` on its directory"
+              .formatted(server, lostCommit.sequence()),
+          "gemlog admin accept-loss " + replica.getShard());
+    }
+    Integer damagedServerId =
+        replica.getRole() instanceof Recovering recovering ? recovering.findStalledSource() : null;
+    if (damagedServerId != null) {
+      return createDamageAlert(replica, ServerInfo.formatId(damagedServerId));
+    }
+    return replica.isRepairStalled() ? createDamageAlert(replica, server) : null;
+  }
+
+  private static BlockedShard createDamageAlert(Replica replica, String server) {
+    return new BlockedShard(
+        replica.getShard(),
+        "data on "
+            + server
+            + " failed its checksum, and no server has supplied a copy: start the"
+            + " servers that held the shard, or stop it for good to give up its disk",
+        "gemlog admin declare-lost " + server);
+  }
+}

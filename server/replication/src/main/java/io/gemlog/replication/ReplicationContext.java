@@ -1,0 +1,35 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.FloorRecorder;
+import io.gemlog.replication.control.ProposalSender;
+import io.gemlog.replication.peer.FailureDetector;
+import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.Throttle;
+import io.gemlog.replication.transfer.TransferClient;
+import io.gemlog.replication.witness.Segments;
+import io.gemlog.runtime.EventLoop;
+
+/** What the replicas of one server share. All of it belongs to the server's event loop. */
+record ReplicationContext(
+    EventLoop loop,
+    ReplicationSettings settings,
+    Member self,
+    ClusterView view,
+    DiskState recoveredDisk,
+    Segments segments,
+    ControllerLink controllers,
+    Peers peers,
+    FailureDetector detector,
+    ProposalSender proposals,
+    FloorRecorder floors,
+    ReadConfirmer reads,
+    StreamBuffers streamBuffers,
+    Departure departure,
+    Throttle throttle,
+    TransferClient transfers,
+    ServerMetrics metrics,
+    PrimaryListener.Factory listeners) {}

@@ -1,0 +1,186 @@
+package io.gemlog.replication;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.runtime.MemoryShare;
+import io.gemlog.runtime.Setting;
+import io.gemlog.runtime.Settings;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The settings of replication and failure detection, parsed once. */
+public record ReplicationSettings(
+    long minFailureTimeoutNanos,
+    long failureTimeoutNanos,
+    long soleFailureTimeoutNanos,
+    long stallTimeoutNanos,
+    long soleStallTimeoutNanos,
+    long quarantineNanos,
+    long handoffDelayNanos,
+    long coldRecoveryWaitNanos,
+    long readLeaseNanos,
+    long deduplicationHorizonMillis,
+    int minReplicas,
+    long maxPendingBytes,
+    long transferBytesPerSecond,
+    int transferPageBytes) {
+
+  /** The interval of each replica's periodic work. No setting changes it. */
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  public static final Setting<String> ZONE =
+      Setting.ofText(
+          "zone", "", "Failure domain above the host, such as a rack or an availability zone.");
+  public static final Setting<String> HOST =
+      Setting.ofText(
+          "host", "", "Name of the machine, for placement. Empty means the host of the address.");
+  public static final Setting<Long> MIN_FAILURE_TIMEOUT =
+      Setting.ofPositiveNanos(
+          "min-failure-timeout",
+          "20ms",
+          "Delay after which a member is replaced while the other servers are punctual. A value of failure-timeout or more turns that off.");
+  public static final Setting<Long> FAILURE_TIMEOUT =
+      Setting.ofPositiveNanos(
+          "failure-timeout", "400ms", "Silence after which a member is removed.");
+  public static final Setting<Long> SOLE_FAILURE_TIMEOUT =
+      Setting.ofPositiveNanos(
+          "sole-failure-timeout",
+          "1500ms",
+          "The same, if one member would remain or most peers are silent. At least failure-timeout.");
+  public static final Setting<Long> STALL_TIMEOUT =
+      Setting.ofNanos(
+          "stall-timeout",
+          "300ms",
+          "Time for which a disk may stall alone before its server is quarantined.");
+  public static final Setting<Long> SOLE_STALL_TIMEOUT =
+      Setting.ofNanos(
+          "sole-stall-timeout",
+          "5s",
+          "Stall after which a member is removed even if one member would remain. At least stall-timeout.");
+  public static final Setting<Long> QUARANTINE_TIME =
+      Setting.ofNanos(
+          "quarantine-time",
+          "10s",
+          "Time of healthy probe writes that ends a quarantine. It doubles with each relapse.");
+  public static final Setting<Long> HANDOFF_DELAY =
+      Setting.ofNanos(
+          "handoff-delay",
+          "3s",
+          "Time for which a configuration must be stable before a planned change of primary.");
+
+  public static final Setting<Long> COLD_RECOVERY_WAIT =
+      Setting.ofNanos(
+          "cold-recovery-wait",
+          "2s",
+          "Time for which two restarted servers of a shard wait for the others, in case both have lost synced writes.");
+
+  /**
+   * Saves a read its round trip to the backups. It is off because it makes reads depend on clock
+   * rates, and adds its length to every failover. Turn it on where read latency matters more than
+   * both. See journal/read-confirmation.md.
+   */
+  public static final Setting<Long> READ_LEASE =
+      Setting.ofNanos(
+          "read-lease",
+          "0ms",
+          "Time for which a confirmation also covers later reads; the same on all servers. Above 0, it delays each failover, and reads can be stale if clock rates differ by 10%.");
+
+  public static final Setting<Long> DEDUPLICATION_HORIZON =
+      Setting.ofNanos(
+          "deduplication-horizon",
+          "2m",
+          "Age up to which a retried write learns its original outcome.");
+  public static final Setting<Integer> MIN_REPLICAS =
+      Setting.ofCount(
+          "min-replicas",
+          "1",
+          "A shard with fewer members and witnesses commits nothing, and rejects writes.");
+  public static final Setting<Long> MAX_PENDING_BYTES =
+      Setting.ofBytes(
+              "max-pending-bytes",
+              Setting.AUTOMATIC,
+              "Uncommitted writes that a server accepts as primary; a quarter of it per shard.")
+          .withAutomaticValue(MemoryShare.PENDING_WRITES.toSize());
+  public static final Setting<Long> WRITE_WINDOW =
+      Setting.ofBytes(
+              "write-window",
+              Setting.AUTOMATIC,
+              "Uncommitted writes above which busy clients wait. Keep it above write throughput times commit latency.")
+          .withAutomaticValue(MemoryShare.WRITE_WINDOW.toSize(8 << 20));
+
+  public static final Setting<Long> TRANSFER_RATE =
+      Setting.ofPositiveBytes(
+          "transfer-rate",
+          "512MiB",
+          "Most bytes per second that a server copies and supplies together. It yields to writes.");
+  public static final Setting<Long> TRANSFER_PAGE_SIZE =
+      Setting.ofBytes(
+          "transfer-page-size",
+          "256KiB",
+          "Size of one catch-up message, which live traffic may have to wait behind.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          ZONE,
+          HOST,
+          MIN_FAILURE_TIMEOUT,
+          FAILURE_TIMEOUT,
+          SOLE_FAILURE_TIMEOUT,
+          STALL_TIMEOUT,
+          SOLE_STALL_TIMEOUT,
+          QUARANTINE_TIME,
+          HANDOFF_DELAY,
+          COLD_RECOVERY_WAIT,
+          READ_LEASE,
+          DEDUPLICATION_HORIZON,
+          MIN_REPLICAS,
+          MAX_PENDING_BYTES,
+          WRITE_WINDOW,
+          TRANSFER_RATE,
+          TRANSFER_PAGE_SIZE);
+
+  /** Throws {@link IllegalArgumentException} if one setting would make another ineffective. */
+  public static void checkConsistency(Settings settings) {
+    checkAtMost(settings, FAILURE_TIMEOUT, SOLE_FAILURE_TIMEOUT);
+    checkAtMost(settings, STALL_TIMEOUT, SOLE_STALL_TIMEOUT);
+  }
+
+  public static ReplicationSettings from(Settings settings) {
+    checkConsistency(settings);
+    return new ReplicationSettings(
+        settings.get(MIN_FAILURE_TIMEOUT),
+        settings.get(FAILURE_TIMEOUT),
+        settings.get(SOLE_FAILURE_TIMEOUT),
+        settings.get(STALL_TIMEOUT),
+        settings.get(SOLE_STALL_TIMEOUT),
+        settings.get(QUARANTINE_TIME),
+        settings.get(HANDOFF_DELAY),
+        settings.get(COLD_RECOVERY_WAIT),
+        settings.get(READ_LEASE),
+        TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
+        settings.get(MIN_REPLICAS),
+        settings.get(MAX_PENDING_BYTES),
+        Math.max(1, settings.get(TRANSFER_RATE)),
+        Math.clamp(settings.get(TRANSFER_PAGE_SIZE), 1, Limits.MAX_ENTRY_BYTES));
+  }
+
+  private static void checkAtMost(Settings settings, Setting<Long> lower, Setting<Long> upper) {
+    checkArgument(
+        settings.get(lower) <= settings.get(upper),
+        "setting %s=%sms exceeds %s=%sms: raise %s too",
+        lower.name(),
+        TimeUnit.NANOSECONDS.toMillis(settings.get(lower)),
+        upper.name(),
+        TimeUnit.NANOSECONDS.toMillis(settings.get(upper)),
+        upper.name());
+  }
+
+  /**
+   * Returns the interval of heartbeats. A long failure timeout does not extend it, because
+   * heartbeats also report disk stalls, and a peer's failure timeout may be shorter.
+   */
+  public long getHeartbeatIntervalNanos() {
+    return Math.min(failureTimeoutNanos / 4, TICK_NANOS);
+  }
+}

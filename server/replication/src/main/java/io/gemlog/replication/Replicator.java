@@ -1,0 +1,382 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.SlowPeers;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchRecords;
+import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.RecordsResult;
+import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.FloorRecorder;
+import io.gemlog.replication.control.ProposalSender;
+import io.gemlog.replication.control.ViewTracker;
+import io.gemlog.replication.peer.FailureDetector;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.Throttle;
+import io.gemlog.replication.transfer.TransferClient;
+import io.gemlog.replication.transfer.TransferSource;
+import io.gemlog.replication.witness.Segment;
+import io.gemlog.replication.witness.Segments;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.storage.ShardStorage;
+import io.gemlog.storage.Storage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of one ready server. It routes messages, disk completions, ticks and view changes to
+ * them. Only the server's event loop may call it.
+ */
+public final class Replicator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
+
+  /** More than the calls after which the JVM first compiles a method. */
+  private static final int REHEARSAL_COUNT = 400;
+
+  /** Lets the proposals leave first. */
+  private static final long ALERT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Runnable alertTask = this::alertControllerFollowers;
+  private final Storage storage;
+  private final ReplicationContext context;
+  private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final ReplicaReporter reporter;
+  private final Readiness readiness;
+  private final TransferSource transferSource;
+
+  /** The shards that were on the disk at the start, and have no replica yet. */
+  private final Set<Integer> recoveredShards;
+
+  private Set<Integer> sharingServerIds = new TreeSet<>();
+  private boolean sharingServersOutdated;
+  private int remainingRehearsals = REHEARSAL_COUNT;
+  private long nanosSinceTick;
+  private boolean closed;
+
+  public Replicator(
+      NodeContext node,
+      Member self,
+      Storage storage,
+      ViewTracker views,
+      ControllerLink controllers,
+      ServerMetrics metrics,
+      PrimaryListener.Factory listeners) {
+    EventLoop loop = node.loop();
+    ReplicationSettings settings = ReplicationSettings.from(node.settings());
+    Events events = new Events();
+    Peers peers = new Peers(node, settings, self, storage, views, controllers.getClock(), events);
+    ReadConfirmer reads = new ReadConfirmer(loop);
+    Throttle throttle =
+        new Throttle(loop, settings.transferBytesPerSecond(), settings.transferPageBytes());
+    this.storage = storage;
+    Segments segments = new Segments(storage, settings.transferPageBytes());
+    this.transferSource =
+        new TransferSource(this::findSource, segments, throttle, settings.transferPageBytes());
+
+    this.recoveredShards = new HashSet<>(storage.getShards());
+    recoveredShards.addAll(segments.getShards());
+    this.context =
+        new ReplicationContext(
+            loop,
+            settings,
+            self,
+            views.getView(),
+            storage.getRecoveredState(),
+            segments,
+            controllers,
+            peers,
+            new FailureDetector(node, settings, self, storage, peers),
+            new ProposalSender(loop, self, controllers, peers::sendToAnyPeer),
+            new FloorRecorder(loop, self, controllers, reads::startRound),
+            reads,
+            new StreamBuffers(settings.maxPendingBytes()),
+            new Departure(),
+            throttle,
+            new TransferClient(loop, storage, throttle, settings.transferPageBytes()),
+            metrics,
+            listeners);
+    this.reporter = new ReplicaReporter(context, storage);
+    this.readiness = new Readiness(context);
+    storage.setListener(events);
+    views.addListener(this::onViewChanged);
+    onViewChanged(views.getView().getDeltaAfter(0));
+    loop.scheduleRepeatedly(context.detector().getTickNanos(), this::onDetectorTick);
+  }
+
+  public @Nullable Backup findBackup(int shard) {
+    Replica replica = replicasByShard.get(shard);
+    return replica != null && replica.getRole() instanceof Backup backup ? backup : null;
+  }
+
+  /** Returns whether another server may stop, as {@link Readiness} decides. */
+  public boolean isReady() {
+    return readiness.isReady(replicas);
+  }
+
+  /** Returns the account of the messages that wait for a newer view. */
+  public MemoryAccount getHeldMemory() {
+    return context.peers().heldMemory;
+  }
+
+  /** Adopts a connection on which another server has sent {@code hello}. */
+  public ConnectionHandler acceptLink(Connection connection, Hello hello) {
+    return context.peers().acceptLink(connection, hello);
+  }
+
+  public void onHeartbeat(Heartbeat heartbeat) {
+    context.detector().onHeartbeat(heartbeat);
+  }
+
+  /** Leaves the shards without delaying their writes, for under 2 s, and runs {@code onLeft}. */
+  public void leaveShards(Runnable onLeft) {
+    context.departure().start(context, replicas, onLeft);
+  }
+
+  /** Ends all roles. The storage is not changed afterwards. */
+  public void close() {
+    closed = true;
+    replicas.forEach(Replica::close);
+    replicas.clear();
+    replicasByShard.clear();
+    context.peers().close();
+  }
+
+  private void onViewChanged(ClusterDelta delta) {
+    if (closed) {
+      return;
+    }
+    context.peers().retireSupersededPeers(delta.servers());
+    int serverId = context.self().serverId();
+    List<Replica> changedReplicas = new ArrayList<>();
+    boolean sharesWithNewServer = false;
+    for (ShardConfiguration configuration : delta.shards()) {
+      int shard = configuration.shard();
+      if (configuration.involvesServer(serverId)
+          || replicasByShard.containsKey(shard)
+          || recoveredShards.contains(shard)) {
+        Replica replica = replicasByShard.computeIfAbsent(shard, this::createReplica);
+        replica.installConfiguration(configuration);
+        changedReplicas.add(replica);
+        sharesWithNewServer |= !sharingServerIds.containsAll(configuration.getServerIds());
+      }
+    }
+    if (!delta.servers().isEmpty()) {
+      watchPeers();
+      evaluateReplicas();
+    } else if (!changedReplicas.isEmpty()) {
+      // Writes may be waiting, so dropping a peer is left to the next tick.
+      sharingServersOutdated = true;
+      if (sharesWithNewServer) {
+        watchPeers();
+      }
+      changedReplicas.forEach(Replica::evaluateMembership);
+    }
+    context.peers().deliverHeldMessages();
+  }
+
+  private Replica createReplica(int shard) {
+    Replica replica = new Replica(context, shard, storage.openShard(shard));
+    replicas.add(replica);
+    recoveredShards.remove(shard);
+    return replica;
+  }
+
+  private void watchPeers() {
+    sharingServerIds = new TreeSet<>();
+    sharingServersOutdated = false;
+    for (Replica replica : replicas) {
+      ShardConfiguration configuration = replica.getConfiguration();
+      if (configuration.involvesServer(context.self().serverId())) {
+        sharingServerIds.addAll(configuration.getServerIds());
+      }
+    }
+    context.peers().watchServers(sharingServerIds);
+  }
+
+  private void evaluateReplicas() {
+    replicas.forEach(Replica::evaluateMembership);
+  }
+
+  private void onDetectorTick() {
+    if (closed) {
+      return;
+    }
+    long nowNanos = context.loop().getNanoTime();
+    context.detector().onTick(nowNanos);
+    nanosSinceTick += context.detector().getTickNanos();
+    if (nanosSinceTick >= ReplicationSettings.TICK_NANOS) {
+      nanosSinceTick -= ReplicationSettings.TICK_NANOS;
+      onTick(nowNanos);
+    }
+  }
+
+  private void onTick(long nowNanos) {
+
+    context.throttle().onTick(replicas.size(), context.listeners().isBacklogged());
+    replicas.forEach(replica -> replica.onTick(nowNanos));
+    if (sharingServersOutdated) {
+      watchPeers();
+    }
+    rehearseRemovals();
+    context
+        .peers()
+        .recordLoad(
+            replicas.size(),
+            context.metrics().get(Metric.SUBSCRIPTIONS),
+            context.listeners().isBacklogged());
+    context.proposals().onTick(nowNanos);
+    context.floors().onTick(nowNanos);
+    context.transfers().onTick(nowNanos);
+    // A replica can reveal that a recovery lost records only if it knows of their commit.
+    storage.syncCommitPoints();
+    if (reporter.isReportDue(nowNanos)) {
+      reporter.reportReplicas(replicas, nowNanos);
+      for (Replica replica : List.copyOf(replicas)) {
+        dropUnneededData(replica);
+      }
+    }
+    context.departure().onTick(context, replicas);
+  }
+
+  private void alertControllerFollowers() {
+    context.controllers().sendToFollowers(new SlowPeers(context.self(), List.of()));
+  }
+
+  private void rehearseRemovals() {
+    for (int index = 0;
+        index < replicas.size() && remainingRehearsals > 0;
+        index++, remainingRehearsals--) {
+      replicas.get(index).rehearseRemoval();
+    }
+  }
+
+  private void dropUnneededData(Replica replica) {
+    int shard = replica.getShard();
+    Retention retention = new Retention(context, replica);
+    if (context.segments().getShards().contains(shard) && retention.areSegmentsRedundant()) {
+      LOGGER.debug("Dropping the segments of shard={}", shard);
+      context.segments().dropSegments(shard);
+    }
+    if (retention.isReplicaRedundant()) {
+      LOGGER.debug("Dropping shard={}, which is at full strength elsewhere", shard);
+      dropReplica(replica);
+    } else if (retention.needsReset() && replica.getSealCheck().tryComplete()) {
+      LOGGER.warn(
+          "Dropping shard={}, which cannot catch up after {}",
+          shard,
+          replica.getConfiguration().recoveries().getLatestPoint());
+      dropReplica(replica);
+      replicasByShard
+          .computeIfAbsent(shard, this::createReplica)
+          .installConfiguration(replica.getConfiguration());
+    }
+  }
+
+  private void dropReplica(Replica replica) {
+    replica.close();
+    replicas.remove(replica);
+    replicasByShard.remove(replica.getShard());
+    storage.dropShard(replica.getShard());
+  }
+
+  private @Nullable ShardStorage findSource(int shard, long throughSequence) {
+    Replica replica = replicasByShard.get(shard);
+    return replica != null && replica.canSupply(throughSequence) ? replica.getStorage() : null;
+  }
+
+  private void onShardMessage(Peer sender, ShardMessage message) {
+    Replica replica = replicasByShard.get(message.shard());
+
+    switch (message) {
+      case FetchSnapshot fetch -> transferSource.respondToFetch(sender, fetch);
+      case FetchChanges fetch -> transferSource.respondToFetch(sender, fetch);
+      case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
+      case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
+      case FetchRecords fetch -> transferSource.respondToFetch(sender, fetch);
+      case RecordsResult result -> context.transfers().onReply(result.requestId(), result);
+      default -> {
+        if (replica != null && !replica.getWitnessDuty().tryHandleMessage(sender, message)) {
+          replica.getRole().onMessage(sender, message);
+        }
+      }
+    }
+  }
+
+  private final class Events implements Peers.Listener, Storage.Listener {
+    @Override
+    public void onMessage(Peer sender, Message message) {
+      switch (message) {
+        case ShardMessage shardMessage -> onShardMessage(sender, shardMessage);
+        case Propose relayed -> context.controllers().send(relayed);
+        default ->
+            LOGGER.warn(
+                "Ignoring unexpected {} from {}", message.getClass().getSimpleName(), sender);
+      }
+    }
+
+    @Override
+    public void onConnected(Peer peer) {
+      context.detector().getFullDisks().sendReport(peer);
+      context.transfers().onConnected(peer);
+      for (Replica replica : replicas) {
+        replica.getRole().onConnected(peer);
+        replica.getWitnessDuty().onConnected(peer);
+      }
+    }
+
+    @Override
+    public void onStatusChanged() {
+      if (context.view().getFeatureLevel() >= 2
+          && context.peers().countPeers(PeerStatus.SLOW) > 0) {
+        context.loop().schedule(ALERT_DELAY_NANOS, alertTask);
+      }
+      evaluateReplicas();
+    }
+
+    @Override
+    public void onConfirmation() {
+      context.reads().requestProgress();
+    }
+
+    @Override
+    public void onShardDurable(int key) {
+      Replica replica = replicasByShard.get(Segment.getShardOfKey(key));
+      if (replica != null) {
+        replica.getRole().onDurable();
+        replica.getWitnessDuty().onDurable();
+      }
+    }
+
+    @Override
+    public void onShardDamaged(int key) {
+      LOGGER.warn(
+          "Stored data of shard={} failed its checksum, and will be repaired from another replica",
+          Segment.getShardOfKey(key));
+    }
+  }
+}

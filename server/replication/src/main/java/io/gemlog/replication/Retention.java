@@ -1,0 +1,68 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.replication.peer.PeerStatus;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of the data in {@code replica} and its segments this server must keep. */
+record Retention(ReplicationContext context, Replica replica) {
+  /** Returns a commit here that a recovery has left out, or null. Only an operator gives it up. */
+  @Nullable Position findLostCommit() {
+    RecoveryHistory recoveries = replica.getConfiguration().recoveries();
+    return recoveries.points().isEmpty()
+        ? null
+        : Stream.concat(
+                Stream.of(replica.getStorage().getCommitPosition()),
+                context.segments().getRanges(replica.getShard()).stream().map(SegmentRange::commit))
+            .filter(recoveries::revealsLoss)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns whether members hold everything in the segments: this server, or all targets. */
+  boolean areSegmentsRedundant() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    return (replica.isRunningMember()
+            || (!configuration.getHolders().contains(context.self().serverId())
+                && isAtFullStrength()))
+        && findLostCommit() == null;
+  }
+
+  /** Returns whether the shard is at full strength without this server. */
+  boolean isReplicaRedundant() {
+    return !replica.getConfiguration().involvesServer(context.self().serverId())
+        && isAtFullStrength()
+        && findLostCommit() == null;
+  }
+
+  private boolean isAtFullStrength() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    return !configuration.isFenced()
+        && configuration.getLearners().isEmpty()
+        && configuration.members().stream()
+            .allMatch(member -> context.view().getServer(member.serverId()).isCurrent(member));
+  }
+
+  /** Returns whether this target must drop its replica now, in order to join. */
+  boolean needsReset() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    int serverId = context.self().serverId();
+    if (replica.isUsable()
+        || configuration.isFenced()
+        || !configuration.getLearners().contains(serverId)
+        || context.peers().getStatus(configuration.getPrimary()) != PeerStatus.HEALTHY
+        || findLostCommit() != null) {
+      return false;
+    }
+    // One running learner at a time, so that a sole member is not left as the only copy.
+    return configuration.members().size() > 1
+        || configuration.getLearners().stream()
+            .takeWhile(learnerId -> learnerId != serverId)
+            .map(context.peers()::findLatestPeer)
+            .noneMatch(peer -> peer != null && peer.getStatus() == PeerStatus.HEALTHY);
+  }
+}

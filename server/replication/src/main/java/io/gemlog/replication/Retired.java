@@ -1,0 +1,6 @@
+package io.gemlog.replication;
+
+/**
+ * Neither a running member nor a usable target. Its data stays as long as {@link Retention} says.
+ */
+record Retired() implements ReplicaRole {}

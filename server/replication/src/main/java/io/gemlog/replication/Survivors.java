@@ -1,0 +1,88 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.peer.Peers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * Decides which members a running member should continue with. Saves wait while this runs, usually
+ * for the first time in the process, so it avoids the cost of linking streams and lambdas.
+ */
+final class Survivors {
+  private Survivors() {}
+
+  /**
+   * Returns the other members and witnesses that this server would remove.
+   *
+   * <p>A suspected one is removed only in favor of a healthy server, and only if this server does
+   * not seem to be the problem. Everything else waits for the longer timeouts, so that the larger
+   * side of a partition wins the compare-and-set. A slow one must also be dispensable.
+   */
+  static List<Member> selectFailed(ReplicationContext context, ShardConfiguration configuration) {
+    Peers peers = context.peers();
+    List<Member> others = new ArrayList<>(configuration.getCopySet());
+    others.remove(context.self());
+    boolean anyHealthy = false;
+    for (Member member : others) {
+      anyHealthy |= peers.getStatus(member) == PeerStatus.HEALTHY;
+    }
+    boolean confident =
+        (anyHealthy || new WitnessSelector(context, configuration).hasCandidate())
+            && !context.detector().isQuarantined()
+            && !peers.isMajoritySuspected();
+    PeerStatus threshold = confident ? PeerStatus.SUSPECTED : PeerStatus.FAILED;
+    List<Member> failed = new ArrayList<>();
+    for (Member member : others) {
+      if (peers.getStatus(member).isAtLeast(threshold)) {
+        failed.add(member);
+      }
+    }
+    int removableCount =
+        confident ? new WitnessSelector(context, configuration).countDispensableCopies() : 0;
+    // A shard waits long for a failed sole member, so only one member is absent for being slow.
+    boolean lacksSlowMember = hasSlowLearner(peers, configuration);
+    for (Member member : others) {
+      boolean witness = !configuration.members().contains(member);
+      if (peers.getStatus(member) == PeerStatus.SLOW
+          && failed.size() < removableCount
+          && (witness || !lacksSlowMember)) {
+        failed.add(member);
+        lacksSlowMember |= !witness;
+      }
+    }
+    return failed;
+  }
+
+  private static boolean hasSlowLearner(Peers peers, ShardConfiguration configuration) {
+    for (int serverId : configuration.targets()) {
+      Peer peer =
+          configuration.findMember(serverId) == null ? peers.findLatestPeer(serverId) : null;
+      if (peer != null && peer.getStatus() == PeerStatus.SLOW) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the backup that should follow the primary. The shards of a primary spread evenly. */
+  static Member selectSuccessor(ShardConfiguration configuration) {
+    List<Member> backups = configuration.getBackups();
+    // Fibonacci hashing, since placement makes the shards of one primary an arithmetic sequence.
+    long fraction = Integer.toUnsignedLong(configuration.shard() * 0x9e3779b9);
+    return backups.get((int) ((fraction * backups.size()) >>> Integer.SIZE));
+  }
+
+  /** Describes the evidence against each of {@code failed}. */
+  static String describeFailures(ReplicationContext context, List<Member> failed) {
+    StringJoiner description = new StringJoiner("; ");
+    for (Member member : failed) {
+      description.add(context.peers().describeFailure(member));
+    }
+    return description.toString();
+  }
+}

@@ -1,0 +1,131 @@
+package io.gemlog.replication;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerLocation;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Hashing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the witnesses of the configuration that follows {@code configuration}, among the watched
+ * peers. Like {@link Survivors}, it runs while appends wait, and avoids streams and lambdas.
+ */
+record WitnessSelector(ReplicationContext context, ShardConfiguration configuration) {
+  /** Returns whether a healthy server could become a further witness. */
+  boolean hasCandidate() {
+    return findCandidate(configuration.getCopySet(), List.of()) != null;
+  }
+
+  /**
+   * Returns how many members or witnesses may be removed for being slow. A witness must replace
+   * each of them, unless no spare server runs; then two copies and {@code min-replicas} must
+   * remain.
+   */
+  int countDispensableCopies() {
+    int availableCount = configuration.getCopyCount();
+    int requiredCount = Math.max(2, context.settings().minReplicas());
+    for (Peer peer : context.peers().getWatchedPeers()) {
+      if (!configuration.hasCopyOn(peer.getMember().serverId())
+          && !peer.getStatus().isAtLeast(PeerStatus.SUSPECTED)) {
+        requiredCount = Math.max(requiredCount, configuration.targets().size());
+        availableCount += isReliable(peer) ? 1 : 0;
+      }
+    }
+    return availableCount - requiredCount;
+  }
+
+  /** Returns whether {@code copyCount} is so low that any witness is better than none. */
+  boolean isUrgent(int copyCount) {
+    return copyCount < Math.max(2, context.settings().minReplicas());
+  }
+
+  /**
+   * Returns a witness for each target beyond the number of {@code members}, as far as there are
+   * servers. The current witnesses stay, except for those in {@code removed}.
+   */
+  List<Member> selectWitnesses(List<Member> members, List<Member> removed) {
+    int targetCount = configuration.targets().size();
+    List<Member> copySet = new ArrayList<>(members);
+    for (Witness witness :
+        configuration.isFenced() ? List.<Witness>of() : configuration.witnesses()) {
+      Member member = witness.member();
+      if (copySet.size() < targetCount
+          && !removed.contains(member)
+          && !includesServer(copySet, member)) {
+        copySet.add(member);
+      }
+    }
+    while (copySet.size() < targetCount) {
+      Member candidate = findCandidate(copySet, removed);
+      if (candidate == null) {
+        break;
+      }
+      copySet.add(candidate);
+    }
+    return List.copyOf(copySet.subList(members.size(), copySet.size()));
+  }
+
+  private @Nullable Member findCandidate(List<Member> copySet, List<Member> removed) {
+    if (context.view().getFeatureLevel() < 2) {
+      return null;
+    }
+    boolean stalled = !removed.isEmpty() || configuration.isFenced();
+    Member best = null;
+    long bestScore = Long.MAX_VALUE;
+    for (Peer peer : context.peers().getWatchedPeers()) {
+      Member member = peer.getMember();
+      // A full witness refuses appends, but below min-replicas it at least lets deletes commit.
+      boolean full = context.detector().getFullDisks().isFull(member);
+      if (includesServer(copySet, member)
+          || removed.contains(member)
+          || (full && copySet.size() >= context.settings().minReplicas())) {
+        continue;
+      }
+      boolean responsive =
+          (peer.getStatus() == PeerStatus.HEALTHY || peer.getStatus() == PeerStatus.SLOW)
+              && peer.isConnected();
+      boolean reliable = isReliable(peer);
+      // A shard that is waiting anyway tries every server that may run before it continues alone.
+      boolean lastResort =
+          isUrgent(copySet.size()) && (responsive || (stalled && peer.isPossiblyReachable()));
+      long score = computeScore(member, copySet, reliable ? 0 : responsive ? 1 : 2);
+      if ((reliable || lastResort) && score < bestScore) {
+        best = member;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private boolean isReliable(Peer peer) {
+    return peer.isConnected()
+        && peer.isAdmitted(context.loop().getNanoTime())
+        && !context.detector().getFullDisks().isFull(peer.getMember())
+        && !context.view().getServer(peer.getMember().serverId()).draining();
+  }
+
+  /** Orders by {@code healthRank}, then by shared failure domains, then by a hash of the shard. */
+  private long computeScore(Member candidate, List<Member> copySet, int healthRank) {
+    ServerLocation location = context.view().getServer(candidate.serverId()).location();
+    long cost = (long) healthRank << Byte.SIZE;
+    for (Member member : copySet) {
+      cost += location.getConflictCost(context.view().getServer(member.serverId()).location());
+    }
+    int hash = Hashing.hash(Hashing.compoundKey(configuration.shard(), candidate.serverId()));
+    return (cost << Integer.SIZE) + Integer.toUnsignedLong(hash);
+  }
+
+  private static boolean includesServer(List<Member> processes, Member process) {
+    for (Member other : processes) {
+      if (other.serverId() == process.serverId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

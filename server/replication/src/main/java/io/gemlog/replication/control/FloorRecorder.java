@@ -1,0 +1,104 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.ControlMessage.Floor;
+import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the floors of all shards of which this server is the sole member, one batch at a time.
+ */
+public final class FloorRecorder {
+  private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A sole member. */
+  public interface Client {
+    /** Returns the floor to record now. */
+    Floor selectFloor();
+
+    /** The configuration log holds {@code floor}, and confirmed the epoch in {@code round}. */
+    void onFloorRaised(Floor floor, long round);
+  }
+
+  private record Batch(RaiseFloors command, List<Client> clients) {}
+
+  private final EventLoop loop;
+  private final Member self;
+  private final ControllerLink controllers;
+  private final LongSupplier startRound;
+  private final Set<Client> waitingClients = new LinkedHashSet<>();
+  private final DeferredTask sendTask;
+  private @Nullable Batch outstanding;
+  private long sentNanos;
+
+  /** {@code startRound} returns a read confirmation round that covers every read so far. */
+  public FloorRecorder(
+      EventLoop loop, Member self, ControllerLink controllers, LongSupplier startRound) {
+    this.loop = loop;
+    this.self = self;
+    this.controllers = controllers;
+    this.startRound = startRound;
+    this.sendTask = new DeferredTask(loop, this::sendNextBatch);
+    controllers.addLeaderListener(this::sendOutstandingBatch);
+    controllers.setFloorHandler(this::onFloorsRaised);
+  }
+
+  /** Includes {@code client} in the next batch. */
+  public void requestRaise(Client client) {
+    waitingClients.add(client);
+    sendTask.request();
+  }
+
+  /** Leaves {@code client} out of the next batch. It may still hear of the outstanding one. */
+  public void cancelRaise(Client client) {
+    waitingClients.remove(client);
+  }
+
+  public void onTick(long nowNanos) {
+    if (nowNanos - sentNanos >= RESEND_INTERVAL_NANOS) {
+      sendOutstandingBatch();
+    }
+  }
+
+  private void sendNextBatch() {
+    if (outstanding == null && !waitingClients.isEmpty()) {
+      List<Client> clients = List.copyOf(waitingClients);
+      waitingClients.clear();
+      List<Floor> floors = clients.stream().map(Client::selectFloor).toList();
+      outstanding = new Batch(new RaiseFloors(self, startRound.getAsLong(), floors), clients);
+      sendOutstandingBatch();
+    }
+  }
+
+  private void sendOutstandingBatch() {
+    if (outstanding != null) {
+      sentNanos = loop.getNanoTime();
+      controllers.send(outstanding.command());
+    }
+  }
+
+  private void onFloorsRaised(FloorsRaised reply) {
+    Batch batch = outstanding;
+    if (batch == null || batch.command().requestId() != reply.requestId()) {
+      return;
+    }
+    outstanding = null;
+    Set<Integer> raisedShards = new HashSet<>(reply.shards());
+    for (int index = 0; index < batch.clients().size(); index++) {
+      Floor floor = batch.command().floors().get(index);
+      if (raisedShards.contains(floor.shard())) {
+        batch.clients().get(index).onFloorRaised(floor, reply.requestId());
+      }
+    }
+    sendTask.request();
+  }
+}

@@ -1,0 +1,105 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.runtime.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A server's view of the cluster: applies changes from any source, and passes them on. */
+public final class ViewTracker {
+  /** A follower with more unsent bytes than this is skipped, and gets a larger delta later. */
+  private static final long MAX_QUEUED_BYTES = 16 << 20;
+
+  private final ClusterView view = new ClusterView();
+  private final List<Consumer<ClusterDelta>> listeners = new ArrayList<>();
+  private final Map<Connection, Long> followerIndexes = new LinkedHashMap<>();
+  private final List<Address> configuredControllers;
+
+  public ViewTracker(List<Address> configuredControllers) {
+    this.configuredControllers = configuredControllers;
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  /** Adds a listener, which runs after each change and before any other event. */
+  public void addListener(Consumer<ClusterDelta> listener) {
+    listeners.add(listener);
+  }
+
+  public void applyDelta(ClusterDelta delta) {
+    boolean reroutes = changesRoutes(delta);
+    if (view.applyDelta(delta)) {
+      List.copyOf(listeners).forEach(listener -> listener.accept(delta));
+      if (reroutes) {
+        pushChanges();
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code delta} changes where clients may send requests. The other changes are
+   * far more frequent while replicas move, and clients fetch them after their next ping.
+   */
+  private boolean changesRoutes(ClusterDelta delta) {
+    if (delta.shardCount() != view.getShardCount() || !delta.servers().isEmpty()) {
+      return true;
+    }
+    for (ShardConfiguration configuration : delta.shards()) {
+      ShardConfiguration previous = view.getShard(configuration.shard());
+      if (configuration.epoch() != previous.epoch()
+          || !configuration.members().equals(previous.members())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Answers a server or a controller, which must never act on a view that lacks fields. */
+  public void respondToNode(Connection connection, FetchView request) {
+    String refusal = view.getMetadata().findVersionRefusal(connection.getVersion());
+    if (refusal == null) {
+      respondToFetch(connection, request);
+    } else {
+      connection.send(new Goodbye(refusal));
+    }
+  }
+
+  public void respondToFetch(Connection connection, FetchView request) {
+    connection.send(
+        new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
+    if (request.follow()) {
+      followerIndexes.put(connection, Math.max(request.afterIndex(), view.getIndex()));
+    } else {
+      removeFollower(connection);
+    }
+  }
+
+  public void removeFollower(Connection connection) {
+    followerIndexes.remove(connection);
+  }
+
+  private void pushChanges() {
+    Map<Long, ViewUpdate> updates = new HashMap<>();
+    followerIndexes.replaceAll(
+        (connection, index) -> {
+          if (index >= view.getIndex() || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+            return index;
+          }
+          connection.sendBatched(
+              updates.computeIfAbsent(index, _ -> new ViewUpdate(view.getDeltaAfter(index))));
+          return view.getIndex();
+        });
+  }
+}

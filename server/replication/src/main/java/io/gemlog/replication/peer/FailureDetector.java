@@ -1,0 +1,120 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.storage.Storage;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges UDP heartbeats with the watched peers. A heartbeat echoes the recipient's counter and
+ * is handled on the event loop, so a one-way cut or a blocked loop counts as silence on both sides.
+ */
+public final class FailureDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
+  private static final int TICKS_PER_HEARTBEAT = 4;
+
+  private final NodeContext node;
+  private final Member self;
+  private final Storage storage;
+  private final Peers peers;
+  private final DiskMonitor diskMonitor;
+  private final FullDisks fullDisks;
+  private final int clusterIdHash;
+  private final long tickNanos;
+  private long lastTickNanos;
+  private long tickCount;
+  private long heartbeatCounter;
+
+  public FailureDetector(
+      NodeContext node, ReplicationSettings settings, Member self, Storage storage, Peers peers) {
+    this.node = node;
+    this.self = self;
+    this.storage = storage;
+    this.peers = peers;
+    this.diskMonitor = new DiskMonitor(storage, settings);
+    this.fullDisks = new FullDisks(self, storage, peers, node.loop().getNanoTime());
+    this.clusterIdHash =
+        node.settings().get(NodeSettings.CLUSTER_ID).hashCode() & Integer.MAX_VALUE;
+    this.tickNanos = settings.getHeartbeatIntervalNanos() / TICKS_PER_HEARTBEAT;
+    this.lastTickNanos = node.loop().getNanoTime();
+  }
+
+  /** Returns the interval at which to call {@link #onTick}. */
+  public long getTickNanos() {
+    return tickNanos;
+  }
+
+  public FullDisks getFullDisks() {
+    return fullDisks;
+  }
+
+  /** Returns how long this server's current sync has taken so far. */
+  public long getDiskStallNanos() {
+    return storage.getStallNanos();
+  }
+
+  public boolean isQuarantined() {
+    return diskMonitor.isQuarantined();
+  }
+
+  /** Updates all statuses and sends heartbeats. */
+  public void onTick(long nowNanos) {
+    long pauseNanos = Math.max(0, nowNanos - lastTickNanos - 2 * tickNanos);
+    diskMonitor.onTick(nowNanos, nowNanos - lastTickNanos - pauseNanos, peers.getWatchedPeers());
+    lastTickNanos = nowNanos;
+    if (pauseNanos > 2 * TICKS_PER_HEARTBEAT * tickNanos) {
+      LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));
+    }
+    boolean heartbeatDue = ++tickCount % TICKS_PER_HEARTBEAT == 0;
+    for (Peer peer : peers.getWatchedPeers()) {
+      PeerHealth health = peer.getHealth();
+      peer.discountPause(pauseNanos, nowNanos);
+      // Probing on every tick keeps a few lost datagrams from looking like a failure.
+      boolean overdue = health.getSilenceNanos(nowNanos) > (TICKS_PER_HEARTBEAT + 1) * tickNanos;
+      if (overdue) {
+        node.network().refreshAddress(peer.getAddress());
+      }
+      boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
+      if (heartbeatDue || probing || pauseNanos > 0 || diskMonitor.isStalled()) {
+        sendHeartbeat(peer, overdue || peers.isSpare(peer));
+      }
+      if (heartbeatDue) {
+        peer.announceView();
+      }
+    }
+    fullDisks.onTick(nowNanos, heartbeatDue);
+    peers.onTick(nowNanos);
+  }
+
+  public void onHeartbeat(Heartbeat heartbeat) {
+    Peer peer =
+        heartbeat.clusterIdHash() == clusterIdHash ? peers.findPeer(heartbeat.sender()) : null;
+    // A higher echo is for an earlier process. It would mask all echoes until the counter passed
+    // it.
+    if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
+      peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
+      if (heartbeat.replyRequested()) {
+        sendHeartbeat(peer, false);
+      }
+    }
+  }
+
+  private void sendHeartbeat(Peer peer, boolean replyRequested) {
+    Heartbeat heartbeat =
+        new Heartbeat(
+            clusterIdHash,
+            self,
+            ++heartbeatCounter,
+            peer.getHealth().getReceivedCounter(),
+            replyRequested,
+            TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
+            TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
+            diskMonitor.isQuarantined());
+    node.network().sendDatagram(peer.getAddress(), heartbeat);
+  }
+}

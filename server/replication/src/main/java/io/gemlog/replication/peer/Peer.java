@@ -1,0 +1,363 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.Confirmation;
+import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
+import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
+import io.gemlog.protocol.message.PeerMessage.Leaving;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.message.PeerMessage.SpaceReport;
+import io.gemlog.replication.ReplicationSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One incarnation of another data server: the links to it, its health and its read confirmations.
+ */
+public final class Peer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
+  private static final long MIN_DIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_DIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long DIAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * The higher id waits this long before it dials, so that a pair normally shares one connection.
+   */
+  private static final long PASSIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  final LatencyMonitor.ProbingState probing = new LatencyMonitor.ProbingState();
+
+  private final Peers peers;
+  private final Member member;
+  private final Address address;
+  private final String zone;
+  private final PeerHealth health;
+  private final PeerLatency latency = new PeerLatency();
+  private final ReadmissionBackoff backoff;
+  private final ReadmissionBackoff handoffBackoff =
+      new ReadmissionBackoff(TimeUnit.SECONDS.toNanos(1), TimeUnit.SECONDS.toNanos(8));
+
+  /** Messages arrive on any of these, and leave on the first. */
+  private final List<PeerLink> links = new ArrayList<>(2);
+
+  private @Nullable PeerLink dialingLink;
+  private long nextDialNanos;
+  private long dialDelayNanos = MIN_DIAL_DELAY_NANOS;
+  private PeerStatus status = PeerStatus.HEALTHY;
+
+  /** The status without the verdict of the {@link LatencyMonitor}. */
+  private PeerStatus heartbeatStatus = PeerStatus.HEALTHY;
+
+  private boolean slow;
+  private boolean linksStalled;
+  private long requestedRound;
+  private long requestNanos;
+  private long watchedNanos;
+  private long confirmedRound;
+  private long confirmedRequestNanos;
+  private long answeredRound;
+  private long lastStreamId;
+
+  Peer(Peers peers, ServerInfo info, PeerHealth health, ReadmissionBackoff backoff) {
+    this.peers = peers;
+    this.member = info.toMember();
+    this.address = info.location().address();
+    this.zone = info.location().zone();
+    this.health = health;
+    this.backoff = backoff;
+  }
+
+  public Member getMember() {
+    return member;
+  }
+
+  public PeerStatus getStatus() {
+    return status;
+  }
+
+  /** Returns whether the peer is healthy, and has been for long enough after repeated failures. */
+  public boolean isAdmitted(long nowNanos) {
+    return status == PeerStatus.HEALTHY && backoff.isAdmitted(nowNanos);
+  }
+
+  /**
+   * Returns false for a while after the peer was slow repeatedly, perhaps because of its primaries.
+   */
+  public boolean mayBecomePrimary(long nowNanos) {
+    return handoffBackoff.isAdmitted(nowNanos);
+  }
+
+  /** Returns false if the peer has failed, or has had no link since its links stalled. */
+  public boolean isPossiblyReachable() {
+    return status != PeerStatus.FAILED && !linksStalled;
+  }
+
+  public boolean isConnected() {
+    return !links.isEmpty();
+  }
+
+  /**
+   * Sends {@code message}, or drops it if there is no link. See {@link Peers.Listener#onConnected}.
+   */
+  public void send(Message message) {
+    if (isConnected()) {
+      links.getFirst().send(message);
+      probing.carriedRecordInTick |= message instanceof Replicate || message instanceof Acknowledge;
+      if (!probing.usedInTick) {
+        peers.latencyMonitor.onLinkUsed(this);
+      }
+    }
+  }
+
+  void sendProbe(LatencyProbe probe) {
+    if (isConnected()) {
+      links.getFirst().send(probe);
+    }
+  }
+
+  public long getQueuedBytes() {
+    return isConnected() ? links.getFirst().getQueuedBytes() : 0;
+  }
+
+  /** Returns an id above that of every earlier stream to this peer. */
+  public long createStreamId() {
+    return ++lastStreamId;
+  }
+
+  public long getConfirmedRound() {
+    return confirmedRound;
+  }
+
+  /** Returns how long ago the confirmed round was requested. */
+  public long getConfirmationAgeNanos(long nowNanos) {
+    return confirmedRound == 0 ? Long.MAX_VALUE : nowNanos - confirmedRequestNanos;
+  }
+
+  /** Asks for a confirmation of {@code round}, unless one is outstanding: reads batch meanwhile. */
+  public void requestConfirmation(long round, long nowNanos) {
+    if (confirmedRound == requestedRound) {
+      requestedRound = round;
+      requestNanos = nowNanos;
+      send(new ConfirmationRequest(round));
+    }
+  }
+
+  /** Closes all links, because they seem to deliver nothing. */
+  public void markLinksStalled() {
+    linksStalled = true;
+    disconnect();
+  }
+
+  void disconnect() {
+    links.forEach(PeerLink::close);
+    links.clear();
+    cancelDial();
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  void setSlow(boolean newSlow, long nowNanos) {
+    slow = newSlow;
+    if (slow) {
+      handoffBackoff.recordFailing(nowNanos);
+    }
+  }
+
+  String getZone() {
+    return zone;
+  }
+
+  PeerLatency getLatency() {
+    return latency;
+  }
+
+  PeerHealth getHealth() {
+    return health;
+  }
+
+  void startWatching(long nowNanos, boolean passive) {
+    health.startWatching(nowNanos);
+    resetStatus();
+    watchedNanos = nowNanos;
+    nextDialNanos = passive ? nowNanos + PASSIVE_DELAY_NANOS : nowNanos;
+    maintainLinks(nowNanos);
+  }
+
+  /** Forgets the status, which nothing keeps current while the peer is not watched, and dials. */
+  void dialUnwatched(long nowNanos) {
+    resetStatus();
+    maintainLinks(nowNanos);
+  }
+
+  private void resetStatus() {
+    status = PeerStatus.HEALTHY;
+    heartbeatStatus = PeerStatus.HEALTHY;
+    slow = false;
+    latency.cancelProbe();
+  }
+
+  /** Discounts time during which this server was itself paused. */
+  void discountPause(long pauseNanos, long nowNanos) {
+    health.discountPause(pauseNanos, nowNanos);
+    watchedNanos = Math.min(nowNanos, Math.max(requestNanos, watchedNanos) + pauseNanos);
+  }
+
+  /** Recomputes the status, and returns whether it changed. */
+  boolean updateStatus(long nowNanos, ReplicationSettings settings) {
+    boolean linkStalled =
+        confirmedRound < requestedRound
+            && nowNanos - Math.max(requestNanos, watchedNanos) >= settings.soleStallTimeoutNanos();
+    heartbeatStatus = linkStalled ? PeerStatus.FAILED : health.getStatus(nowNanos);
+    if (heartbeatStatus.isAtLeast(PeerStatus.SUSPECTED)) {
+      backoff.recordFailing(nowNanos);
+    }
+    return applyVerdict();
+  }
+
+  /** Adopts the verdict of the {@link LatencyMonitor}, and returns whether the status changed. */
+  boolean applyVerdict() {
+    PeerStatus previous = status;
+    status =
+        slow && !heartbeatStatus.isAtLeast(PeerStatus.SLOW) ? PeerStatus.SLOW : heartbeatStatus;
+    if (status == previous) {
+      return false;
+    }
+    if (status.isAtLeast(PeerStatus.SUSPECTED) || previous.isAtLeast(PeerStatus.SUSPECTED)) {
+      LOGGER.info("Peer {} is now {}", member, status);
+    } else {
+      LOGGER.debug("Peer {} is now {}", member, status);
+    }
+    if (status == PeerStatus.FAILED && isConnected()) {
+      // After a long partition, TCP's retransmission backoff would delay these links for much
+      // longer.
+      disconnect();
+    }
+    return true;
+  }
+
+  /** Marks this incarnation as replaced by a later one. */
+  void retire(long nowNanos) {
+    backoff.recordFailing(nowNanos);
+    status = PeerStatus.FAILED;
+    disconnect();
+  }
+
+  void maintainLinks(long nowNanos) {
+    if (!isConnected() && nowNanos >= nextDialNanos) {
+      cancelDial();
+      dialingLink = peers.dial(this);
+      nextDialNanos = nowNanos + DIAL_TIMEOUT_NANOS;
+    }
+  }
+
+  boolean awaitsRedial() {
+    return !isConnected() && dialingLink == null;
+  }
+
+  long getNextDialNanos() {
+    return nextDialNanos;
+  }
+
+  private void cancelDial() {
+    if (dialingLink != null) {
+      dialingLink.close();
+      dialingLink = null;
+    }
+  }
+
+  void onLinkEstablished(PeerLink link) {
+    if (link.equals(dialingLink)) {
+      dialingLink = null;
+    }
+    health.setStopped(false);
+    linksStalled = false;
+    dialDelayNanos = MIN_DIAL_DELAY_NANOS;
+    if (dialingLink == null) {
+      // An attempt in progress keeps its timeout: the peer may already be answering on that link.
+      nextDialNanos = 0;
+    }
+    links.add(link);
+    if (links.size() == 1) {
+      resumeSending();
+    }
+  }
+
+  void onLinkClosed(PeerLink link, boolean stopped, long nowNanos) {
+    if (link.equals(dialingLink)) {
+      dialingLink = null;
+      nextDialNanos = nowNanos + dialDelayNanos;
+      dialDelayNanos = Math.min(2 * dialDelayNanos, MAX_DIAL_DELAY_NANOS);
+    }
+    boolean wasSending = isConnected() && links.getFirst().equals(link);
+    links.remove(link);
+    if (stopped) {
+      health.setStopped(true);
+      disconnect();
+    } else if (wasSending && isConnected()) {
+      resumeSending();
+    }
+  }
+
+  /** Repeats what an earlier link may have lost. */
+  private void resumeSending() {
+    peers.latencyMonitor.onConnected(this);
+    if (confirmedRound < requestedRound) {
+      send(new ConfirmationRequest(requestedRound));
+    }
+    if (answeredRound > 0) {
+      send(new Confirmation(answeredRound));
+    }
+    peers.getListener().onConnected(this);
+  }
+
+  void requestClockReading() {
+    if (isConnected()) {
+      links.getFirst().requestClockReading();
+    }
+  }
+
+  void announceView() {
+    if (isConnected()) {
+      links.getFirst().announceView();
+    }
+  }
+
+  void onMessage(Message message) {
+    switch (message) {
+      case ConfirmationRequest request -> {
+        answeredRound = Math.max(answeredRound, request.round());
+        send(new Confirmation(answeredRound));
+      }
+      case Confirmation confirmation -> {
+        if (confirmation.round() > confirmedRound) {
+          confirmedRound = confirmation.round();
+          confirmedRequestNanos = requestNanos;
+        }
+        peers.getListener().onConfirmation();
+      }
+      case LatencyProbe probe -> peers.latencyMonitor.onProbe(this, probe);
+      case Leaving _ -> health.markLeaving();
+      case SpaceReport report -> health.recordSpace(report, peers.getNanoTime());
+      default -> peers.getListener().onMessage(this, message);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return member.toString();
+  }
+}

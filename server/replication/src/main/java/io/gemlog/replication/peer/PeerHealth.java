@@ -1,0 +1,146 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.SpaceReport;
+import io.gemlog.replication.ReplicationSettings;
+import java.util.concurrent.TimeUnit;
+
+/** The evidence about one incarnation of a peer, and the status that follows from it. */
+final class PeerHealth {
+  /** The timeout allows for this multiple of the longest recent delay of a heartbeat. */
+  private static final int DELAY_FACTOR = 3;
+
+  /** Each heartbeat reduces that delay by this fraction, which halves it in 9 s by default. */
+  private static final int DELAY_DECAY_DIVISOR = 128;
+
+  /** A peer that has not reported its space for this long has ample space. */
+  private static final long SPACE_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final ReplicationSettings settings;
+  private long receivedCounter;
+  private long echoedCounter;
+  private long roundTripNanos;
+  private long recentDelayNanos;
+  private long stallNanos;
+  private long syncNanos;
+  private boolean quarantined;
+  private boolean leaving;
+  private boolean stopped;
+  private SpaceReport spaceReport = SpaceReport.AMPLE;
+  private long spaceReportNanos;
+
+  PeerHealth(ReplicationSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Starts the silence at {@code nowNanos}, for a peer that was not being watched. */
+  void startWatching(long nowNanos) {
+    roundTripNanos = nowNanos;
+  }
+
+  /** Discounts time during which this server was itself paused. */
+  void discountPause(long pauseNanos, long nowNanos) {
+    roundTripNanos = Math.min(nowNanos, roundTripNanos + pauseNanos);
+  }
+
+  void recordHeartbeat(Heartbeat heartbeat, long nowNanos) {
+    if (heartbeat.counter() <= receivedCounter) {
+      return;
+    }
+    receivedCounter = heartbeat.counter();
+    stallNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.stallMicros());
+    syncNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.syncMicros());
+    quarantined = heartbeat.quarantined();
+    if (heartbeat.echoedCounter() > echoedCounter) {
+      // The first heartbeat may follow a start, and a silence past the timeout was a failure.
+      long silenceNanos = getSilenceNanos(nowNanos);
+      if (echoedCounter > 0 && silenceNanos < getTimeoutNanos()) {
+        recentDelayNanos =
+            Math.max(
+                silenceNanos - settings.getHeartbeatIntervalNanos(),
+                recentDelayNanos - recentDelayNanos / DELAY_DECAY_DIVISOR);
+      }
+      echoedCounter = heartbeat.echoedCounter();
+      roundTripNanos = nowNanos;
+    }
+  }
+
+  /** Records whether the peer's port refuses connections, or it has announced its shutdown. */
+  void setStopped(boolean stopped) {
+    this.stopped = stopped;
+  }
+
+  void markLeaving() {
+    leaving = true;
+  }
+
+  void recordSpace(SpaceReport report, long nowNanos) {
+    spaceReport = report;
+    spaceReportNanos = nowNanos;
+  }
+
+  DiskSpace getSpace(long nowNanos) {
+    return getSpaceReport(nowNanos).space();
+  }
+
+  SpaceReport getSpaceReport(long nowNanos) {
+    return nowNanos - spaceReportNanos < SPACE_REPORT_LIFETIME_NANOS
+        ? spaceReport
+        : SpaceReport.AMPLE;
+  }
+
+  long getReceivedCounter() {
+    return receivedCounter;
+  }
+
+  long getStallNanos() {
+    return stallNanos;
+  }
+
+  long getSyncNanos() {
+    return syncNanos;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return nowNanos - roundTripNanos;
+  }
+
+  /**
+   * Returns the silence that makes the peer a suspect. It grows for a peer that has been late and
+   * has come back, as an overloaded one does before its pauses reach the configured timeout.
+   */
+  private long getTimeoutNanos() {
+    return Math.max(
+        settings.failureTimeoutNanos(),
+        settings.getHeartbeatIntervalNanos() + DELAY_FACTOR * recentDelayNanos);
+  }
+
+  PeerStatus getStatus(long nowNanos) {
+    long silenceNanos = getSilenceNanos(nowNanos);
+    if (stopped
+        || silenceNanos >= settings.soleFailureTimeoutNanos()
+        || (quarantined && stallNanos >= settings.soleStallTimeoutNanos())) {
+      return PeerStatus.FAILED;
+    }
+    if (leaving || quarantined || silenceNanos >= getTimeoutNanos()) {
+      return PeerStatus.SUSPECTED;
+    }
+    return silenceNanos >= settings.failureTimeoutNanos() / 2
+        ? PeerStatus.LATE
+        : PeerStatus.HEALTHY;
+  }
+
+  /** Describes the evidence against a peer that is not healthy. */
+  String describeFailure(long nowNanos) {
+    if (stopped) {
+      return "has stopped";
+    }
+    if (leaving) {
+      return "is stopping";
+    }
+    return quarantined
+        ? "has a slow or full disk"
+        : "is silent for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos(nowNanos)) + " ms";
+  }
+}

@@ -1,0 +1,393 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.SlowServer;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.Leaving;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.replication.control.Handshake;
+import io.gemlog.replication.control.ViewTracker;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.storage.Storage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The other data servers, of which those that share a shard with this one are watched. */
+public final class Peers {
+  private static final long FIRST_READMISSION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long SECOND_READMISSION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Each further fetch of the view repeats the whole delta, so one waits this long for another. */
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** The other members of a shard, a witness in place of each, and one in reserve. */
+  private static final int MIN_WATCHED_PEERS = 5;
+
+  /** Bounds the search for witnesses while peer after peer fails. */
+  private static final int MAX_SEARCHED_PEERS = 64;
+
+  /** Receives the events of all peers. */
+  public interface Listener {
+    void onMessage(Peer sender, Message message);
+
+    /** A new link carries messages to {@code peer}. Earlier messages may have been lost. */
+    void onConnected(Peer peer);
+
+    /** The status of some peer has changed. */
+    void onStatusChanged();
+
+    /** The confirmed round of some peer has risen. */
+    void onConfirmation();
+  }
+
+  /** The messages of all links that wait for a newer view. */
+  public final MemoryAccount heldMemory;
+
+  final LatencyMonitor latencyMonitor;
+
+  private final NodeContext node;
+  private final ReplicationSettings settings;
+  private final Member self;
+  private final ViewTracker views;
+  private final ClusterClock clock;
+  private final Handshake handshake;
+  private final Listener listener;
+  private final Map<Integer, Peer> peersById = new TreeMap<>();
+  private final Map<Integer, ReadmissionBackoff> backoffsById = new HashMap<>();
+  private final Set<PeerLink> blockedLinks = new LinkedHashSet<>();
+  private Set<Peer> watchedPeers = new LinkedHashSet<>();
+  private Set<Integer> sharingServerIds = Set.of();
+  private @Nullable PeerLink fetchingLink;
+  private long fetchDeadlineNanos;
+  private boolean closed;
+
+  public Peers(
+      NodeContext node,
+      ReplicationSettings settings,
+      Member self,
+      Storage storage,
+      ViewTracker views,
+      ClusterClock clock,
+      Listener listener) {
+    this.node = node;
+    this.settings = settings;
+    this.self = self;
+    this.views = views;
+    this.clock = clock;
+    this.handshake = Handshake.of(node);
+    this.listener = listener;
+    this.latencyMonitor =
+        new LatencyMonitor(
+            node.loop(),
+            settings,
+            storage,
+            this,
+            views.getView(),
+            node.settings().get(ReplicationSettings.ZONE));
+    node.loop()
+        .scheduleRepeatedly(
+            ClusterClock.READING_INTERVAL_NANOS,
+            () -> watchedPeers.forEach(Peer::requestClockReading));
+    this.heldMemory = new MemoryAccount("messages ahead of the view", settings.maxPendingBytes());
+  }
+
+  /** Returns the peer, or null if {@code member} is this server or is certainly not running. */
+  public @Nullable Peer findPeer(Member member) {
+    ServerInfo info = views.getView().findServer(member.serverId());
+    if (closed
+        || info == null
+        || info.id() == self.serverId()
+        || !info.isCurrent(member)
+        || !info.ready()) {
+      return null;
+    }
+    return peersById.computeIfAbsent(info.id(), _ -> createPeer(info));
+  }
+
+  /** Returns the latest incarnation of {@code serverId}, or null if that is not ready. */
+  public @Nullable Peer findLatestPeer(int serverId) {
+    return findPeer(views.getView().getServer(serverId).toMember());
+  }
+
+  private Peer createPeer(ServerInfo info) {
+    ReadmissionBackoff backoff =
+        backoffsById.computeIfAbsent(
+            info.id(),
+            _ ->
+                new ReadmissionBackoff(
+                    FIRST_READMISSION_DELAY_NANOS, SECOND_READMISSION_DELAY_NANOS));
+    return new Peer(this, info, new PeerHealth(settings), backoff);
+  }
+
+  public PeerStatus getStatus(Member member) {
+    Peer peer = findPeer(member);
+    return peer == null ? PeerStatus.FAILED : peer.getStatus();
+  }
+
+  /** Describes the evidence against {@code member}, for the reason of a reconfiguration. */
+  public String describeFailure(Member member) {
+    Peer peer = findPeer(member);
+    if (peer != null && peer.getStatus() == PeerStatus.SLOW) {
+      return member + " " + peer.getLatency().getCause().getDescription();
+    }
+    return member
+        + " "
+        + (peer == null
+            ? "has restarted or lost its disk"
+            : peer.getHealth().describeFailure(node.loop().getNanoTime()));
+  }
+
+  /** Notes that a shard of this server has lost a member, which delays the others for a moment. */
+  public void recordFailover() {
+    latencyMonitor.recordFailover();
+  }
+
+  /** Notes the load of this server, on which the cost of removing a peer depends. */
+  public void recordLoad(int replicaCount, long subscriptionCount, boolean backlogged) {
+    latencyMonitor.recordLoad(replicaCount, subscriptionCount, backlogged);
+  }
+
+  /** Returns the slow peers that still send heartbeats. */
+  public List<SlowServer> listSlowServers() {
+    return watchedPeers.stream()
+        .filter(
+            peer ->
+                peer.isSlow()
+                    && peer.getHealth().getSilenceNanos(getNanoTime())
+                        < settings.failureTimeoutNanos())
+        .map(peer -> new SlowServer(peer.getMember().serverId(), peer.getLatency().getCause()))
+        .toList();
+  }
+
+  /**
+   * Returns whether most peers are suspected, which suggests that this server is the one cut off.
+   */
+  public boolean isMajoritySuspected() {
+    return 2 * countPeers(PeerStatus.SUSPECTED) > watchedPeers.size();
+  }
+
+  public int countPeers(PeerStatus minStatus) {
+    int count = 0;
+    for (Peer peer : watchedPeers) {
+      count += peer.getStatus().isAtLeast(minStatus) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Sends {@code message} to a random healthy peer, if there is one. */
+  public void sendToAnyPeer(Message message) {
+    List<Peer> healthy =
+        watchedPeers.stream().filter(peer -> peer.getStatus() == PeerStatus.HEALTHY).toList();
+    if (!healthy.isEmpty()) {
+      healthy.get(node.loop().getRandom().nextInt(healthy.size())).send(message);
+    }
+  }
+
+  /** Retires the incarnations that {@code servers} supersede. Call it first after a view change. */
+  public void retireSupersededPeers(List<ServerInfo> servers) {
+    for (ServerInfo info : servers) {
+      Peer peer = peersById.get(info.id());
+      if (peer != null && !info.isCurrent(peer.getMember())) {
+        peersById.remove(info.id());
+        watchedPeers.remove(peer);
+        peer.retire(node.loop().getNanoTime());
+      }
+    }
+  }
+
+  /** Exchanges heartbeats with, and keeps links to, {@code serverIds} and enough spare servers. */
+  public void watchServers(Set<Integer> serverIds) {
+    sharingServerIds = serverIds;
+    Set<Peer> previous = watchedPeers;
+    watchedPeers = new LinkedHashSet<>();
+    for (int serverId : serverIds) {
+      watchServer(serverId, previous);
+    }
+    if (lacksSparePeers()) {
+      List<ServerInfo> servers = new ArrayList<>(views.getView().getServers());
+      Collections.rotate(servers, -servers.indexOf(views.getView().getServer(self.serverId())));
+      for (int index = 1; index < servers.size() && lacksSparePeers(); index++) {
+        watchServer(servers.get(index).id(), previous);
+      }
+    }
+    previous.forEach(Peer::disconnect);
+  }
+
+  private void watchServer(int serverId, Set<Peer> previous) {
+    Peer peer = findLatestPeer(serverId);
+    if (peer != null && watchedPeers.add(peer) && !previous.remove(peer)) {
+      peer.startWatching(node.loop().getNanoTime(), self.serverId() > serverId && !isSpare(peer));
+    }
+  }
+
+  /** Each failed peer adds two, so that the search for a running server widens quickly. */
+  private boolean lacksSparePeers() {
+    return watchedPeers.size()
+        < Math.min(MIN_WATCHED_PEERS + 2 * countPeers(PeerStatus.FAILED), MAX_SEARCHED_PEERS);
+  }
+
+  /** Returns whether {@code peer} shares no shard with this server, and so may not watch it. */
+  boolean isSpare(Peer peer) {
+    return !sharingServerIds.contains(peer.getMember().serverId());
+  }
+
+  private void onStatusChanged() {
+    watchServers(sharingServerIds);
+    listener.onStatusChanged();
+  }
+
+  /** Dials a peer that is not watched, for a few requests. Watched peers are dialed anyway. */
+  public void openTemporaryLink(Peer peer) {
+    if (!watchedPeers.contains(peer)) {
+      peer.dialUnwatched(node.loop().getNanoTime());
+    }
+  }
+
+  /** Undoes {@link #openTemporaryLink}. */
+  public void closeTemporaryLink(Peer peer) {
+    if (!watchedPeers.contains(peer)) {
+      peer.disconnect();
+    }
+  }
+
+  /** Delivers the messages that waited for the view. Call it last after a view change. */
+  public void deliverHeldMessages() {
+    blockedLinks.removeIf(link -> !link.deliverHeldMessages());
+  }
+
+  /** Adopts a connection on which another server has sent {@code hello}. */
+  public ConnectionHandler acceptLink(Connection connection, Hello hello) {
+    PeerLink link = new PeerLink(this, views, null, _ -> connection);
+    link.onMessage(hello);
+    return link;
+  }
+
+  /** Asks the watched peers to remove this server from their shards. */
+  public void announceLeaving() {
+    watchedPeers.forEach(peer -> peer.send(new Leaving()));
+  }
+
+  /** Tells every peer of the shutdown, so that it reconfigures without waiting for a timeout. */
+  public void close() {
+    closed = true;
+    for (Peer peer : peersById.values()) {
+      peer.send(new Goodbye("the server is stopping"));
+      peer.disconnect();
+    }
+    watchedPeers.clear();
+  }
+
+  public Collection<Peer> getWatchedPeers() {
+    return watchedPeers;
+  }
+
+  void applyVerdicts() {
+    boolean changed = false;
+    for (Peer peer : watchedPeers) {
+      changed |= peer.applyVerdict();
+    }
+    if (changed) {
+      listener.onStatusChanged();
+    }
+  }
+
+  /** Updates links and statuses. A blocked link gets until now to be helped by the controllers. */
+  void onTick(long nowNanos) {
+    boolean changed = false;
+    for (Peer peer : watchedPeers) {
+      changed |= peer.updateStatus(nowNanos, settings);
+      peer.maintainLinks(nowNanos);
+    }
+    if (changed) {
+      onStatusChanged();
+    }
+    deliverHeldMessages();
+    if (!blockedLinks.isEmpty() && (fetchingLink == null || nowNanos >= fetchDeadlineNanos)) {
+      PeerLink link = blockedLinks.iterator().next();
+      link.fetchView();
+      fetchingLink = link;
+      fetchDeadlineNanos = nowNanos + FETCH_TIMEOUT_NANOS;
+      blockedLinks.remove(link);
+      blockedLinks.add(link);
+    }
+  }
+
+  PeerLink dial(Peer peer) {
+    return new PeerLink(this, views, peer, link -> node.network().connect(peer.getAddress(), link));
+  }
+
+  /** Redials at once: if the peer has crashed, the refusal is the quickest proof. */
+  void onLinkClosed(Peer peer, PeerLink link, boolean stopped) {
+    long nowNanos = node.loop().getNanoTime();
+    peer.onLinkClosed(link, stopped, nowNanos);
+    if (watchedPeers.contains(peer)) {
+      peer.maintainLinks(nowNanos);
+      if (stopped && peer.updateStatus(nowNanos, settings)) {
+        onStatusChanged();
+      } else if (peer.getStatus() == PeerStatus.HEALTHY && peer.awaitsRedial()) {
+        // Linux closes the listener of a killed process last, so the first redial is often reset.
+        node.loop().schedule(peer.getNextDialNanos() - nowNanos, () -> redialIfWatched(peer));
+      }
+    }
+  }
+
+  private void redialIfWatched(Peer peer) {
+    if (watchedPeers.contains(peer)) {
+      peer.maintainLinks(node.loop().getNanoTime());
+    }
+  }
+
+  void onViewFetched(PeerLink link) {
+    if (link.equals(fetchingLink)) {
+      fetchingLink = null;
+    }
+  }
+
+  void addBlockedLink(PeerLink link) {
+    blockedLinks.add(link);
+  }
+
+  void addClockReading(Peer peer, long clockMillis) {
+    clock.addReading(peer.getAddress(), clockMillis);
+  }
+
+  long getLocalClockMillis() {
+    return node.loop().getClockMillis();
+  }
+
+  int getFeatureLevel() {
+    return views.getView().getFeatureLevel();
+  }
+
+  long getNanoTime() {
+    return node.loop().getNanoTime();
+  }
+
+  Listener getListener() {
+    return listener;
+  }
+
+  Hello createHello() {
+    return handshake.createHello(self.incarnation());
+  }
+
+  @Nullable String findIncompatibility(Hello hello) {
+    return handshake.findIncompatibility(hello);
+  }
+}

@@ -1,0 +1,139 @@
+package io.gemlog.replication.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.CommitBound;
+import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.protocol.shard.SegmentRange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What the {@code inventories} of a fenced shard, by server id, prove about its committed records.
+ * A log whose tail is at or above the last commit holds all of them. testing/model/recovery checks
+ * these rules.
+ */
+public record CompletenessProof(
+    ShardConfiguration configuration, ClusterView view, Map<Integer, Inventory> inventories) {
+  /** Returns whether the highest tail is at or above every commit, whatever was rolled back. */
+  public boolean isCertain() {
+    Fence fence = requireNonNull(configuration.fence());
+    return countBounds(CommitBound.CERTAIN) > 0
+        || (configuration.getCopyCount() == 1
+            && fence.floorExact()
+            && reachesPosition(fence.floor()));
+  }
+
+  /** Returns whether it is, unless two disks were rolled back too little to be detected. */
+  public boolean hasTwoBounds() {
+    return countBounds(CommitBound.PRESUMED) >= 2;
+  }
+
+  /** Returns whether it is, unless every disk that held some commit was lost or rolled back. */
+  public boolean isBestPossible() {
+    return hasAllHolders()
+        && (hasPlausibleBound()
+            || configuration.getCopySets().stream().allMatch(this::hasCommitsOf));
+  }
+
+  /**
+   * Returns the proof without the segments of {@code serverId}, which are damaged, if another
+   * server's bound still completes it. Otherwise returns this one.
+   */
+  public CompletenessProof omitSegmentsIfRedundant(int serverId) {
+    Map<Integer, Inventory> remaining = new TreeMap<>(inventories);
+    remaining.computeIfPresent(
+        serverId,
+        (_, full) ->
+            new Inventory(
+                full.shard(),
+                full.version(),
+                configuration.findMember(serverId) == null ? CommitBound.NONE : full.bound(),
+                full.usable(),
+                full.tail(),
+                List.of()));
+    CompletenessProof reduced = new CompletenessProof(configuration, view, remaining);
+    return reduced.isCertain()
+            || reduced.hasTwoBounds()
+            || (hasAllHolders() && reduced.hasPlausibleBound())
+        ? reduced
+        : this;
+  }
+
+  /** A bound below the floor of a current or former sole member may have been rolled back. */
+  private boolean hasPlausibleBound() {
+    Fence fence = requireNonNull(configuration.fence());
+    return countBounds(CommitBound.PRESUMED) > 0
+        && (configuration.getCopySets().stream().allMatch(copySet -> copySet.size() > 1)
+            || reachesPosition(fence.raisedFloor()))
+        && (configuration.getCopyCount() > 1 || reachesPosition(fence.floor()));
+  }
+
+  private boolean hasCommitsOf(List<Member> copySet) {
+    Fence fence = requireNonNull(configuration.fence());
+    boolean hasDisk = copySet.stream().anyMatch(this::hasDiskOf);
+    return copySet.size() > 1
+        ? hasDisk
+        : (hasDisk || fence.floorExact()) && reachesPosition(fence.raisedFloor());
+  }
+
+  /** Returns whether every holder that is not declared lost has responded. */
+  public boolean hasAllHolders() {
+    return configuration.getHolders().stream()
+        .map(serverId -> view.getServer(serverId).toMember())
+        .noneMatch(this::isAwaited);
+  }
+
+  /**
+   * Returns whether every holder has responded from its disk, so that none can return with more.
+   */
+  public boolean hasAllDisks() {
+    return inventories.keySet().containsAll(configuration.getHolders())
+        && configuration.getCopySets().stream().flatMap(List::stream).allMatch(this::hasDiskOf);
+  }
+
+  /** Returns whether every current member and witness that has its disk has responded. */
+  public boolean hasAllCopies() {
+    return configuration.getCopySet().stream().noneMatch(this::isAwaited);
+  }
+
+  private boolean isAwaited(Member member) {
+    return hasDiskOf(member) && !inventories.containsKey(member.serverId());
+  }
+
+  /** Returns the position that a replica must reach before it reopens the shard. */
+  public Position getRequiredTail() {
+    Position seal = configuration.recoveries().getSeal();
+    return reachesPosition(seal) ? getHighestTail() : seal;
+  }
+
+  private Position getHighestTail() {
+    Stream<Position> replicas =
+        inventories.values().stream().filter(Inventory::usable).map(Inventory::tail);
+    Stream<Position> segments =
+        inventories.values().stream()
+            .flatMap(inventory -> inventory.segments().stream())
+            .map(SegmentRange::tail);
+    return Stream.concat(replicas, segments).max(Comparator.naturalOrder()).orElse(Position.ZERO);
+  }
+
+  private boolean reachesPosition(Position position) {
+    return !position.isAfter(getHighestTail());
+  }
+
+  private long countBounds(CommitBound bound) {
+    return inventories.values().stream().filter(inventory -> inventory.bound() == bound).count();
+  }
+
+  private boolean hasDiskOf(Member member) {
+    return view.getServer(member.serverId()).hasDiskOf(member);
+  }
+}

@@ -1,0 +1,135 @@
+package io.gemlog.replication.transfer;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchRecords;
+import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
+import io.gemlog.protocol.message.PeerMessage.RecordsResult;
+import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.witness.SegmentCallback;
+import io.gemlog.replication.witness.Segments;
+import io.gemlog.storage.ShardStorage;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers other replicas' requests for committed state, at a bounded rate that yields to live
+ * traffic. Owned by the loop.
+ *
+ * <p>A source remembers nothing of a transfer, so any other can continue it.
+ */
+public final class TransferSource {
+  /** A page doubles each time that the shard has gained this part of the range being copied. */
+  private static final int LAG_DIVISOR = 8;
+
+  private static final int MAX_PAGE_DOUBLINGS = 4;
+
+  /** Finds the replica that may answer a request. */
+  public interface Sources {
+    /**
+     * Returns the storage of {@code shard}, or null unless it has committed the shard's changes up
+     * to {@code throughSequence}.
+     */
+    @Nullable ShardStorage findSource(int shard, long throughSequence);
+  }
+
+  private final Sources sources;
+  private final Segments segments;
+  private final Throttle throttle;
+  private final int pageBytes;
+
+  public TransferSource(Sources sources, Segments segments, Throttle throttle, int pageBytes) {
+    this.sources = sources;
+    this.segments = segments;
+    this.throttle = throttle;
+    this.pageBytes = pageBytes;
+  }
+
+  public void respondToFetch(Peer sender, FetchSnapshot request) {
+    ShardStorage storage = sources.findSource(request.shard(), 0);
+    sender.send(
+        new SnapshotResult(
+            request.shard(), request.requestId(), storage == null ? null : storage.takeSnapshot()));
+  }
+
+  public void respondToFetch(Peer sender, FetchRecords request) {
+    segments.readRecords(
+        request.shard(),
+        request.segment(),
+        request.afterSequence(),
+        new SegmentCallback() {
+          @Override
+          public void onResult(List<ShardRecord> records) {
+            sender.send(new RecordsResult(request.shard(), request.requestId(), records));
+          }
+
+          @Override
+          public void onUnreadable() {
+            sender.send(new RecordsResult(request.shard(), request.requestId(), List.of()));
+          }
+
+          // The request times out, and its sender repeats it.
+          @Override
+          public void onUnavailable(String reason) {}
+        });
+  }
+
+  public void respondToFetch(Peer sender, FetchChanges request) {
+    if (throttle.isQueueFull()) {
+      refuseFetch(sender, request);
+    } else {
+      throttle.submitStep(
+          Throttle.Priority.CONTINUATION, onFinished -> readPage(sender, request, onFinished));
+    }
+  }
+
+  private static void refuseFetch(Peer sender, FetchChanges request) {
+    sender.send(new ChangesResult(request.shard(), request.requestId(), null));
+  }
+
+  private void readPage(Peer sender, FetchChanges request, LongConsumer onFinished) {
+    Runnable refusal =
+        () -> {
+          refuseFetch(sender, request);
+          onFinished.accept(0);
+        };
+    ShardStorage storage = sources.findSource(request.shard(), request.range().throughSequence());
+    if (storage == null) {
+      refusal.run();
+      return;
+    }
+    int maxBytes = selectPageBytes(request.range(), storage.getCommitSequence());
+    storage.readChanges(
+        request.range(),
+        maxBytes,
+        new ShardStorage.Callback<>() {
+          @Override
+          public void onResult(ChangePage page) {
+            sender.send(new ChangesResult(request.shard(), request.requestId(), page));
+            onFinished.accept(page.estimateBytes() * pageBytes / maxBytes);
+          }
+
+          @Override
+          public void onUnavailable(String reason) {
+            refusal.run();
+          }
+        });
+  }
+
+  /** Enlarges the pages of a copy that the writes might outrun. Each still counts as one page. */
+  private int selectPageBytes(ChangeRange range, long commitSequence) {
+    double lag =
+        (double) (commitSequence - range.throughSequence())
+            / Math.max(1, range.throughSequence() - range.afterSequence());
+    int doublings =
+        range.throughKey() == null ? (int) Math.min(LAG_DIVISOR * lag, MAX_PAGE_DOUBLINGS) : 0;
+    return Math.max(
+        pageBytes, (int) Math.min((long) pageBytes << doublings, Limits.MAX_FRAME_BYTES / 8));
+  }
+}

@@ -1,0 +1,101 @@
+package io.gemlog.replication.witness;
+
+import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.protocol.message.PeerMessage.StartStream;
+import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The segments on one server, by shard. Owned by the loop. */
+public final class Segments {
+  private final Storage storage;
+  private final int pageBytes;
+  private final Map<Integer, List<Segment>> segmentsByShard = new TreeMap<>();
+
+  public Segments(Storage storage, int pageBytes) {
+    this.pageBytes = pageBytes;
+    this.storage = storage;
+    Segment.loadAll(storage).forEach(this::addSegment);
+  }
+
+  private void addSegment(Segment segment) {
+    segmentsByShard.computeIfAbsent(segment.getShard(), _ -> new ArrayList<>()).add(segment);
+  }
+
+  public Set<Integer> getShards() {
+    return segmentsByShard.keySet();
+  }
+
+  /** Returns the segments of {@code shard} in the order of their slots, which is oldest first. */
+  private List<Segment> getSegments(int shard) {
+    return segmentsByShard.getOrDefault(shard, List.of());
+  }
+
+  public List<SegmentRange> getRanges(int shard) {
+    return getSegments(shard).stream().map(Segment::getRange).toList();
+  }
+
+  /**
+   * Reads a page of the records after {@code afterSequence}, unless the slot of {@code range} holds
+   * another segment by now.
+   */
+  public void readRecords(
+      int shard, SegmentRange range, long afterSequence, SegmentCallback callback) {
+    getSegments(shard).stream()
+        .filter(segment -> segment.getRange().equals(range))
+        .findAny()
+        .ifPresentOrElse(
+            segment -> segment.readRecords(afterSequence, pageBytes, callback),
+            callback::onUnreadable);
+  }
+
+  /** Returns whether a segment's tail is at or above every commit while {@code witness} is one. */
+  public boolean boundsCommits(int shard, Witness witness) {
+    return getSegments(shard).stream()
+        .anyMatch(
+            segment ->
+                segment.getWitnessVersion() == witness.sinceVersion() && segment.boundsCommits());
+  }
+
+  /**
+   * Returns the segment that {@code stream} continues, or a new one. It returns null if no slot is
+   * left, and the primary then replaces this witness.
+   */
+  public @Nullable Segment openSegment(StartStream stream) {
+    List<Segment> segments = getSegments(stream.shard());
+    int slot = 1;
+    if (!segments.isEmpty()) {
+      Segment newest = segments.getLast();
+      if (newest.getWitnessVersion() == stream.witnessVersion()
+          && !newest.isClosed()
+          && newest.reachesPosition(stream.commitPosition())) {
+        return newest;
+      }
+      newest.close();
+      slot = newest.getSlot() + 1;
+    }
+    if (slot > Segment.MAX_SLOT) {
+      return null;
+    }
+    Segment segment = Segment.create(storage, slot, stream);
+    addSegment(segment);
+    return segment;
+  }
+
+  /** Releases the memory of the segments of all appointments but {@code witnessVersion}. */
+  public void closeFormerSegments(int shard, long witnessVersion) {
+    getSegments(shard).stream()
+        .filter(segment -> segment.getWitnessVersion() != witnessVersion)
+        .forEach(Segment::close);
+  }
+
+  public void dropSegments(int shard) {
+    getSegments(shard).forEach(segment -> storage.dropShard(segment.getKey()));
+    segmentsByShard.remove(shard);
+  }
+}

@@ -1,0 +1,314 @@
+package io.gemlog.server;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.EraseData;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
+import io.gemlog.protocol.message.ClientMessage.GrantCredit;
+import io.gemlog.protocol.message.ClientMessage.ListLogs;
+import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.RequireHistory;
+import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.replication.Backup;
+import io.gemlog.replication.Replicator;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection: validates each request and routes it to the primary of its shard. */
+final class ClientSession implements ConnectionHandler {
+  /** A client that leaves this much unread is disconnected. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private final ServerContext server;
+  private final Connection connection;
+  private final long clientId;
+  private final ClusterView view;
+
+  private final QueryScheduler queries;
+
+  private final SessionSubscriptions subscriptions;
+
+  private long pendingWriteBytes;
+
+  /** The previous message, if it was one of these. The token may have denied its request. */
+  private @Nullable RequireHistory historyRequirement;
+
+  ClientSession(ServerContext server, Connection connection, long clientId) {
+    this.server = server;
+    this.connection = connection;
+    this.clientId = clientId;
+    this.view = server.views().getView();
+
+    this.subscriptions = new SessionSubscriptions(server.shards(), this);
+    this.queries =
+        new QueryScheduler(server.loop(), connection, server.readQuota(), server.runningReads());
+  }
+
+  @Override
+  public void onMessage(Message message) {
+
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      close();
+      return;
+    }
+    switch (message) {
+      case Write write -> onWrite(write);
+      case Read read -> onRead(read);
+      case GrantCredit grant -> subscriptions.addCredit(grant);
+      case Subscribe subscribe -> onSubscribe(subscribe);
+      case Unsubscribe unsubscribe -> subscriptions.removeSubscription(unsubscribe.requestId());
+      case ListLogs list -> onListLogs(list);
+      case RequireHistory requirement -> historyRequirement = requirement;
+
+      case EraseData erase -> connection.send(server.erasures().advanceRequest(erase));
+      case FetchStatistics fetch ->
+          connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
+      case Ping _ -> connection.send(new Pong(view.getIndex()));
+      case FetchView fetch -> server.views().respondToFetch(connection, fetch);
+      case Goodbye _ -> close();
+      default -> {
+        connection.send(
+            new Goodbye("a data server does not accept " + message.getClass().getSimpleName()));
+        close();
+      }
+    }
+    if (!(message instanceof RequireHistory)) {
+      historyRequirement = null;
+    }
+  }
+
+  /** Returns whether {@code shard} has the history that the request requires, or refuses. */
+  private boolean checkHistory(long requestId, int shard) {
+    RequireHistory requirement = historyRequirement;
+    if (requirement == null
+        || requirement.requestId() != requestId
+        || shard >= view.getShardCount()) {
+      return true;
+    }
+    HistoryMark mark = requirement.mark();
+    ShardLineage lineage = view.getShard(shard).recoveries().lineage();
+    if (lineage.containsMark(mark)) {
+      return true;
+    }
+    if (lineage.predatesMark(mark)) {
+      redirectRequest(requestId);
+    } else {
+      refuseRequest(
+          requestId,
+          RefusalCode.ROLLED_BACK,
+          "the cluster was rolled back: shard=%d may lack %s, which this client has seen; create a new client"
+              .formatted(shard, mark.getPosition()));
+    }
+    return false;
+  }
+
+  private void onWrite(Write write) {
+
+    try {
+      write.name().validate();
+      write.operation().validate();
+      if (view.getShardCount() > 0 && view.getFeatureLevel() < 2) {
+        write.operation().entries().checkLevel1Limits();
+      }
+    } catch (IllegalArgumentException e) {
+      refuseRequest(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
+      return;
+    }
+    ShardService shard = findShard(write.requestId(), getShard(write.name()));
+    if (shard != null) {
+      shard.submitWrite(this, write);
+    }
+  }
+
+  /** Returns whether a name that the server would keep in memory has a legal size, or refuses. */
+  private boolean checkNameBytes(long requestId, int nameBytes) {
+    if (nameBytes > Limits.MAX_NAME_BYTES) {
+      refuseRequest(
+          requestId,
+          RefusalCode.INVALID,
+          "log name bytes=%d exceeds the limit of %d".formatted(nameBytes, Limits.MAX_NAME_BYTES));
+    }
+    return nameBytes <= Limits.MAX_NAME_BYTES;
+  }
+
+  private void onRead(Read read) {
+    if (!checkNameBytes(read.requestId(), read.name().getBytes().length)) {
+      return;
+    }
+    ShardService shard = findShard(read.requestId(), getShard(read.name()));
+    if (shard != null) {
+      new Query.ReadQuery(this, shard, read).submitQuery();
+    }
+  }
+
+  private void onListLogs(ListLogs list) {
+    int afterNameBytes = list.afterName() == null ? 0 : list.afterName().getBytes().length;
+    int sortedAfterLength = list.sortedAfter() == null ? 0 : list.sortedAfter().length();
+    int nameBytes = Math.max(list.prefix().length(), Math.max(afterNameBytes, sortedAfterLength));
+    if (!checkNameBytes(list.requestId(), nameBytes)) {
+      return;
+    }
+    ShardService shard = findShard(list.requestId(), list.shard());
+    if (shard != null) {
+      new ListQuery(this, shard, server.listings(), list).submitQuery();
+    }
+  }
+
+  private void onSubscribe(Subscribe request) {
+    long requestId = request.requestId();
+    subscriptions.removeSubscription(requestId);
+    if (!checkNameBytes(requestId, request.name().getBytes().length)) {
+      return;
+    }
+    try {
+      checkArgument(
+          request.fromEntryNumber() >= 1,
+          "fromEntryNumber=%d is below 1",
+          request.fromEntryNumber());
+      request.condition().validate();
+      checkArgument(
+          request.source() == Subscribe.Source.PRIMARY
+              || request.condition().equals(WriteCondition.NONE),
+          "source=%s takes no condition",
+          request.source());
+    } catch (IllegalArgumentException e) {
+      refuseRequest(requestId, RefusalCode.INVALID, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (request.source() == Subscribe.Source.BACKUP) {
+      subscribeAtBackup(request, getShard(request.name()));
+      return;
+    }
+    ShardService shard = findShard(requestId, getShard(request.name()));
+    if (shard != null) {
+      shard.submitSubscription(this, request);
+    }
+  }
+
+  private void subscribeAtBackup(Subscribe request, int shard) {
+    Replicator replicator = server.replicator().get();
+    Backup backup = replicator == null ? null : replicator.findBackup(shard);
+    if (backup == null) {
+      redirectRequest(request.requestId());
+    } else if (checkHistory(request.requestId(), shard)) {
+      Subscription subscription =
+          subscriptions.addSubscription(server.shards().getBackupFeeds(backup), request);
+      if (subscription != null) {
+        subscription.start();
+      }
+    }
+  }
+
+  private int getShard(LogName name) {
+    return name.getShard(view.getShardCount());
+  }
+
+  /** Returns the service of {@code shard} if this server is its primary, or refuses the request. */
+  private @Nullable ShardService findShard(long requestId, int shard) {
+    if (!checkHistory(requestId, shard)) {
+      return null;
+    }
+    ShardService service = server.shards().findService(shard);
+    if (service == null) {
+      redirectRequest(requestId);
+    }
+    return service;
+  }
+
+  /** Tells the client to find the primary in a view at least as new as this server's. */
+  void redirectRequest(long requestId) {
+    connection.send(
+        new Refusal(
+            requestId,
+            RefusalCode.NOT_PRIMARY,
+            view.getIndex(),
+            "the server is not serving as the primary"));
+  }
+
+  void refuseWrite(Write write, RefusalCode code, String message) {
+    server.metrics().add(Metric.OVERLOAD_REFUSALS_TOTAL, code == RefusalCode.OVERLOADED ? 1 : 0);
+    long value = code == RefusalCode.NOT_PRIMARY ? view.getIndex() : 0;
+    connection.send(new Refusal(write.requestId(), code, value, message));
+  }
+
+  long getClientId() {
+    return clientId;
+  }
+
+  /** Returns the memory of this connection's waiting and uncommitted writes. */
+  long getPendingWriteBytes() {
+    return pendingWriteBytes;
+  }
+
+  void addPendingWriteBytes(int bytes) {
+    pendingWriteBytes += bytes;
+  }
+
+  int getProtocolVersion() {
+    return connection.getVersion();
+  }
+
+  void refuseRequest(long requestId, RefusalCode code, String message) {
+    connection.send(new Refusal(requestId, code, 0, message));
+  }
+
+  void send(ClientMessage message) {
+    connection.send(message);
+  }
+
+  void sendDelivery(
+      List<Long> requestIds, List<Entry> entries, long lastEntryNumber, HistoryMark mark) {
+    server.metrics().add(Metric.DELIVERED_ENTRIES_TOTAL, (long) requestIds.size() * entries.size());
+    connection.sendBatched(
+        requestIds.size() == 1
+            ? new Delivery(requestIds.getFirst(), entries, lastEntryNumber, mark)
+            : new ClientMessage.SharedDelivery(requestIds, entries, lastEntryNumber, mark));
+  }
+
+  SessionSubscriptions getSubscriptions() {
+    return subscriptions;
+  }
+
+  QueryScheduler getQueries() {
+    return queries;
+  }
+
+  @Override
+  public void onDrained() {
+    queries.onDrained();
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    close();
+  }
+
+  private void close() {
+    connection.close();
+    queries.close();
+    server.views().removeFollower(connection);
+    subscriptions.close();
+  }
+}

@@ -1,0 +1,97 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Relay;
+import io.gemlog.replication.Replicator;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.MutableReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the handshake of an accepted connection, then passes it to a client session, a client
+ * relay or a peer link.
+ */
+final class InboundConnection implements ConnectionHandler {
+  private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final ServerContext server;
+  private final Connection connection;
+  private @Nullable ConnectionHandler delegate;
+
+  /** The timer's only reference to this, so that it does not keep a closed connection in memory. */
+  private final MutableReference<InboundConnection> timerTarget = new MutableReference<>(this);
+
+  InboundConnection(ServerContext server, Connection connection) {
+    this.server = server;
+    this.connection = connection;
+    MutableReference<InboundConnection> target = timerTarget;
+    server
+        .loop()
+        .schedule(
+            HANDSHAKE_TIMEOUT_NANOS,
+            () ->
+                Optional.ofNullable(target.get())
+                    .ifPresent(InboundConnection::closeIfUnidentified));
+  }
+
+  private void closeIfUnidentified() {
+    if (delegate == null || (delegate instanceof ClientRelay relay && !relay.isOpen())) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    if (delegate != null) {
+      delegate.onMessage(message);
+    } else if (message instanceof Hello hello) {
+      onHello(hello);
+    } else if (message instanceof Relay relay) {
+      delegate = new ClientRelay(server, connection, relay.target());
+    } else {
+      refuseConnection("expected Hello, but got " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void onHello(Hello hello) {
+    timerTarget.set(null);
+    String incompatibility = server.handshake().findIncompatibility(hello);
+    Replicator replicator = server.replicator().get();
+    if (incompatibility != null) {
+      refuseConnection(incompatibility);
+    } else if (hello.role() != SessionMessage.Role.SERVER) {
+      connection.send(server.createHello());
+      delegate = new ClientSession(server, connection, hello.id());
+    } else if (replicator != null) {
+      delegate = replicator.acceptLink(connection, hello);
+    } else {
+      connection.close();
+    }
+  }
+
+  private void refuseConnection(String reason) {
+    connection.send(new Goodbye(reason));
+    connection.close();
+  }
+
+  @Override
+  public void onDrained() {
+    if (delegate != null) {
+      delegate.onDrained();
+    }
+  }
+
+  @Override
+  public void onClose(boolean refused, String reason) {
+    timerTarget.set(null);
+    if (delegate != null) {
+      delegate.onClose(refused, reason);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.message.ClientMessage.ListLogs;
+import io.gemlog.protocol.message.ClientMessage.ListResult;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.replication.ReadCallback;
+import io.gemlog.storage.NameRange;
+import io.gemlog.storage.ShardStorage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists one page of a shard's logs: it is confirmed, and then waits in the {@link ListingQueue}.
+ */
+final class ListQuery implements ReadCallback {
+  static final int MAX_PAGE_NAMES = QueryScheduler.MAX_RESPONSE_BYTES / Limits.MAX_NAME_BYTES;
+
+  /** A query, and its request with three names. */
+  private static final int CHARGED_BYTES = 4 * Limits.MAX_NAME_BYTES;
+
+  private final ClientSession session;
+  private final ShardService shard;
+  private final ListingQueue queue;
+  private final ListLogs request;
+  private final int maxNames;
+  private final @Nullable NameRange sortedRange;
+
+  ListQuery(ClientSession session, ShardService shard, ListingQueue queue, ListLogs request) {
+    this.session = session;
+    this.shard = shard;
+    this.queue = queue;
+    this.request = request;
+    maxNames = Math.clamp(request.maxNames(), 1, MAX_PAGE_NAMES);
+    String after = request.sortedAfter();
+    sortedRange =
+        after == null || request.includeDeleted()
+            ? null
+            : new NameRange(request.prefix(), after, maxNames);
+  }
+
+  int getMaxNames() {
+    return maxNames;
+  }
+
+  void submitQuery() {
+    if (session.getQueries().admitQuery(CHARGED_BYTES)) {
+      shard.confirmRead(this);
+    } else {
+      session.refuseRequest(
+          request.requestId(),
+          RefusalCode.OVERLOADED,
+          session.getQueries().describeRefusal(CHARGED_BYTES));
+    }
+  }
+
+  @Override
+  public void onConfirmed() {
+    queue.addQuery(this);
+  }
+
+  @Override
+  public void onAborted() {
+    session.redirectRequest(request.requestId());
+    session.getQueries().releaseQuery(CHARGED_BYTES);
+  }
+
+  /** Ends the query and returns true, unless it needs {@link #scanStorage}. */
+  boolean tryFinishWithoutScan() {
+    if (!shard.isReadable()) {
+      onAborted();
+      return true;
+    }
+    if (!session.getQueries().admitsListing((long) maxNames * Limits.MAX_NAME_BYTES)) {
+      refuseQuery(RefusalCode.OVERLOADED, "the connection has too many unread responses");
+      return true;
+    }
+    String delay = shard.findListingDelay();
+    if (delay != null) {
+      refuseQuery(RefusalCode.UNAVAILABLE, delay);
+      return true;
+    }
+    NameRange.Page page =
+        sortedRange == null ? null : shard.getStorage().findSortedLogsInMemory(sortedRange);
+    if (page != null) {
+      sendPage(page);
+    }
+    return page != null;
+  }
+
+  void scanStorage(Runnable onFinished) {
+    ShardStorage storage = shard.getStorage();
+    var callback =
+        new ShardStorage.Callback<NameRange.Page>() {
+          @Override
+          public void onResult(NameRange.Page page) {
+            sendPage(page);
+            onFinished.run();
+          }
+
+          @Override
+          public void onUnavailable(String reason) {
+            refuseQuery(RefusalCode.UNAVAILABLE, reason);
+            onFinished.run();
+          }
+        };
+    ShardStorage.Callback<List<LogName>> hashOrderCallback =
+        callback.withResultHandler(
+            names -> callback.onResult(new NameRange.Page(names, names.size() < maxNames)));
+    if (sortedRange != null) {
+      storage.scanSortedLogs(sortedRange, callback);
+    } else if (request.includeDeleted()) {
+      storage.listNames(request.prefix(), request.afterName(), maxNames, hashOrderCallback);
+    } else {
+      storage.listLogs(request.prefix(), request.afterName(), maxNames, hashOrderCallback);
+    }
+  }
+
+  private void sendPage(NameRange.Page page) {
+    if (!shard.isReadable()) {
+      onAborted();
+    } else if (!request.includeDeleted() && expireDueLogs(page.names())) {
+      refuseQuery(
+          RefusalCode.UNAVAILABLE,
+          "listed logs have expired, and their deletion is not yet committed");
+    } else {
+      session.send(
+          new ListResult(request.requestId(), page.names(), page.last(), sortedRange != null));
+      session.getQueries().releaseQuery(CHARGED_BYTES);
+    }
+  }
+
+  /** Returns whether any log has expired. It may be omitted only once its deletion commits. */
+  private boolean expireDueLogs(List<LogName> names) {
+    boolean anyExpired = false;
+    for (LogName name : names) {
+      anyExpired |=
+          shard.findReadDelay(name, shard.getStorage().getLogState(name), /* resetTtl= */ false)
+              != null;
+    }
+    return anyExpired;
+  }
+
+  void refuseQuery(RefusalCode code, String message) {
+    session.refuseRequest(request.requestId(), code, message);
+    session.getQueries().releaseQuery(CHARGED_BYTES);
+  }
+}

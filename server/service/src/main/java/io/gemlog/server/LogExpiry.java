@@ -1,0 +1,222 @@
+package io.gemlog.server;
+
+import static io.gemlog.protocol.LifecycleProperties.EXPIRES_AT_MILLIS;
+import static io.gemlog.protocol.LifecycleProperties.TTL_SECONDS;
+import static io.gemlog.protocol.LifecycleProperties.canExpire;
+import static io.gemlog.protocol.LifecycleProperties.getNumber;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.storage.ShardStorage;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the logs of one primary expire. Owned by the event loop.
+ *
+ * <p>Access times are not replicated: a log that this primary has not seen counts as accessed when
+ * the primary started, so a failover can extend a TTL but never shorten it. Each request tests its
+ * own log, and starts its timer. Timers delete the logs that get no further request, and a slow
+ * scan, which starts long after the failover, finds the inherited ones.
+ *
+ * <p>Logs for whose timers there is no memory share one access time, which also only extends a TTL.
+ * The scan then repeats.
+ */
+final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
+  private static final long SCAN_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A timer and its entries in two collections, without the bytes of its name. */
+  private static final int TIMER_BYTES = 160;
+
+  private static final int SCAN_PAGE_NAMES = 256;
+  private static final int MAX_TIMERS_PER_TICK = 256;
+
+  /** Bounds how late a timer notices that the clock has jumped past an expiry. */
+  private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final class Timer {
+    final LogName name;
+    long accessNanos;
+
+    /** Changes only while the timer is not in {@link #timers}. */
+    long dueNanos = Long.MAX_VALUE;
+
+    Timer(LogName name, long accessNanos) {
+      this.name = name;
+      this.accessNanos = accessNanos;
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final ShardStorage storage;
+  private final MemoryAccount memory;
+
+  /** The access time of every log without a timer. */
+  private long sharedAccessNanos;
+
+  /** Has exactly the elements of {@link #timers}. */
+  private final Map<LogName, Timer> timersByName = new HashMap<>();
+
+  private final NavigableSet<Timer> timers =
+      new TreeSet<>(
+          Comparator.<Timer>comparingLong(timer -> timer.dueNanos)
+              .thenComparing(timer -> timer.name));
+  private List<LogName> scannedNames = List.of();
+  private @Nullable LogName scanCursor;
+  private long nextScanNanos;
+  private boolean scanFinished;
+  private boolean timerOmitted;
+
+  LogExpiry(EventLoop loop, ClusterClock clock, ShardStorage storage, MemoryAccount memory) {
+    this.memory = memory;
+    this.loop = loop;
+    this.clock = clock;
+    this.storage = storage;
+    this.sharedAccessNanos = loop.getNanoTime();
+    // A start or a failover creates many primaries at once, whose scans would otherwise coincide.
+    this.nextScanNanos =
+        sharedAccessNanos + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS);
+  }
+
+  boolean isExpired(LogName name, LogState state) {
+    return canExpire(state) && getRemainingNanos(timersByName.get(name), state) <= 0;
+  }
+
+  /** Restarts the TTL of a log, if it has one. */
+  void recordAccess(LogName name, LogState state) {
+    if (canExpire(state)) {
+      Timer timer = findOrAddTimer(name, /* forced= */ false);
+      if (timer == null) {
+        sharedAccessNanos = loop.getNanoTime();
+      } else {
+        timer.accessNanos = loop.getNanoTime();
+        scheduleTimer(timer, state);
+      }
+    }
+  }
+
+  /** Starts the timer of a log that can expire, and does not restart its TTL. */
+  void watchLog(LogName name, LogState state) {
+    // The timer of an expired log ends at the next tick.
+    Timer timer =
+        canExpire(state) ? findOrAddTimer(name, /* forced= */ isExpired(name, state)) : null;
+    if (timer != null) {
+      scheduleTimer(timer, state);
+    }
+  }
+
+  void releaseTimers() {
+    timers.forEach(timer -> memory.addBytes(-getTimerBytes(timer.name)));
+    timers.clear();
+    timersByName.clear();
+  }
+
+  /** Passes each log whose timer is due to {@code expirer}, which returns its resulting state. */
+  void runTimers(long nowNanos, Function<LogName, LogState> expirer) {
+    for (int count = 0;
+        count < MAX_TIMERS_PER_TICK && !timers.isEmpty() && timers.first().dueNanos <= nowNanos;
+        count++) {
+      Timer timer = timers.removeFirst();
+      timer.dueNanos = Long.MAX_VALUE;
+      LogState state = expirer.apply(timer.name);
+      if (canExpire(state)) {
+        scheduleTimer(timer, state);
+      } else {
+        timersByName.remove(timer.name);
+        memory.addBytes(-getTimerBytes(timer.name));
+      }
+    }
+    continueScan(nowNanos);
+  }
+
+  private void continueScan(long nowNanos) {
+    for (LogName name : scannedNames) {
+      watchLog(name, storage.getLogState(name));
+    }
+    scannedNames = List.of();
+    if (scanFinished && timerOmitted) {
+      scanFinished = false;
+      timerOmitted = false;
+      scanCursor = null;
+      nextScanNanos = nowNanos + SCAN_DELAY_NANOS;
+    }
+    if (nowNanos >= nextScanNanos) {
+      nextScanNanos = Long.MAX_VALUE;
+      // A scan reads the runs, which is wasted if no log can expire.
+      scanFinished = !storage.hasExpiringLogs();
+      if (!scanFinished) {
+        storage.listLogs("", scanCursor, SCAN_PAGE_NAMES, this);
+      }
+    }
+  }
+
+  @Override
+  public void onResult(List<LogName> names) {
+    scannedNames = names;
+    scanFinished = names.size() < SCAN_PAGE_NAMES;
+    if (!scanFinished) {
+      scanCursor = names.getLast();
+      nextScanNanos = loop.getNanoTime() + SCAN_INTERVAL_NANOS;
+    }
+  }
+
+  @Override
+  public void onUnavailable(String reason) {
+    nextScanNanos = loop.getNanoTime() + SCAN_DELAY_NANOS;
+  }
+
+  /** Returns null if a new timer does not fit in memory and is not {@code forced}. */
+  private @Nullable Timer findOrAddTimer(LogName name, boolean forced) {
+    Timer timer = timersByName.get(name);
+    if (timer == null && (forced || memory.hasCapacity(getTimerBytes(name)))) {
+      timer = new Timer(name, sharedAccessNanos);
+      timersByName.put(name, timer);
+      memory.addBytes(getTimerBytes(name));
+    }
+    timerOmitted |= timer == null;
+    return timer;
+  }
+
+  private static int getTimerBytes(LogName name) {
+    return TIMER_BYTES + name.getBytes().length;
+  }
+
+  /** Only moves a timer to an earlier time. One that fires too early is scheduled again. */
+  private void scheduleTimer(Timer timer, LogState state) {
+    long delayNanos = Math.clamp(getRemainingNanos(timer, state), 1, MAX_TIMER_DELAY_NANOS);
+    long dueNanos = loop.getNanoTime() + delayNanos;
+    if (dueNanos < timer.dueNanos) {
+      timers.remove(timer);
+      timer.dueNanos = dueNanos;
+      timers.add(timer);
+    }
+  }
+
+  private long getRemainingNanos(@Nullable Timer timer, LogState state) {
+    long remainingNanos = Long.MAX_VALUE;
+    long ttlSeconds = getNumber(state, TTL_SECONDS);
+    if (ttlSeconds >= 0) {
+      long idleNanos = loop.getNanoTime() - (timer == null ? sharedAccessNanos : timer.accessNanos);
+      remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
+    }
+    long expiresAtMillis = getNumber(state, EXPIRES_AT_MILLIS);
+    if (expiresAtMillis >= 0) {
+      remainingNanos =
+          Math.min(
+              remainingNanos, TimeUnit.MILLISECONDS.toNanos(expiresAtMillis - clock.getMillis()));
+    }
+    return remainingNanos;
+  }
+}

@@ -1,0 +1,180 @@
+package io.gemlog.server;
+
+import static io.gemlog.protocol.Checks.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.FairTask;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the commits of one log to its subscriptions, in rounds. A subscription gets all that has
+ * committed since its last delivery in one message, which it shares with the others of its
+ * connection, so the cost per entry falls as the rate rises. Owned by the loop. See
+ * journal/large-fan-out.md.
+ */
+final class LogFeed extends FairTask {
+  private static final int MAX_SHARING_SUBSCRIPTIONS = 1024;
+
+  private final RecentEntries recent;
+
+  /** A removal leaves null, and an addition goes last, so that neither disturbs a round. */
+  private final List<@Nullable Subscription> subscriptions = new ArrayList<>(1);
+
+  private boolean sortedByClient = true;
+  private int subscriptionCount;
+  private int conditionalCount;
+
+  /** The subscriptions whose condition must be tested at every append. */
+  private int appendDependentCount;
+
+  // The current round.
+  private int nextIndex;
+  private int endIndex;
+
+  private boolean roundDue;
+
+  LogFeed(EventLoop loop, MemoryAccount memory) {
+    super(loop);
+    this.recent = new RecentEntries(memory);
+  }
+
+  int getSubscriptionCount() {
+    return subscriptionCount;
+  }
+
+  void addSubscription(Subscription subscription) {
+    if (nextIndex == endIndex && subscriptions.size() > 2 * subscriptionCount) {
+      sortSubscriptions();
+    }
+    subscription.feedIndex = subscriptions.size();
+    subscriptions.add(subscription);
+    countSubscription(subscription, 1);
+  }
+
+  void removeSubscription(Subscription subscription) {
+    subscriptions.set(subscription.feedIndex, null);
+    countSubscription(subscription, -1);
+  }
+
+  private void countSubscription(Subscription subscription, int change) {
+    sortedByClient = false;
+    subscriptionCount += change;
+    conditionalCount += subscription.isConditional() ? change : 0;
+    appendDependentCount += subscription.dependsOnAppends() ? change : 0;
+  }
+
+  private List<Subscription> copySubscriptions() {
+    return subscriptions.stream()
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private void sortSubscriptions() {
+    List<Subscription> sorted = copySubscriptions();
+    sorted.sort(Comparator.comparingLong(subscription -> subscription.getSession().getClientId()));
+    subscriptions.clear();
+    for (Subscription subscription : sorted) {
+      subscription.feedIndex = subscriptions.size();
+      subscriptions.add(subscription);
+    }
+    sortedByClient = true;
+  }
+
+  /** Sends the subscribers to the next primary. */
+  void redirectSubscriptions() {
+    copySubscriptions().forEach(Subscription::endWithRedirect);
+  }
+
+  /** {@code change} is the latest that {@code storage} shows. */
+  void onCommit(LogChange change, ShardStorage storage) {
+    boolean onlyAddsEntries =
+        change instanceof LogChange.Append append && append.propertyUpdates().isEmpty();
+    if ((onlyAddsEntries ? appendDependentCount : conditionalCount) > 0) {
+      endViolatedSubscriptions(change, storage.getLogState(change.name()));
+    }
+    if (change instanceof LogChange.Append append && append.entries().count() > 0) {
+      recent.addAppend(append);
+      roundDue = true;
+      requestSteps();
+    }
+  }
+
+  private void endViolatedSubscriptions(LogChange change, LogState state) {
+    for (int index = 0; index < subscriptions.size(); index++) {
+      Subscription subscription = subscriptions.get(index);
+      if (subscription != null && subscription.isConditionViolatedBy(change, state)) {
+        offerEntries(index, index + 1);
+        subscription.endWithConflict();
+      }
+    }
+  }
+
+  @Override
+  protected boolean runStep() {
+    if (nextIndex == endIndex) {
+      startRound();
+    }
+    if (nextIndex < endIndex) {
+      nextIndex = offerEntries(nextIndex, endIndex);
+    }
+    if (nextIndex < endIndex) {
+      return true;
+    }
+    recent.removeMarkedAppends();
+    return roundDue;
+  }
+
+  private void startRound() {
+    if (!sortedByClient) {
+      sortSubscriptions();
+    }
+    recent.markAppends();
+    roundDue = false;
+    nextIndex = 0;
+    endIndex = subscriptions.size();
+    // In a short loop of their own, the cache misses of the subscriptions overlap.
+    for (int index = 0; index < endIndex; index++) {
+      checkState(
+          requireNonNull(subscriptions.get(index)).feedIndex == index,
+          "a subscription has lost its index");
+    }
+  }
+
+  /**
+   * Serves the subscription at {@code index}, and those after it that can share its message.
+   * Returns the index of the next one, which is at most {@code limitIndex}.
+   */
+  private int offerEntries(int index, int limitIndex) {
+    Subscription first = subscriptions.get(index);
+    List<Entry> entries =
+        first == null ? List.of() : first.selectRecentEntries(recent.getEntries());
+    if (first == null || entries.isEmpty()) {
+      return index + 1;
+    }
+    List<Long> requestIds = new ArrayList<>(1);
+    requestIds.add(first.advancePast(entries));
+    int maxCount = first.getSession().getProtocolVersion() < 2 ? 1 : MAX_SHARING_SUBSCRIPTIONS;
+    while (requestIds.size() < Math.min(maxCount, limitIndex - index)) {
+      Subscription next = subscriptions.get(index + requestIds.size());
+      if (next == null
+          || !next.getSession().equals(first.getSession())
+          || !next.canReceive(entries)) {
+        break;
+      }
+      requestIds.add(next.advancePast(entries));
+    }
+    first.sendDelivery(requestIds, entries, Entry.getFirstNumber(entries) + entries.size() - 1);
+    return index + requestIds.size();
+  }
+}

@@ -1,0 +1,66 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.cluster.IndexSpace;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.replication.Primary;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.storage.Storage;
+import org.jspecify.annotations.Nullable;
+
+/** The limits that depend on the state of a log, and that a primary therefore enforces. */
+final class LogLimits {
+
+  private LogLimits() {}
+
+  /** Returns why {@code append} must not turn the properties {@code before} into {@code after}. */
+  static @Nullable String findExcessProperties(
+      LogChange.Append append, LogProperties before, LogProperties after, int featureLevel) {
+    int limitBytes = Limits.MAX_LOG_PROPERTIES_BYTES;
+    if (featureLevel < 2) {
+      limitBytes = Limits.MAX_PROPERTIES_BYTES;
+    } else if (append.entries().count() > 0 && after.getKeyCount() > before.getKeyCount()) {
+      limitBytes = Limits.MAX_NEW_KEY_PROPERTIES_BYTES;
+    }
+    return after.estimateBytes() > Math.max(limitBytes, before.estimateBytes())
+        ? "log properties bytes=" + after.estimateBytes() + " exceeds the limit of " + limitBytes
+        : null;
+  }
+
+  /**
+   * Returns why a replica's index cannot take {@code append} to a log in the state {@code before}.
+   */
+  static @Nullable String findExhaustedCapacity(
+      Storage storage, Primary primary, LogChange.Append append, LogState before) {
+    String fullIndex = describeFullIndex(storage, primary, IndexSpace.FULL);
+    if (fullIndex != null
+        && (before.exists() || primary.getStorage().getLogSequence(append.name()) > 0)) {
+      boolean setsSummary =
+          !LogProperties.EMPTY.matches(append.propertyUpdates().selectKeys(PropertySummary.KEYS));
+      fullIndex = setsSummary ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED) : null;
+    }
+    return fullIndex == null
+        ? null
+        : "no capacity for log=%s: %s".formatted(append.name(), fullIndex);
+  }
+
+  /** Describes a server whose index has no more room than {@code space}, or returns null. */
+  private static @Nullable String describeFullIndex(
+      Storage storage, Primary primary, IndexSpace space) {
+    if (storage.getIndexSpace().compareTo(space) >= 0) {
+      MemoryAccount index = storage.getIndexMemory();
+      return "the logs of its primary server take bytes=%d of log-index-size=%d"
+          .formatted(index.getUsedBytes(), index.getLimitBytes());
+    }
+    Member server = primary.getFullDisks().findFullIndex(primary.getConfiguration(), space);
+    return server == null
+        ? null
+        : "the logs of %s fill its log-index-size"
+            .formatted(ServerInfo.formatId(server.serverId()));
+  }
+}

@@ -1,0 +1,120 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.LostEntries;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.storage.ShardStorage;
+import java.util.List;
+
+/**
+ * What a salvage means for the logs of its shard. A log that has not changed since may lack its
+ * last entries, and an unused name may be that of a lost log. Such names are <i>sealed</i>.
+ *
+ * <p>Once an operator has accepted the loss, a name without a surviving log counts as deleted, at
+ * an entry number above any that was issued. A surviving log becomes such a name when it is
+ * deleted. Owned by the loop.
+ */
+public final class SealedLogs {
+  /** More entries than one log receives between two salvages. */
+  private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
+
+  private final EventLoop loop;
+  private final ShardStorage storage;
+  private final int salvageCount;
+  private final long sealSequence;
+  private final boolean lossAccepted;
+
+  SealedLogs(EventLoop loop, ShardStorage storage, RecoveryHistory recoveries) {
+    this.loop = loop;
+    this.storage = storage;
+    this.salvageCount = recoveries.getSalvages().size();
+    this.sealSequence = recoveries.getSeal().sequence();
+    this.lossAccepted = !recoveries.isSealed();
+  }
+
+  public boolean isSealed(LogName name) {
+    return predatesSeal(name) && (!lossAccepted || storage.getLogState(name).exists());
+  }
+
+  /** Returns the committed state that clients see. */
+  public LogState getLogState(LogName name) {
+    return predatesSeal(name) && !isSealed(name)
+        ? getDeletedState(name)
+        : storage.getLogState(name);
+  }
+
+  /**
+   * Reads the first consecutive entries of a sealed log that survive from {@code fromEntryNumber}
+   * on.
+   */
+  public void readSurviving(
+      LogName name,
+      long fromEntryNumber,
+      int maxEntries,
+      int maxBytes,
+      ShardStorage.Callback<List<Entry>> callback) {
+    LogState state = storage.getLogState(name);
+    long from = Math.max(fromEntryNumber, state.firstEntryNumber());
+    long count = Math.min(maxEntries, state.lastEntryNumber() - from + 1);
+    storage.readEntries(
+        name,
+        from,
+        from + count - 1,
+        maxBytes,
+        callback.withResultHandler(
+            entries -> {
+              List<Entry> surviving =
+                  cutAtLostEntry(entries.stream().dropWhile(Entry::isLost).toList());
+              if (surviving.isEmpty() && !entries.isEmpty()) {
+                long next = LostEntries.decodeEntry(entries.getLast()).lastEntryNumber() + 1;
+                loop.execute(() -> readSurviving(name, next, maxEntries, maxBytes, callback));
+              } else {
+                callback.onResult(surviving);
+              }
+            }));
+  }
+
+  public List<Entry> cutAtLostEntry(List<Entry> entries) {
+    return salvageCount == 0
+        ? entries
+        : entries.stream().takeWhile(entry -> !entry.isLost()).toList();
+  }
+
+  /** Returns whether {@code write} may return its sealed log's name to service. */
+  boolean permitsWrite(Write write, LogState state) {
+    return lossAccepted
+        && write.operation() instanceof WriteOperation.Delete
+        && write.condition().expectedLastEntryNumber() == WriteCondition.ANY_ENTRY_NUMBER
+        && write.condition().isSatisfiedBy(state);
+  }
+
+  /** An imported log may have started at any number, and so may need more than the usual gap. */
+  LogState getDeletedState(LogName name) {
+    long gap = salvageCount * ENTRY_NUMBER_GAP;
+    long surviving = storage.getLogState(name).lastEntryNumber();
+    long last = surviving < gap - ENTRY_NUMBER_GAP / 2 ? gap : surviving + gap;
+    return new LogState(false, last + 1, last, LogProperties.EMPTY);
+  }
+
+  public Refusal createRefusal(long requestId, LogName name) {
+    return new Refusal(
+        requestId,
+        RefusalCode.SEALED,
+        0,
+        "log=%s may have lost entries, and is sealed until %s"
+            .formatted(name, lossAccepted ? "it is deleted" : "`gemlog admin accept-loss`"));
+  }
+
+  private boolean predatesSeal(LogName name) {
+    return salvageCount > 0 && storage.getLogSequence(name) <= sealSequence;
+  }
+}

@@ -1,0 +1,73 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.replication.CommitListener;
+import io.gemlog.storage.ShardStorage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The subscribed logs of one shard, at its primary or a backup, for one epoch. Owned by the loop.
+ */
+final class ShardFeeds implements CommitListener {
+  final ShardStorage storage;
+  final SealedLogs sealedLogs;
+  final Supplier<HistoryMark> historyMark;
+  private final ShardServices services;
+  private final int shard;
+
+  /** A log without subscribers has no entry here. */
+  private final Map<LogName, LogFeed> feeds = new HashMap<>();
+
+  ShardFeeds(
+      ShardServices services,
+      ShardStorage storage,
+      ShardConfiguration configuration,
+      Supplier<HistoryMark> historyMark) {
+    this.services = services;
+    this.shard = configuration.shard();
+    this.storage = storage;
+    this.sealedLogs = new SealedLogs(services.loop, storage, configuration.recoveries());
+    this.historyMark = historyMark;
+  }
+
+  int countSubscriptions(LogName name) {
+    LogFeed feed = feeds.get(name);
+    return feed == null ? 0 : feed.getSubscriptionCount();
+  }
+
+  void addSubscription(LogName name, Subscription subscription) {
+    feeds
+        .computeIfAbsent(
+            name, _ -> new LogFeed(services.loop, services.subscriptionQuota.getMemory()))
+        .addSubscription(subscription);
+  }
+
+  void removeSubscription(LogName name, Subscription subscription) {
+    feeds.computeIfPresent(
+        name,
+        (_, feed) -> {
+          feed.removeSubscription(subscription);
+          return feed.getSubscriptionCount() == 0 ? null : feed;
+        });
+  }
+
+  @Override
+  public void onCommit(LogChange change) {
+    LogFeed feed = feeds.isEmpty() ? null : feeds.get(change.name());
+    if (feed != null) {
+      feed.onCommit(change, storage);
+    }
+  }
+
+  @Override
+  public void onStopped() {
+    services.removeFeeds(shard);
+    List.copyOf(feeds.values()).forEach(LogFeed::redirectSubscriptions);
+  }
+}

@@ -1,0 +1,242 @@
+package io.gemlog.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.replication.Primary;
+import io.gemlog.replication.PrimaryListener;
+import io.gemlog.replication.ReadCallback;
+import io.gemlog.runtime.FairQueue;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the writes, reads and subscriptions of one {@link Primary}. Owned by the loop. */
+final class ShardService implements PrimaryListener {
+  /**
+   * Requests wait this many ticks for a starting primary or for capacity. Their clients then retry.
+   */
+  static final int MAX_WAIT_TICKS = 5;
+
+  private static final int MAX_DEFERRED_REQUESTS = 1 << 14;
+
+  /** Beyond this many subscriptions to one log, the backups take their share of the clients. */
+  private static final int MAX_UNSHARED_SUBSCRIPTIONS = 256;
+
+  private final ShardServices services;
+  private final Primary primary;
+  private final SealedLogs sealedLogs;
+  private final WriteQueues writes;
+  private final ShardFeeds feeds;
+
+  /** The reads and subscriptions that arrived while the primary was starting. */
+  private final Queue<Runnable> earlyRequests = new ArrayDeque<>(0);
+
+  private final FairQueue dueRequests;
+
+  /** Null unless the primary is {@link Primary.State#SERVING}. */
+  private @Nullable WriteExecutor executor;
+
+  private int tickCount;
+  private boolean backupsServe;
+
+  ShardService(ShardServices services, Primary primary) {
+    this.services = services;
+    this.primary = primary;
+    this.feeds =
+        new ShardFeeds(
+            services, primary.getStorage(), primary.getConfiguration(), primary::getHistoryMark);
+    this.sealedLogs = feeds.sealedLogs;
+    this.writes = new WriteQueues(services, primary, () -> executor);
+    this.dueRequests = new FairQueue(services.loop);
+  }
+
+  /**
+   * Returns whether the storage shows everything ever committed to the logs that are not
+   * {@linkplain #findReadDelay delayed}.
+   */
+  boolean isReadable() {
+    return primary.getState() == Primary.State.SERVING
+        || primary.getState() == Primary.State.READ_ONLY;
+  }
+
+  ShardStorage getStorage() {
+    return primary.getStorage();
+  }
+
+  HistoryMark getHistoryMark() {
+    return primary.getHistoryMark();
+  }
+
+  SealedLogs getSealedLogs() {
+    return sealedLogs;
+  }
+
+  /** Responds to a valid {@code write}, now or later. */
+  void submitWrite(ClientSession session, Write write) {
+    writes.submitWrite(session, write);
+  }
+
+  /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
+  void confirmRead(ReadCallback read) {
+    if (isStarting()) {
+      deferRequest(() -> startConfirmation(read));
+    } else {
+      startConfirmation(read);
+    }
+  }
+
+  private void startConfirmation(ReadCallback read) {
+    if (isReadable()) {
+      services.metrics.add(Metric.READS_TOTAL, 1);
+      primary.confirmRead(read);
+    } else {
+      read.onAborted();
+    }
+  }
+
+  /**
+   * Starts a valid {@code request} later, so that the thousands which follow a failover delay no
+   * write.
+   */
+  void submitSubscription(ClientSession session, Subscribe request) {
+    Subscription subscription = session.getSubscriptions().addSubscription(feeds, request);
+    LogName name = request.name();
+    boolean acceptsBackup = request.source() == Subscribe.Source.ANY;
+    if (subscription != null) {
+      deferRequest(() -> startSubscription(subscription, name, acceptsBackup));
+    }
+  }
+
+  private void startSubscription(Subscription subscription, LogName name, boolean acceptsBackup) {
+    if (!isReadable()) {
+      subscription.endWithRedirect();
+      return;
+    }
+    LogState state = getStorage().getLogState(name);
+    String delay = findReadDelay(name, state, /* resetTtl= */ false);
+    List<Member> members = primary.getConfiguration().members();
+    int memberIndex = Math.floorMod(subscription.getSession().getClientId(), members.size());
+    if (delay != null) {
+      subscription.endWithRefusal(RefusalCode.UNAVAILABLE, 0, delay);
+    } else if (acceptsBackup
+        && memberIndex > 0
+        && feeds.countSubscriptions(name) >= MAX_UNSHARED_SUBSCRIPTIONS
+        && !subscription.isTrimmedIn(state)) {
+      backupsServe = true;
+      primary.sendCommitPoint();
+      subscription.endWithRefusal(
+          RefusalCode.USE_BACKUP,
+          members.get(memberIndex).serverId(),
+          "the log has many subscribers");
+    } else {
+      subscription.start();
+    }
+  }
+
+  /**
+   * Runs {@code request} once the primary has started, so that a client's first attempt after a
+   * failover succeeds.
+   */
+  private void deferRequest(Runnable request) {
+    if (earlyRequests.size() + dueRequests.getStepCount() >= MAX_DEFERRED_REQUESTS) {
+      request.run();
+    } else if (isStarting()) {
+      earlyRequests.add(request);
+    } else {
+      dueRequests.addStep(request);
+    }
+  }
+
+  private void releaseEarlyRequests() {
+    earlyRequests.forEach(dueRequests::addStep);
+    earlyRequests.clear();
+  }
+
+  private boolean isStarting() {
+    return primary.getState() == Primary.State.STARTING && tickCount < MAX_WAIT_TICKS;
+  }
+
+  /**
+   * Notes a read of a log in the committed {@code state}, while {@link #isReadable}. Returns why
+   * the read must be repeated later, or null.
+   */
+  @Nullable String findReadDelay(LogName name, LogState state, boolean resetTtl) {
+    if (executor == null) {
+      return primary.getUndecidedLogs().contains(name) || LifecycleProperties.canExpire(state)
+          ? primary.findAppendDelay()
+          : null;
+    }
+    return LifecycleProperties.canExpire(state)
+            && !sealedLogs.isSealed(name)
+            && executor.expireIfDue(name, resetTtl)
+        ? "log=" + name + " has expired, and its deletion is not yet committed"
+        : null;
+  }
+
+  /** Returns why a listing must be repeated later, or null. */
+  @Nullable String findListingDelay() {
+    return primary.getUndecidedLogs().isEmpty() ? null : primary.findAppendDelay();
+  }
+
+  @Override
+  public void onStateChanged(Primary.State state) {
+    if (state == Primary.State.SERVING) {
+      executor = new WriteExecutor(services, primary, sealedLogs, writes::getCreditBytes);
+    } else if (state == Primary.State.STOPPED) {
+      stopRequests();
+    }
+    writes.resumeWrites();
+    releaseEarlyRequests();
+  }
+
+  private void stopRequests() {
+    services.removeService(primary.getConfiguration().shard());
+    if (executor != null) {
+      executor.interruptWrites();
+      executor = null;
+    }
+    writes.redirectWrites();
+    feeds.onStopped();
+  }
+
+  @Override
+  public void onCommit(LogChange change) {
+    feeds.onCommit(change);
+  }
+
+  @Override
+  public void onCommitsFinished() {
+    requireNonNull(executor).sendCommittedResponses();
+    if (backupsServe) {
+      primary.sendCommitPoint();
+    }
+    writes.resumeWrites();
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    if (isStarting() && ++tickCount == MAX_WAIT_TICKS) {
+      releaseEarlyRequests();
+    }
+    writes.onTick();
+    if (executor != null) {
+      executor.getResponses().onTick();
+    }
+    if (executor != null && !primary.getConfiguration().isSealed()) {
+      executor.expireSessions(nowNanos);
+      executor.expireLogs(nowNanos);
+    }
+  }
+}

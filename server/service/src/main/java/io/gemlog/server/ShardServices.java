@@ -1,0 +1,81 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.replication.Backup;
+import io.gemlog.replication.Primary;
+import io.gemlog.replication.PrimaryListener;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.ServerMetrics;
+import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.storage.Storage;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that this server serves to clients, and what they share. Owned by the loop. */
+final class ShardServices implements PrimaryListener.Factory {
+  final EventLoop loop;
+  final ReplicationSettings settings;
+  final ClusterView view;
+  final ClusterClock clock;
+  final ServerMetrics metrics;
+  final WriteAdmission admission;
+  final Quota subscriptionQuota;
+
+  private final Int2ObjectHashMap<ShardFeeds> backupFeedsByShard = new Int2ObjectHashMap<>();
+
+  private final Int2ObjectHashMap<ShardService> servicesByShard = new Int2ObjectHashMap<>();
+
+  ShardServices(
+      NodeContext node,
+      Storage storage,
+      ClusterView view,
+      ClusterClock clock,
+      ServerMetrics metrics) {
+    this.loop = node.loop();
+    this.settings = ReplicationSettings.from(node.settings());
+    this.view = view;
+    this.clock = clock;
+    this.metrics = metrics;
+    this.subscriptionQuota = Quota.ofSubscriptions(node.settings());
+    this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);
+  }
+
+  @Nullable ShardService findService(int shard) {
+    return servicesByShard.get(shard);
+  }
+
+  @Override
+  public PrimaryListener createListener(Primary primary) {
+    ShardService service = new ShardService(this, primary);
+    servicesByShard.put(primary.getConfiguration().shard(), service);
+    return service;
+  }
+
+  ShardFeeds getBackupFeeds(Backup backup) {
+    int shard = backup.getConfiguration().shard();
+    ShardFeeds feeds = backupFeedsByShard.get(shard);
+    if (feeds == null) {
+      feeds =
+          new ShardFeeds(
+              this, backup.getStorage(), backup.getConfiguration(), backup::getHistoryMark);
+      backup.setListener(feeds);
+      backupFeedsByShard.put(shard, feeds);
+    }
+    return feeds;
+  }
+
+  void removeFeeds(int shard) {
+    backupFeedsByShard.remove(shard);
+  }
+
+  void removeService(int shard) {
+    servicesByShard.remove(shard);
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return admission.isBacklogged();
+  }
+}

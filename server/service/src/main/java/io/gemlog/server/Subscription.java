@@ -1,0 +1,304 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.storage.ShardStorage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor into one log, with a credit. At the tail it gets entries as they commit. Behind the tail
+ * it reads the storage, so a slow subscriber holds no entries in memory and delays no other
+ * subscriber.
+ */
+final class Subscription implements ShardStorage.Callback<List<Entry>> {
+  /**
+   * The subscription, its condition and name without their bytes, a feed, and entries in two maps.
+   */
+  private static final int OVERHEAD_BYTES = 400;
+
+  private enum Phase {
+    NEW,
+    /** The subscription is in its feed, and its condition has yet to be tested. */
+    STARTING,
+    DELIVERING,
+    ENDED
+  }
+
+  private final ClientSession session;
+  private final ShardFeeds feeds;
+  private final ShardStorage storage;
+  private final SealedLogs logs;
+  private final long requestId;
+  private final LogName name;
+
+  /** The index among the subscriptions of its log, which {@link LogFeed} maintains. */
+  int feedIndex;
+
+  private Phase phase = Phase.NEW;
+  private WriteCondition condition;
+
+  private long nextEntryNumber;
+  private long creditBytes;
+  private boolean waitingForCredit;
+
+  /** The task that waits for its turn or reads the storage, or null. */
+  private @Nullable Runnable readTask;
+
+  Subscription(ClientSession session, ShardFeeds feeds, Subscribe request) {
+    this.session = session;
+    this.feeds = feeds;
+    this.storage = feeds.storage;
+    this.logs = feeds.sealedLogs;
+    this.requestId = request.requestId();
+    this.name = request.name();
+    this.condition = request.condition();
+    this.nextEntryNumber = request.fromEntryNumber();
+    this.creditBytes = request.creditBytes();
+  }
+
+  ClientSession getSession() {
+    return session;
+  }
+
+  int estimateBytes() {
+    return OVERHEAD_BYTES
+        + name.getBytes().length
+        + condition.expectedProperties().estimateBytes() / 4 * 5;
+  }
+
+  void start() {
+    if (phase == Phase.NEW) {
+      phase = Phase.STARTING;
+      feeds.addSubscription(name, this);
+      testCondition();
+    }
+  }
+
+  boolean isTrimmedIn(LogState state) {
+    return nextEntryNumber < state.firstEntryNumber();
+  }
+
+  /** Starts to deliver if the condition holds, after reading any properties that it needs. */
+  private void testCondition() {
+    if (phase == Phase.ENDED) {
+      return;
+    }
+    LogState state = storage.getLogState(name);
+    LogProperties properties =
+        PropertySummary.coversCondition(state.properties(), condition)
+            ? state.properties()
+            : storage.findProperties(name);
+    if (properties == null) {
+      startRead(this::loadProperties);
+    } else if (condition.isSatisfiedBy(state.withProperties(properties))) {
+      phase = Phase.DELIVERING;
+      readIfBehind();
+    } else {
+      endWithConflict();
+    }
+  }
+
+  private void loadProperties() {
+    if (phase == Phase.ENDED) {
+      finishRead(0);
+      return;
+    }
+    storage.loadProperties(
+        name,
+        withResultHandler(
+            _ -> {
+              finishRead(0);
+              testCondition();
+            }));
+  }
+
+  /** Returns whether {@code change}, which resulted in {@code state}, made the condition false. */
+  boolean isConditionViolatedBy(LogChange change, LogState state) {
+    LogProperties expected = condition.expectedProperties();
+    return !condition.isSatisfiedIgnoringProperties(state)
+        || switch (change) {
+          case LogChange.Append append -> expected.contradicts(append.propertyUpdates());
+          case LogChange.Reset reset -> !reset.state().properties().matches(expected);
+          case LogChange.Trim _ -> false;
+        };
+  }
+
+  boolean isConditional() {
+    return !condition.equals(WriteCondition.NONE);
+  }
+
+  /** Returns whether an append without property updates can make the condition false. */
+  boolean dependsOnAppends() {
+    return condition.existence() == WriteCondition.Existence.ABSENT
+        || condition.expectedLastEntryNumber() != WriteCondition.ANY_ENTRY_NUMBER;
+  }
+
+  void endWithConflict() {
+    long lastEntryNumber = logs.getLogState(name).lastEntryNumber();
+    String message = "log=" + name + " does not satisfy the condition of the subscription";
+    endWithRefusal(
+        logs.isSealed(name)
+            ? logs.createRefusal(requestId, name)
+            : new Refusal(requestId, RefusalCode.CONDITION_FAILED, lastEntryNumber, message));
+  }
+
+  void addCredit(int bytes) {
+    creditBytes += bytes;
+    // Otherwise only its feed can be ahead of this cursor, and that is cheaper than a read.
+    if (waitingForCredit) {
+      readIfBehind();
+    }
+  }
+
+  /** Returns whether {@code entries} continue this cursor, within its credit. */
+  boolean canReceive(List<Entry> entries) {
+    return phase == Phase.DELIVERING
+        && readTask == null
+        && Entry.getFirstNumber(entries) == nextEntryNumber
+        && Entry.getCostBytes(entries) <= creditBytes;
+  }
+
+  /**
+   * Returns what the caller must deliver of the log's {@code recent} entries. If that is nothing,
+   * this reads what it lacks from the storage.
+   */
+  List<Entry> selectRecentEntries(List<Entry> recent) {
+    long knownCount = recent.isEmpty() ? -1 : nextEntryNumber - Entry.getFirstNumber(recent);
+    if (knownCount >= recent.size()) {
+      return List.of();
+    }
+    List<Entry> missing = knownCount > 0 ? recent.subList((int) knownCount, recent.size()) : recent;
+    if (knownCount >= 0
+        && canReceive(missing)
+        && session.getQueries().isWritable(Entry.getCostBytes(missing))) {
+      return missing;
+    }
+    readIfBehind();
+    return List.of();
+  }
+
+  /** Returns the request id under which the caller must deliver {@code entries}. */
+  long advancePast(List<Entry> entries) {
+    if (Entry.getFirstNumber(entries) != nextEntryNumber) {
+      throw new IllegalStateException(
+          "a delivery of log=%s starts at entryNumber=%d instead of nextEntryNumber=%d"
+              .formatted(name, Entry.getFirstNumber(entries), nextEntryNumber));
+    }
+    creditBytes -= Entry.getCostBytes(entries);
+    nextEntryNumber += entries.size();
+    return requestId;
+  }
+
+  /** Delivers to the subscriptions {@code requestIds} of this one's connection and log. */
+  void sendDelivery(List<Long> requestIds, List<Entry> entries, long lastEntryNumber) {
+    session.sendDelivery(requestIds, entries, lastEntryNumber, feeds.historyMark.get());
+  }
+
+  void readIfBehind() {
+    waitingForCredit = creditBytes <= 0;
+    if (readTask == null
+        && phase == Phase.DELIVERING
+        && !waitingForCredit
+        && (nextEntryNumber <= logs.getLogState(name).lastEntryNumber() || logs.isSealed(name))) {
+      startRead(this::readStorage);
+    }
+  }
+
+  private void startRead(Runnable task) {
+    readTask = task;
+    session.getQueries().addDelivery(task);
+  }
+
+  private void readStorage() {
+    if (phase == Phase.ENDED) {
+      finishRead(0);
+      return;
+    }
+    LogState state = logs.getLogState(name);
+    if (isTrimmedIn(state)) {
+      String message =
+          "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
+              .formatted(nextEntryNumber, name, state.firstEntryNumber());
+      endWithRefusal(RefusalCode.TRIMMED, state.firstEntryNumber(), message);
+      finishRead(0);
+    } else if (nextEntryNumber > state.lastEntryNumber()) {
+      onResult(List.of());
+    } else {
+      int maxBytes = (int) Math.min(creditBytes, session.getQueries().getMaxDeliveryBytes());
+      storage.readEntries(name, nextEntryNumber, state.lastEntryNumber(), maxBytes, this);
+    }
+  }
+
+  @Override
+  public void onResult(List<Entry> stored) {
+    List<Entry> entries = logs.cutAtLostEntry(stored);
+    if (entries.isEmpty() && logs.isSealed(name)) {
+      endWithRefusal(logs.createRefusal(requestId, name));
+      finishRead(0);
+      return;
+    }
+    long costBytes = Entry.getCostBytes(entries);
+
+    if (phase != Phase.ENDED && !entries.isEmpty() && session.getQueries().admitResult(costBytes)) {
+      // The end of a sealed log is unknown, so no delivery reaches it.
+      long endNumber = logs.getLogState(name).lastEntryNumber() + (logs.isSealed(name) ? 1 : 0);
+      sendDelivery(List.of(advancePast(entries)), entries, endNumber);
+    }
+    finishRead(costBytes);
+  }
+
+  @Override
+  public void onUnavailable(String reason) {
+    endWithRefusal(RefusalCode.UNAVAILABLE, 0, reason);
+    finishRead(0);
+  }
+
+  void endWithRefusal(RefusalCode code, long value, String message) {
+    endWithRefusal(new Refusal(requestId, code, value, message));
+  }
+
+  private void endWithRefusal(Refusal refusal) {
+    if (phase != Phase.ENDED) {
+      session.send(refusal);
+      session.getSubscriptions().removeSubscription(requestId);
+    }
+  }
+
+  private void finishRead(long costBytes) {
+    readTask = null;
+    session.getQueries().finishDelivery(costBytes);
+    readIfBehind();
+  }
+
+  /** Sends the subscriber to the next primary. */
+  void endWithRedirect() {
+    if (phase != Phase.ENDED) {
+      session.redirectRequest(requestId);
+      session.getSubscriptions().removeSubscription(requestId);
+    }
+  }
+
+  /**
+   * Its session calls this exactly once. A queue may still refer to this, so it drops the uncharged
+   * condition.
+   */
+  void markEnded() {
+    if (phase != Phase.NEW) {
+      feeds.removeSubscription(name, this);
+    }
+    phase = Phase.ENDED;
+    condition = WriteCondition.NONE;
+    if (readTask != null) {
+      session.getQueries().cancelDelivery(readTask);
+    }
+  }
+}

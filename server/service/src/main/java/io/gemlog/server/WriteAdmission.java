@@ -1,0 +1,198 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.replication.Primary;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.ServerMetrics;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.runtime.MemoryShare;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.Settings;
+import io.gemlog.storage.Storage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a server's memory for client writes among its shards and clients. A window bounds the
+ * uncommitted writes, which keeps the queues to the disk and the backups short. Further writes
+ * wait, and credit bounds those. At the memory limit, which clients without credit can reach,
+ * writes are refused. Owned by the loop. See journal/flow-control.md.
+ */
+final class WriteAdmission {
+  /** Roughly the heap that a write needs besides its name, properties and entries. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  /**
+   * A connection with no more than this unacknowledged waits for neither the window nor a flush.
+   */
+  private static final int QUIET_BYTES = 4 << 10;
+
+  private static final int SHARD_DIVISOR = 4;
+  private static final int WAITING_DIVISOR = 2;
+
+  /** A primary leaves capacity for the records of other primaries, which cost more to reject. */
+  private static final int REPLICAS_PER_PRIMARY = 3;
+
+  /** A shard admits this much, even if the sessions of other shards have exhausted their share. */
+  private static final int GUARANTEED_SESSION_BYTES = 16 << 10;
+
+  /** A snapshot with all sessions of a shard must fit in one frame. */
+  private static final int MAX_SESSION_BYTES = Limits.MAX_FRAME_BYTES / 4 * 3;
+
+  /** The properties of the logs that have uncommitted changes. */
+  final MemoryAccount pendingProperties;
+
+  final MemoryAccount expiryTimers;
+  private final Storage storage;
+  private final ServerMetrics metrics;
+  private final IntSupplier shardCount;
+  private final int windowBytes;
+
+  /** The waiting and the uncommitted writes. */
+  private final MemoryAccount pending;
+
+  private long waitingBytes;
+
+  // The uncommitted writes beyond the shares of their shards, and those of them in stalled shards.
+  private long excessBytes;
+  private long stalledBytes;
+
+  private int queueCount;
+
+  /** {@code shardCount} returns the number of shards of which the server is the primary. */
+  WriteAdmission(NodeContext node, Storage storage, ServerMetrics metrics, IntSupplier shardCount) {
+    Settings settings = node.settings();
+    this.storage = storage;
+    this.metrics = metrics;
+    this.shardCount = shardCount;
+    this.windowBytes =
+        Math.clamp(settings.get(ReplicationSettings.WRITE_WINDOW), 1, Integer.MAX_VALUE);
+    this.pending = new MemoryAccount(settings, ReplicationSettings.MAX_PENDING_BYTES);
+    this.expiryTimers =
+        new MemoryAccount("expiry timers", MemoryShare.EXPIRY_TIMERS.getBytes(settings));
+    this.pendingProperties =
+        new MemoryAccount("properties of pending writes", pending.getLimitBytes());
+    node.loop().scheduleRepeatedly(ReplicationSettings.TICK_NANOS, this::sampleBacklog);
+  }
+
+  static int estimateBytes(Write write) {
+    return OVERHEAD_BYTES
+        + write.name().getBytes().length
+        + write.condition().expectedProperties().estimateBytes()
+        + write.operation().estimateBytes();
+  }
+
+  /**
+   * Returns why a write cannot be held in memory beside the {@code clientBytes} of its connection,
+   * or null.
+   */
+  @Nullable String findOverload(long clientBytes, int writeBytes, boolean waits) {
+    if (!pending.hasCapacity(writeBytes, clientBytes)) {
+      return pending.describeRefusal(writeBytes);
+    }
+    long maxWaitingBytes = pending.getLimitBytes() / WAITING_DIVISOR;
+    return waits && waitingBytes > maxWaitingBytes && clientBytes + writeBytes > QUIET_BYTES
+        ? "waitingBytes=" + waitingBytes + " of writes exceeds the limit of " + maxWaitingBytes
+        : null;
+  }
+
+  /**
+   * Returns why a write must wait behind those of its {@code shard}, or null. Each shard has an
+   * equal share of one window, so a flooded one delays no other, and all compete for a second
+   * window. Stalled shards count only against each other.
+   */
+  @Nullable String findDelay(PendingResponses shard, long clientBytes, int writeBytes) {
+    long shardBytes = shard.getPendingBytes();
+    boolean quiet = clientBytes + writeBytes <= QUIET_BYTES;
+    if ((!quiet && storage.isOverloaded())
+        || !storage
+            .getMemory()
+            .writes()
+            .hasCapacity((long) REPLICAS_PER_PRIMARY * writeBytes, clientBytes)) {
+      return "flushes are behind (max-unflushed-bytes)";
+    }
+    if (!quiet
+        && isWindowFull(/* countsStalled= */ shard.isStalled())
+        && !fitsShare(shardBytes + writeBytes)) {
+      return "the uncommitted writes of the shard exceed its share of write-window";
+    }
+    return !quiet && shardBytes > pending.getLimitBytes() / SHARD_DIVISOR
+        ? "the uncommitted writes of the shard exceed its share of max-pending-bytes"
+        : null;
+  }
+
+  private boolean isWindowFull(boolean countsStalled) {
+    return excessBytes - (countsStalled ? 0 : stalledBytes) > windowBytes;
+  }
+
+  /**
+   * The queues of all {@code congested} shards share one window. Elsewhere a client may fill half
+   * of it.
+   */
+  int getCreditBytes(boolean congested) {
+    return Math.max(1, windowBytes / Math.max(2, congested ? queueCount : 0));
+  }
+
+  /** Returns why the sessions of a shard, which take {@code sessionBytes}, cannot grow, or null. */
+  @Nullable String findSessionOverload(long sessionBytes, long growthBytes) {
+    if (growthBytes <= 0 || sessionBytes + growthBytes <= GUARANTEED_SESSION_BYTES) {
+      return null;
+    }
+    MemoryAccount sessions = storage.getMemory().sessions();
+    long maxShardBytes = Math.min(sessions.getLimitBytes() / SHARD_DIVISOR, MAX_SESSION_BYTES);
+    if (sessionBytes + growthBytes > maxShardBytes) {
+      return "client session bytes=%d exceeds a shard's limit of %d"
+          .formatted(sessionBytes + growthBytes, maxShardBytes);
+    }
+    return sessions.hasCapacity(growthBytes) ? null : sessions.describeRefusal(growthBytes);
+  }
+
+  boolean isBacklogged() {
+    return (queueCount > 0 && isWindowFull(/* countsStalled= */ false)) || storage.isOverloaded();
+  }
+
+  private void sampleBacklog() {
+    if (isBacklogged()) {
+      metrics.add(
+          Metric.BACKLOGGED_MILLISECONDS_TOTAL,
+          TimeUnit.NANOSECONDS.toMillis(ReplicationSettings.TICK_NANOS));
+    }
+  }
+
+  @Nullable String findExhaustedCapacity(
+      Primary primary, LogChange.Append append, LogState before) {
+    return LogLimits.findExhaustedCapacity(storage, primary, append, before);
+  }
+
+  boolean fitsShare(long shardBytes) {
+    return shardBytes * shardCount.getAsInt() <= windowBytes;
+  }
+
+  void addExcessBytes(int bytes) {
+    excessBytes += bytes;
+  }
+
+  void addStalledBytes(long bytes) {
+    stalledBytes += bytes;
+  }
+
+  void addQueueCount(int count) {
+    queueCount += count;
+  }
+
+  void addWaitingBytes(ClientSession session, int bytes) {
+    waitingBytes += bytes;
+    addPendingBytes(session, bytes);
+  }
+
+  void addPendingBytes(ClientSession session, int bytes) {
+    session.addPendingWriteBytes(bytes);
+    pending.addBytes(bytes);
+    metrics.set(Metric.PENDING_WRITE_BYTES, pending.getUsedBytes());
+  }
+}

@@ -1,0 +1,308 @@
+package io.gemlog.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.replication.Primary;
+import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.storage.ClientSessions;
+import io.gemlog.storage.ShardStorage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns a primary's client writes into records, and queues the response to each.
+ *
+ * <p>Decisions are made against the pending tail: the committed state with every uncommitted record
+ * applied. A conflict is a record too, so no response depends on state that could still disappear.
+ */
+final class WriteExecutor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteExecutor.class);
+
+  /**
+   * Sessions dated far in the future hardly expire. A client needs one after it has lost a write at
+   * a server whose clock was ahead.
+   */
+  private static final int MAX_FUTURE_SESSIONS = 1024;
+
+  private final ShardServices services;
+  private final Primary primary;
+  private final ShardStorage storage;
+  private final SealedLogs sealedLogs;
+
+  private final ClientSessions pendingSessions;
+  private final PendingLogs pendingLogs;
+
+  private final PendingResponses responses;
+  private final LogExpiry expiry;
+  private final SessionClock sessionClock;
+
+  private long nextSessionExpiryNanos;
+
+  /** The storage must have no uncommitted record that changes a log or a session. */
+  WriteExecutor(
+      ShardServices services, Primary primary, SealedLogs sealedLogs, IntSupplier creditBytes) {
+    this.services = services;
+    this.primary = primary;
+    this.sealedLogs = sealedLogs;
+    this.storage = primary.getStorage();
+    this.pendingLogs = new PendingLogs(services.admission.pendingProperties);
+    this.responses = new PendingResponses(services, primary, creditBytes);
+    ClusterClock clock = services.clock;
+    this.expiry = new LogExpiry(services.loop, clock, storage, services.admission.expiryTimers);
+    this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
+    this.sessionClock =
+        new SessionClock(clock, services.loop.getNanoTime(), pendingSessions.getHorizonMillis());
+  }
+
+  PendingResponses getResponses() {
+    return responses;
+  }
+
+  /** Returns whether memory holds all that is needed to process {@code write}. */
+  boolean isReady(Write write) {
+    return (!write.operation().needsAllProperties()
+            && write.condition().expectedProperties().isEmpty())
+        || findWriteState(write) != null;
+  }
+
+  /**
+   * Returns the pending state of the log with the properties that {@code write} needs, or null if
+   * they are on the disk. If it has a partial summary, no uncommitted change has altered them.
+   */
+  private @Nullable LogState findWriteState(Write write) {
+    LogState state = getPendingState(write.name());
+    if (!PropertySummary.isPartial(state.properties())
+        || (!write.operation().needsAllProperties()
+            && PropertySummary.coversCondition(state.properties(), write.condition()))) {
+      return state;
+    }
+    LogProperties committed = storage.findProperties(write.name());
+    return committed == null ? null : state.withProperties(committed);
+  }
+
+  private LogState getPendingState(LogName name) {
+    LogState pendingState = pendingLogs.findState(name);
+    return pendingState == null ? sealedLogs.getLogState(name) : pendingState;
+  }
+
+  /** Responds to a {@code write} that {@link #isReady}, now or when its record commits. */
+  void processWrite(ClientSession session, Write write) {
+    long clientId = session.getClientId();
+    long requestId = write.requestId();
+    long lastRequestId = pendingSessions.getLastRequestId(clientId);
+    String overload = requestId <= lastRequestId ? null : findSessionOverload(clientId, write);
+    if (overload != null) {
+      session.refuseWrite(write, RefusalCode.OVERLOADED, overload);
+      return;
+    }
+
+    ClientSessions.Outcome original =
+        requestId <= lastRequestId ? pendingSessions.findOutcome(clientId, requestId) : null;
+    if (original != null) {
+      LOGGER.debug("Answering a retry from its receipt");
+      responses.addResponse(
+          session, write, original.applied(), original.lastEntryNumber(), /* retry= */ true);
+      responses.sendCommittedResponses();
+      return;
+    }
+
+    Refusal refusal = findRefusal(clientId, write, lastRequestId);
+    if (refusal == null) {
+      executeWrite(session, write, services.loop.getClockMillis());
+    } else {
+      session.send(refusal);
+    }
+  }
+
+  private @Nullable String findSessionOverload(long clientId, Write write) {
+    return services.admission.findSessionOverload(
+        pendingSessions.getSizeBytes(),
+        pendingSessions.getGrowthBytes(clientId, write.oldestRetainedId()));
+  }
+
+  private @Nullable Refusal findRefusal(long clientId, Write write, long lastRequestId) {
+    long requestId = write.requestId();
+    long horizonMillis = pendingSessions.getHorizonMillis();
+    long acceptedMillis = sessionClock.getMillis();
+    long futureMillis = acceptedMillis + services.settings.deduplicationHorizonMillis();
+    if (write.createdMillis() < horizonMillis
+        || (write.createdMillis() > futureMillis
+            && pendingSessions.countOtherSessionsAfter(clientId, futureMillis)
+                >= MAX_FUTURE_SESSIONS)) {
+      return new Refusal(
+          requestId,
+          RefusalCode.EXPIRED,
+          acceptedMillis,
+          "createdMillis=" + write.createdMillis() + " is outside the deduplication horizon");
+    }
+    if (requestId <= lastRequestId) {
+      return new Refusal(
+          requestId, RefusalCode.SUPERSEDED, 0, "a later write of this client has been processed");
+    }
+    // First, or a pipeline would get one rejection for each round trip.
+    if (isSealed(write.name())
+        && !sealedLogs.permitsWrite(write, requireNonNull(findWriteState(write)))) {
+      return sealedLogs.createRefusal(requestId, write.name());
+    }
+    if (write.previousId() > lastRequestId) {
+      return new Refusal(
+          requestId,
+          RefusalCode.OUT_OF_ORDER,
+          0,
+          "an earlier write of this client has not been processed");
+    }
+    return primary.getFullDisks().findRefusal(write, primary.getConfiguration());
+  }
+
+  private void executeWrite(ClientSession session, Write write, long clockMillis) {
+    long clientId = session.getClientId();
+    LogName name = write.name();
+    boolean sealed = isSealed(name);
+    LogState state = sealed ? getPendingState(name) : deleteIfExpired(name);
+    if (PropertySummary.isPartial(state.properties())) {
+      state = requireNonNull(findWriteState(write));
+    }
+    boolean applied =
+        write.condition().isSatisfiedBy(state)
+            && write.operation().isApplicableTo(state)
+            && hasPredecessorApplied(clientId, write);
+    Change change = applied ? write.operation().toChange(name, state, clockMillis) : Change.NONE;
+    if (sealed && applied) {
+      change = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
+    } else if (change instanceof LogChange.Reset reset && services.view.getFeatureLevel() >= 2) {
+      change = LogChange.Trim.shortenReset(reset, state);
+    }
+    if (change instanceof LogChange logChange) {
+      LogState previous = state;
+      state = logChange.applyTo(previous);
+      Refusal refusal = findExceededLimit(write.requestId(), logChange, previous, state);
+      if (refusal != null) {
+        session.send(refusal);
+        return;
+      }
+      pendingLogs.putState(name, storage.getLastSequence() + 1, state);
+    }
+    expiry.recordAccess(name, state);
+    Receipt receipt =
+        new Receipt(
+            clientId,
+            write.requestId(),
+            write.oldestRetainedId(),
+            write.createdMillis(),
+            applied,
+            state.lastEntryNumber());
+    ShardRecord record = primary.appendRecord(receipt, change);
+    pendingSessions.applyRecord(record);
+    services.metrics.add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
+    responses.addResponse(session, write, applied, state.lastEntryNumber(), /* retry= */ false);
+  }
+
+  private boolean isSealed(LogName name) {
+    return sealedLogs.isSealed(name) && pendingLogs.findState(name) == null;
+  }
+
+  private @Nullable Refusal findExceededLimit(
+      long requestId, LogChange change, LogState before, LogState after) {
+    if (change instanceof LogChange.Append append) {
+      String excess =
+          LogLimits.findExcessProperties(
+              append, before.properties(), after.properties(), services.view.getFeatureLevel());
+      if (excess != null) {
+        return new Refusal(requestId, RefusalCode.INVALID, 0, excess);
+      }
+      String exhaustion = services.admission.findExhaustedCapacity(primary, append, before);
+      if (exhaustion != null) {
+        return new Refusal(requestId, RefusalCode.STORAGE_FULL, 0, exhaustion);
+      }
+    }
+    String overload = pendingLogs.findOverload(change.name(), after);
+    return overload == null ? null : new Refusal(requestId, RefusalCode.OVERLOADED, 0, overload);
+  }
+
+  /** Returns the state of a log at the pending tail, after deleting the log if it has expired. */
+  private LogState deleteIfExpired(LogName name) {
+    LogState state = getPendingState(name);
+    if (expiry.isExpired(name, state)
+        && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
+      LOGGER.debug("Deleting the expired log={}", name);
+      state = deletion.applyTo(state);
+      long sequence = primary.appendRecord(null, deletion).sequence();
+      pendingLogs.putState(name, sequence, state);
+    }
+    return state;
+  }
+
+  /** Deletes an expired log, and returns whether the log is absent at the pending tail. */
+  boolean expireIfDue(LogName name, boolean resetTtl) {
+    LogState state = deleteIfExpired(name);
+    if (resetTtl) {
+      expiry.recordAccess(name, state);
+    } else {
+      expiry.watchLog(name, state);
+    }
+    return !state.exists();
+  }
+
+  void expireLogs(long nowNanos) {
+    expiry.runTimers(
+        nowNanos, name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name));
+  }
+
+  private boolean hasPredecessorApplied(long clientId, Write write) {
+    if (write.predecessorId() == 0) {
+      return true;
+    }
+    ClientSessions.Outcome outcome = pendingSessions.findOutcome(clientId, write.predecessorId());
+    return outcome != null && outcome.applied();
+  }
+
+  void sendCommittedResponses() {
+    pendingLogs.dropCommitted(storage.getCommitSequence());
+    responses.sendCommittedResponses();
+  }
+
+  /** Tells the clients of all pending writes to retry at the next primary. */
+  void interruptWrites() {
+    responses.interruptWrites();
+    expiry.releaseTimers();
+
+    pendingLogs.dropCommitted(Long.MAX_VALUE);
+  }
+
+  /**
+   * Raises the horizon once per half of its length, if that drops a session. An idle shard writes
+   * nothing.
+   */
+  void expireSessions(long nowNanos) {
+    sessionClock.advanceTime(nowNanos, pendingSessions.getHorizonMillis());
+    if (nowNanos >= nextSessionExpiryNanos) {
+      long lifetimeMillis = services.settings.deduplicationHorizonMillis();
+      nextSessionExpiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis / 2);
+      long horizonMillis = sessionClock.getMillis() - lifetimeMillis;
+      if (pendingSessions.hasSessionBefore(horizonMillis)) {
+        LOGGER.debug(
+            "Expiring the sessions of shard={} before horizonMillis={}",
+            primary.getConfiguration().shard(),
+            horizonMillis);
+        pendingSessions.applyRecord(
+            primary.appendRecord(null, new Change.SessionExpiry(horizonMillis)));
+      }
+    }
+  }
+}

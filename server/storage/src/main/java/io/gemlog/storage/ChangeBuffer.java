@@ -1,0 +1,139 @@
+package io.gemlog.storage;
+
+import static io.gemlog.storage.ChangeTable.PAGE_ROWS;
+import static io.gemlog.storage.ChangeTable.ROW_BYTES;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.shard.LogChange;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one replica in one memtable, in commit order. Owned by the loop.
+ *
+ * <p>A replica numbers its changes with a wrapping 32-bit pointer. The index holds the pointer to
+ * each log's last change, and each change the pointer to the log's previous one. A pointer is only
+ * a hint: one that has wrapped around may lead to another log, and one that predates a restart is
+ * 0.
+ */
+final class ChangeBuffer {
+  /** An immutable prefix of a buffer, which a worker may read. */
+  record Snapshot(
+      ChangeTable table,
+      long firstNumber,
+      int count,
+      long minSequence,
+      long maxSequence,
+      boolean flushed) {
+    int getPointer(int row) {
+      return (int) firstNumber + row;
+    }
+
+    /** Returns the row of {@code pointer}, which may be outside the buffer. */
+    int getRow(int pointer) {
+      return pointer - (int) firstNumber;
+    }
+
+    int getPreviousRow(int row) {
+      return getRow(table.getPreviousPointer(row));
+    }
+
+    /**
+     * Returns true only if {@code row} has the same log as {@code previousRow}, and a higher
+     * sequence.
+     */
+    boolean isSuccessor(int row, int previousRow) {
+      boolean hasWrapped = firstNumber + count > 1L << Integer.SIZE;
+      return !hasWrapped && getPreviousRow(row) == previousRow;
+    }
+  }
+
+  final Memtable memtable;
+  private final ShardLogs owner;
+
+  /** The first pointer, before it wraps. */
+  private final long firstNumber;
+
+  private int[] pageAddresses = new int[1];
+  private int count;
+  private int logCount;
+  private long minSequence = Long.MAX_VALUE;
+  private long maxSequence;
+
+  /** The replica's buffer in the next older memtable, while that is in memory. */
+  @Nullable ChangeBuffer older;
+
+  ChangeBuffer(Memtable memtable, ShardLogs owner, @Nullable ChangeBuffer older, long firstNumber) {
+    this.memtable = memtable;
+    this.owner = owner;
+    this.older = older;
+    this.firstNumber = firstNumber;
+  }
+
+  long getNextNumber() {
+    return firstNumber + count;
+  }
+
+  int getNextPointer() {
+    return (int) getNextNumber();
+  }
+
+  /** {@code logCount} is the number of logs in the replica's index after {@code update}. */
+  void addChange(
+      long sequence,
+      long previousSequence,
+      LogChange change,
+      int previousPointer,
+      IndexUpdate update,
+      int logCount) {
+    if (count % PAGE_ROWS == 0) {
+      addPage();
+    }
+    int address = memtable.addChange(sequence, previousSequence, change, update);
+    getTable().putRow(count++, change.name().getHash(), address, previousPointer);
+    minSequence = Math.min(minSequence, sequence);
+    maxSequence = Math.max(maxSequence, sequence);
+    this.logCount = logCount;
+  }
+
+  int getLogCount() {
+    return logCount;
+  }
+
+  void removeFromShard() {
+    owner.removeOldestBuffer();
+  }
+
+  boolean containsPointer(int pointer) {
+    return Integer.compareUnsigned(pointer - (int) firstNumber, count) < 0;
+  }
+
+  EncodedChange readChange(int pointer, LogName likelyName) {
+    return getTable().readChange(pointer - (int) firstNumber, likelyName);
+  }
+
+  int getPreviousPointer(int pointer) {
+    return getTable().getPreviousPointer(pointer - (int) firstNumber);
+  }
+
+  int prefetchChange(int pointer) {
+    return getTable().prefetchChange(pointer - (int) firstNumber);
+  }
+
+  Snapshot takeSnapshot() {
+    return new Snapshot(
+        getTable(), firstNumber, count, minSequence, maxSequence, memtable.isFlushed());
+  }
+
+  private ChangeTable getTable() {
+    return new ChangeTable(memtable.getSlabs(), pageAddresses);
+  }
+
+  private void addPage() {
+    int page = count / PAGE_ROWS;
+    if (page == pageAddresses.length) {
+      pageAddresses = Arrays.copyOf(pageAddresses, 2 * page);
+    }
+    pageAddresses[page] = memtable.allocateBytes(PAGE_ROWS * ROW_BYTES);
+  }
+}

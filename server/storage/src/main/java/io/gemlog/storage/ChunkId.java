@@ -1,0 +1,16 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+
+/** Identifies a chunk by its run and the offset of its directory. */
+public record ChunkId(String runName, long offset) {
+
+  void writeTo(ByteWriter writer) {
+    writer.writeString(runName).writeVarLong(offset);
+  }
+
+  static ChunkId readFrom(ByteReader reader) {
+    return new ChunkId(reader.readString(), reader.readVarLong());
+  }
+}

@@ -1,0 +1,310 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcomes of recent writes to one shard, by client, which make retries exactly-once.
+ *
+ * <p>A session is dropped only when all of its requests were created before the horizon, and the
+ * primary refuses any such request. Clocks therefore decide when a session expires, but never
+ * whether a write is applied twice.
+ */
+public final class ClientSessions {
+  /** What a write did; the components are those of its {@link Receipt}. */
+  public record Outcome(boolean applied, long lastEntryNumber) {}
+
+  /** A session without its ring, and its part of the table. A primary has a second copy. */
+  private static final int SESSION_BYTES = 128;
+
+  private static final int MIN_RING_LENGTH = 4;
+  private static final int NEW_SESSION_BYTES = SESSION_BYTES + MIN_RING_LENGTH * Long.BYTES;
+
+  private final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
+
+  /** The same sessions in an order that new ones do not disturb, for a {@link Snapshot}. */
+  private final ArrayList<Session> sessionList = new ArrayList<>();
+
+  private @Nullable Snapshot incompleteSnapshot;
+
+  /** Flips with each snapshot. A session with the other value is still to be encoded. */
+  private boolean snapshotParity;
+
+  private long horizonMillis;
+  private long sizeBytes;
+
+  /** Returns the memory of the sessions. Their encoding is at most a sixteenth larger. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns by how much a new write with these fields would raise {@link #getSizeBytes}. */
+  public long getGrowthBytes(long clientId, long oldestRetainedId) {
+    Session session = sessions.get(clientId);
+    return session == null
+        ? NEW_SESSION_BYTES
+        : (long) Long.BYTES * (session.getNextRingLength(oldestRetainedId) - session.ring.length);
+  }
+
+  /** Returns the creation time below which requests may have been forgotten. */
+  public long getHorizonMillis() {
+    return horizonMillis;
+  }
+
+  /** Returns the highest request id of {@code clientId} that the shard has processed, or 0. */
+  public long getLastRequestId(long clientId) {
+    Session session = sessions.get(clientId);
+    return session == null ? 0 : session.lastRequestId;
+  }
+
+  public @Nullable Outcome findOutcome(long clientId, long requestId) {
+    Session session = sessions.get(clientId);
+    return session == null ? null : session.findOutcome(requestId);
+  }
+
+  /** Returns whether a horizon of {@code candidateMillis} would drop a session. */
+  public boolean hasSessionBefore(long candidateMillis) {
+    return sessions.values().stream().anyMatch(session -> session.createdMillis < candidateMillis);
+  }
+
+  /** Counts the sessions created after {@code millis}, or returns 0 if the client's own is one. */
+  public long countOtherSessionsAfter(long clientId, long millis) {
+    Session own = sessions.get(clientId);
+    return own != null && own.createdMillis > millis
+        ? 0
+        : sessions.values().stream().filter(session -> session.createdMillis > millis).count();
+  }
+
+  public void applyRecord(ShardRecord record) {
+    Receipt receipt = record.receipt();
+    if (receipt != null) {
+      Session session = sessions.get(receipt.clientId());
+      if (session == null) {
+        session = addSession(receipt.clientId());
+      } else {
+        if (incompleteSnapshot != null) {
+          incompleteSnapshot.encodeSession(session);
+        }
+        sizeBytes -= session.getSizeBytes();
+      }
+      session.addReceipt(receipt);
+      sizeBytes += session.getSizeBytes();
+    } else if (record.change() instanceof Change.SessionExpiry expiry) {
+      completeSnapshot();
+      horizonMillis = Math.max(horizonMillis, expiry.horizonMillis());
+      sessions.values().removeIf(session -> session.createdMillis < horizonMillis);
+      sessionList.removeIf(session -> session.createdMillis < horizonMillis);
+      sessionList.trimToSize();
+      recomputeSize();
+    }
+  }
+
+  private Session addSession(long clientId) {
+    Session session = new Session(clientId, snapshotParity);
+    sessions.put(clientId, session);
+    sessionList.add(session);
+    return session;
+  }
+
+  private void recomputeSize() {
+    sizeBytes = sessions.values().stream().mapToLong(Session::getSizeBytes).sum();
+  }
+
+  public byte[] encode() {
+    return beginSnapshot().finishEncoding();
+  }
+
+  /** Captures the sessions in constant time, unless the previous snapshot is still incomplete. */
+  Snapshot beginSnapshot() {
+    completeSnapshot();
+    snapshotParity = !snapshotParity;
+    incompleteSnapshot = new Snapshot();
+    return incompleteSnapshot;
+  }
+
+  private void completeSnapshot() {
+    if (incompleteSnapshot != null) {
+      incompleteSnapshot.encodeSlice(Integer.MAX_VALUE);
+    }
+  }
+
+  public static ClientSessions decode(byte[] encoded) {
+    ByteReader reader = new ByteReader(encoded);
+    ClientSessions decoded = new ClientSessions();
+    decoded.horizonMillis = reader.readLong();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      decoded.addSession(reader.readLong()).readOutcomes(reader);
+    }
+    reader.checkEnd();
+    decoded.recomputeSize();
+    return decoded;
+  }
+
+  /** The sessions at one instant. Each is encoded by a slice, or else just before it changes. */
+  final class Snapshot {
+    private final ByteWriter writer = new ByteWriter(SESSION_BYTES);
+    private int nextIndex;
+
+    private Snapshot() {
+      writer.writeLong(horizonMillis).writeVarLong(sessionList.size());
+    }
+
+    boolean isComplete() {
+      return !equals(incompleteSnapshot);
+    }
+
+    /** Encodes sessions until they reach {@code maxBytes}, and returns their size. */
+    int encodeSlice(int maxBytes) {
+      int start = writer.getSize();
+      while (!isComplete() && writer.getSize() - start < maxBytes) {
+        if (nextIndex < sessionList.size()) {
+          encodeSession(sessionList.get(nextIndex++));
+        } else {
+          incompleteSnapshot = null;
+        }
+      }
+      return writer.getSize() - start;
+    }
+
+    /** Encodes any remaining sessions, and returns the input for {@link #decode}. */
+    byte[] finishEncoding() {
+      encodeSlice(Integer.MAX_VALUE);
+      return Arrays.copyOf(writer.getArray(), writer.getSize());
+    }
+
+    private void encodeSession(Session session) {
+      if (session.snapshotParity != snapshotParity) {
+        session.snapshotParity = snapshotParity;
+        session.writeTo(writer);
+      }
+    }
+  }
+
+  /**
+   * At least one outcome, in a ring that is sorted by request id. Outcomes that the client no
+   * longer needs stay until the ring is full or is read, so a write loads nothing from it.
+   */
+  private static final class Session {
+    /** A ring shrinks once it is this many times too long. */
+    private static final int MAX_OVERSIZE_FACTOR = 8;
+
+    private final long clientId;
+
+    /** Pairs of a request id and its last entry number, which is complemented for a conflict. */
+    private long[] ring = new long[MIN_RING_LENGTH];
+
+    private int head;
+    private int count;
+    private long createdMillis;
+
+    private long lastRequestId;
+    private long oldestRetainedId;
+    private boolean snapshotParity;
+
+    Session(long clientId, boolean snapshotParity) {
+      this.clientId = clientId;
+      this.snapshotParity = snapshotParity;
+    }
+
+    long getSizeBytes() {
+      return SESSION_BYTES + (long) Long.BYTES * ring.length;
+    }
+
+    void addReceipt(Receipt receipt) {
+      long last = receipt.lastEntryNumber();
+      oldestRetainedId =
+          Math.max(oldestRetainedId, Math.min(receipt.oldestRetainedId(), receipt.requestId()));
+      addOutcome(receipt.requestId(), receipt.applied() ? last : ~last);
+      createdMillis = Math.max(createdMillis, receipt.createdMillis());
+    }
+
+    private void dropReleasedOutcomes() {
+      int releasedCount = findIndex(oldestRetainedId);
+      head = getOffset(releasedCount);
+      count -= releasedCount;
+    }
+
+    /** Returns the index of the first outcome at or above {@code requestId}. */
+    private int findIndex(long requestId) {
+      return BinarySearch.findBoundary(0, count, index -> getRequestId(index) < requestId);
+    }
+
+    long getRequestId(int index) {
+      return ring[getOffset(index)];
+    }
+
+    @Nullable Outcome findOutcome(long requestId) {
+      dropReleasedOutcomes();
+      int index = findIndex(requestId);
+      if (index == count || getRequestId(index) != requestId) {
+        return null;
+      }
+      long outcome = ring[getOffset(index) + 1];
+      return new Outcome(outcome >= 0, outcome >= 0 ? outcome : ~outcome);
+    }
+
+    void writeTo(ByteWriter writer) {
+      dropReleasedOutcomes();
+      writer.writeLong(clientId).writeVarLong(count).writeLong(createdMillis);
+      for (int index = 0; index < count; index++) {
+        writer.writeVarLong(getRequestId(index)).writeLong(ring[getOffset(index) + 1]);
+      }
+    }
+
+    void readOutcomes(ByteReader reader) {
+      int outcomeCount = reader.readCount();
+      createdMillis = reader.readLong();
+      while (count < outcomeCount) {
+        addOutcome(reader.readVarLong(), reader.readLong());
+      }
+    }
+
+    /**
+     * Returns the length of the ring after a write that releases the ids below {@code retainedId}.
+     */
+    int getNextRingLength(long retainedId) {
+      if (2 * count < ring.length) {
+        return ring.length;
+      }
+      int retainedCount = count - findIndex(Math.max(retainedId, oldestRetainedId));
+      int fittingLength = Math.max(MIN_RING_LENGTH, Integer.highestOneBit(6 * retainedCount));
+      return fittingLength > ring.length || ring.length > MAX_OVERSIZE_FACTOR * fittingLength
+          ? fittingLength
+          : ring.length;
+    }
+
+    private void addOutcome(long requestId, long outcome) {
+      if (2 * count == ring.length) {
+        int length = getNextRingLength(oldestRetainedId);
+        dropReleasedOutcomes();
+        if (length != ring.length) {
+          resizeRing(length);
+        }
+      }
+      lastRequestId = requestId;
+      int offset = getOffset(count++);
+      ring[offset] = requestId;
+      ring[offset + 1] = outcome;
+    }
+
+    private void resizeRing(int length) {
+      long[] resized = new long[length];
+      for (int index = 0; index < count; index++) {
+        System.arraycopy(ring, getOffset(index), resized, 2 * index, 2);
+      }
+      ring = resized;
+      head = 0;
+    }
+
+    private int getOffset(int index) {
+      return (head + 2 * index) & (ring.length - 1);
+    }
+  }
+}

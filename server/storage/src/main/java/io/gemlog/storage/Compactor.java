@@ -1,0 +1,194 @@
+package io.gemlog.storage;
+
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+
+/**
+ * Merges runs, rewrites runs with obsolete changes, and merges index files. It drops only what the
+ * durable checkpoint makes obsolete. Owned by the loop.
+ */
+final class Compactor {
+  private static final int MIN_INDEX_MERGE_FILES = 8;
+  private static final int MAX_INDEX_FILES = 64;
+
+  /** Reads the runs of a checkpoint on a worker. */
+  interface Search<T> {
+    T readRuns(Checkpoint checkpoint) throws IOException;
+  }
+
+  /** A run to be rewritten, and the expected size of the result. */
+  record Rewrite(Run run, long liveBytes) {
+    static Rewrite ofUnknownSize(Run run) {
+      return new Rewrite(run, run.getSizeBytes());
+    }
+
+    double getLiveFraction() {
+      return (double) liveBytes / run.getSizeBytes();
+    }
+  }
+
+  final PropertyCompactor properties;
+  private final Store store;
+  private final SpaceMonitor space;
+  private final Workers workers;
+  private final MergePolicy policy;
+  private final long maxRunBytes;
+  private final long blockBytes;
+  private final Map<String, Rewrite> rewritesByName = new LinkedHashMap<>();
+  private final Deque<Runnable> waitingSearches = new ArrayDeque<>();
+  private boolean compacting;
+  private boolean mergingIndex;
+
+  /** Merges and rewrites take turns, so that neither waits for a backlog of the other. */
+  private boolean rewriteIsNext;
+
+  Compactor(Store store, SpaceMonitor space, Settings settings) {
+    this.store = store;
+    this.space = space;
+    workers = store.workers;
+    properties = new PropertyCompactor(store, space, this);
+    policy = new MergePolicy(Math.max(2, settings.get(StorageSettings.COMPACTION_FAN_IN)));
+    maxRunBytes = settings.get(StorageSettings.MAX_RUN_SIZE);
+    blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
+  }
+
+  /**
+   * Runs {@code search} on a worker, between two compactions, so that no run is replaced before
+   * {@code onResult} has returned. A caller has one search at a time.
+   */
+  <T> void searchRuns(Search<T> search, Consumer<T> onResult) {
+    waitingSearches.add(
+        () -> {
+          compacting = true;
+          Checkpoint checkpoint = store.getCheckpoint();
+          workers.submitTask(
+              workers.maintenance,
+              "searching the runs",
+              () -> search.readRuns(checkpoint),
+              onResult.andThen(_ -> finishCompaction()));
+        });
+    startDueWork();
+  }
+
+  /** Of two estimates for one run, the lower applies: a change never stops being obsolete. */
+  void addRewrite(Rewrite rewrite) {
+    rewritesByName.merge(
+        rewrite.run().name(),
+        rewrite,
+        BinaryOperator.minBy(Comparator.comparingLong(Rewrite::liveBytes)));
+  }
+
+  void startDueWork() {
+    if (workers.isStopping()) {
+      return;
+    }
+    Checkpoint checkpoint = store.getCheckpoint();
+    MergePolicy.Merge merge =
+        policy.selectMerge(
+            checkpoint.runs().stream().filter(run -> !store.damage.isDamaged(run)).toList(),
+            Math.min(maxRunBytes, space.getMaxMergeBytes()));
+    workers.pacer.setMergeUrgency(merge.urgency());
+    if (!mergingIndex && isIndexMergeDue(checkpoint.indexFiles())) {
+      mergeIndexFiles(checkpoint);
+    }
+    properties.startDueMerge();
+    if (compacting) {
+      return;
+    }
+    if (!waitingSearches.isEmpty()) {
+      waitingSearches.removeFirst().run();
+      return;
+    }
+
+    Optional<Run> rewritten = selectRewrite(checkpoint);
+    if (rewritten.isPresent() && (rewriteIsNext || !merge.isDue())) {
+      compactRuns(checkpoint, MergePolicy.Merge.ofRewrite(rewritten.get()));
+    } else if (merge.isDue()) {
+      compactRuns(checkpoint, merge);
+    }
+  }
+
+  /** Returns the most obsolete run whose remaining changes fit on the disk. */
+  private Optional<Run> selectRewrite(Checkpoint checkpoint) {
+    rewritesByName.keySet().retainAll(checkpoint.getFileNames());
+    return rewritesByName.values().stream()
+        .filter(rewrite -> !store.damage.isDamaged(rewrite.run()))
+        .filter(rewrite -> space.hasRoomFor(rewrite.liveBytes()))
+        .min(Comparator.comparingDouble(Rewrite::getLiveFraction))
+        .map(Rewrite::run);
+  }
+
+  private void compactRuns(Checkpoint checkpoint, MergePolicy.Merge selected) {
+    List<Run> inputs = selected.inputs();
+    compacting = true;
+    rewriteIsNext = inputs.size() > 1;
+    RunMerge merge = new RunMerge(checkpoint, inputs, selected.outputLevel(), workers);
+    workers.submitTask(
+        workers.maintenance,
+        "compacting runs",
+        () -> merge.writeOutput(store.directory, blockBytes),
+        outcome -> {
+          switch (outcome) {
+            case RunMerge.Outcome.Written(Run output) -> installRun(inputs, output);
+            case RunMerge.Outcome.Damaged(DamagedChunkException damage) -> {
+              store.reportDamage(damage);
+              finishCompaction();
+            }
+            case RunMerge.Outcome.Abandoned() -> postponeCompaction(inputs);
+          }
+        });
+  }
+
+  /** The next {@link #startDueWork} tries again, if the disk has room for the whole input. */
+  private void postponeCompaction(List<Run> inputs) {
+    compacting = false;
+    if (inputs.size() == 1) {
+      rewritesByName.put(inputs.getFirst().name(), Rewrite.ofUnknownSize(inputs.getFirst()));
+    }
+  }
+
+  private void installRun(List<Run> inputs, Run output) {
+    if (output.footer().getReplicaIds().isEmpty()) {
+      store.deleteFiles(List.of(output.name()));
+    }
+    // The next compaction may need the space of these inputs.
+    store.updateCheckpoint(
+        latest -> latest.replaceRuns(inputs, output),
+        () -> store.runAfterDeletions(this::finishCompaction));
+  }
+
+  private void finishCompaction() {
+    compacting = false;
+    startDueWork();
+  }
+
+  /** Keeps the updates that a restart reads below about twice the size of the index. */
+  private boolean isIndexMergeDue(List<IndexFile> files) {
+    long totalBytes = files.stream().mapToLong(IndexFile::getSizeBytes).sum();
+    return files.size() >= MIN_INDEX_MERGE_FILES
+        && (files.size() >= MAX_INDEX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes())
+        && space.hasRoomFor(totalBytes);
+  }
+
+  private void mergeIndexFiles(Checkpoint checkpoint) {
+    mergingIndex = true;
+    List<IndexFile> inputs = checkpoint.indexFiles();
+    workers.submitTask(
+        workers.maintenance,
+        "merging index files",
+        () -> IndexFile.mergeFiles(store.directory, inputs, checkpoint.image().getReplicaIds()),
+        output ->
+            store.updateCheckpoint(
+                latest -> latest.replaceIndexFiles(inputs.size(), output),
+                () -> mergingIndex = false));
+  }
+}

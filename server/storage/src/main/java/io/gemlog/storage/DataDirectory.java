@@ -1,0 +1,196 @@
+package io.gemlog.storage;
+
+import static io.gemlog.protocol.Checks.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Names, creates and replaces the files of a server. Thread-safe; its methods block. */
+final class DataDirectory {
+  static final String IDENTITY = "server-identity";
+  static final String CHECKPOINT = "checkpoint";
+  static final String QUARANTINE_PREFIX = "damaged-";
+  static final String WAL_PREFIX = "wal-";
+  static final String RUN_PREFIX = "run-";
+  static final String INDEX_PREFIX = "index-";
+  static final String PROPERTIES_PREFIX = "properties-";
+
+  private static final Pattern NUMBERED_NAME =
+      Pattern.compile("(?:wal|run|index|properties)-([0-9]{1,18})");
+
+  private static final int SHRINK_STEP_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final long minFreeBytes;
+  private final AtomicLong lastFileId = new AtomicLong();
+
+  /** The open files by name, guarded by this. */
+  private final Map<String, DiskFile> openFiles = new TreeMap<>();
+
+  DataDirectory(Disk disk, long minFreeBytes) throws IOException {
+    this.disk = disk;
+    this.minFreeBytes = minFreeBytes;
+    for (String name : listNumberedFiles()) {
+      lastFileId.accumulateAndGet(Long.parseLong(name.substring(name.indexOf('-') + 1)), Math::max);
+    }
+  }
+
+  /** Returns the names of all segments, runs and index files. */
+  List<String> listNumberedFiles() throws IOException {
+    return disk.listFiles().stream().filter(NUMBERED_NAME.asMatchPredicate()).toList();
+  }
+
+  boolean hasFile(String name) throws IOException {
+    return disk.listFiles().contains(name);
+  }
+
+  String allocateName(String prefix) {
+    return prefix + lastFileId.incrementAndGet();
+  }
+
+  /** Opens or creates a file, which stays open until it is deleted or {@link #closeFiles}. */
+  DiskFile openFile(String name) throws IOException {
+    DiskFile file = disk.openFile(name);
+    DiskFile previous;
+    synchronized (this) {
+      previous = openFiles.put(name, file);
+    }
+    checkState(previous == null, "file=%s is already open", name);
+    return file;
+  }
+
+  /**
+   * Frees most of an open, obsolete file in steps. A file system that discards freed blocks would
+   * stall every write for 100 ms if a large file were deleted at once.
+   */
+  void shrinkFile(String name, Runnable afterStep) throws IOException {
+    DiskFile file;
+    synchronized (this) {
+      file = requireNonNull(openFiles.get(name));
+    }
+    for (long size = file.getSize() - SHRINK_STEP_BYTES; size > 0; size -= SHRINK_STEP_BYTES) {
+      file.truncate(size);
+      file.sync();
+      afterStep.run();
+    }
+  }
+
+  void deleteFile(String name) throws IOException {
+    closeFile(name);
+    disk.deleteFile(name);
+  }
+
+  void closeFiles() throws IOException {
+    List<String> names;
+    synchronized (this) {
+      names = List.copyOf(openFiles.keySet());
+    }
+    for (String name : names) {
+      closeFile(name);
+    }
+  }
+
+  void syncDirectory() throws IOException {
+    disk.syncDirectory();
+  }
+
+  long getFreeBytes() throws IOException {
+    return disk.getFreeBytes();
+  }
+
+  /** Returns whether background work may write {@code bytes}. */
+  boolean hasSpace(long bytes) throws IOException {
+    return getFreeBytes() - bytes >= minFreeBytes;
+  }
+
+  /**
+   * Returns the size of the open files that are neither segments nor in {@code referencedNames}.
+   */
+  synchronized long sumUnreferencedBytes(Set<String> referencedNames) throws IOException {
+    long sizeBytes = 0;
+    for (Map.Entry<String, DiskFile> file : openFiles.entrySet()) {
+      if (!file.getKey().startsWith(WAL_PREFIX) && !referencedNames.contains(file.getKey())) {
+        sizeBytes += file.getValue().getSize();
+      }
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the names of the files that {@link #quarantineFiles} has renamed. */
+  List<String> listQuarantinedFiles() throws IOException {
+    return disk.listFiles().stream().filter(name -> name.startsWith(QUARANTINE_PREFIX)).toList();
+  }
+
+  /** Replaces a file atomically and durably, after all earlier creations have become durable. */
+  void replaceFile(String name, Consumer<ByteWriter> encoder) throws IOException {
+    int checksum = new StreamedEncoding(encoder).computeChecksum();
+    String temporaryName = name + ".tmp";
+    try (DiskFile file = disk.openFile(temporaryName)) {
+      file.truncate(0);
+      new StreamedEncoding(encoder.andThen(writer -> writer.writeInt(checksum)))
+          .writeDurably(file, 0);
+    }
+    disk.syncDirectory();
+    disk.renameFile(temporaryName, name);
+    disk.syncDirectory();
+  }
+
+  /** Returns the verified contents of a file that {@link #replaceFile} wrote. */
+  ByteReader readFile(String name) throws IOException {
+    if (!hasFile(name)) {
+      throw new CorruptFileException("file=" + name + " is missing");
+    }
+    try (DiskFile file = disk.openFile(name)) {
+      long length = file.getSize() - Integer.BYTES;
+      if (length < 0 || length > Integer.MAX_VALUE) {
+        throw new CorruptFileException("file=" + name + " has invalid size=" + file.getSize());
+      }
+      ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      file.read(length, trailer);
+      return new Extent(0, (int) length, trailer.getInt(0)).read(name, file);
+    }
+  }
+
+  /**
+   * Prefixes the names of the checkpoint and the numbered files. The checkpoint goes first, so that
+   * recovery repeats an interrupted call.
+   *
+   * @return whether there was such a file
+   */
+  boolean quarantineFiles(String prefix) throws IOException {
+    closeFiles();
+    List<String> names = new ArrayList<>(listNumberedFiles());
+    if (hasFile(CHECKPOINT)) {
+      names.addFirst(CHECKPOINT);
+    }
+    for (String name : names) {
+      disk.renameFile(name, prefix + name);
+      disk.syncDirectory();
+    }
+    return !names.isEmpty();
+  }
+
+  private void closeFile(String name) throws IOException {
+    DiskFile file;
+    synchronized (this) {
+      file = openFiles.remove(name);
+    }
+    if (file != null) {
+      file.close();
+    }
+  }
+}

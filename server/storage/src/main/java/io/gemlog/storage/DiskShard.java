@@ -1,0 +1,313 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.Position;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.storage.ShardStorage.DamagedRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the operations on a {@link ShardState}, and tracks which are durable. Owned by the loop. */
+final class DiskShard implements ShardStorage {
+  private final ShardState state;
+  private final GroupCommit groupCommit;
+  private final QueryExecutor queries;
+  private final EntryReader entryReader;
+  private final PageReader pageReader;
+  private final NameCache nameCache;
+  private final PropertyLoader propertyLoader;
+  private final DamageTracker damage;
+  private long loggedCommitSequence;
+
+  /** The sequence that becomes durable with the batch being written. */
+  private long submittedSequence;
+
+  private long durableSequence;
+  private boolean changed;
+
+  DiskShard(
+      ShardState state,
+      GroupCommit groupCommit,
+      QueryExecutor queries,
+      EntryReader entryReader,
+      PageReader pageReader,
+      NameCache nameCache,
+      PropertyLoader propertyLoader,
+      DamageTracker damage) {
+    this.state = state;
+    this.groupCommit = groupCommit;
+    this.queries = queries;
+    this.entryReader = entryReader;
+    this.pageReader = pageReader;
+    this.nameCache = nameCache;
+    this.propertyLoader = propertyLoader;
+    this.damage = damage;
+    loggedCommitSequence = state.getCommitSequence();
+    submittedSequence = durableSequence = state.getLastSequence();
+  }
+
+  @Override
+  public long getCommitSequence() {
+    return state.getCommitSequence();
+  }
+
+  @Override
+  public StorageMemory getMemory() {
+    return state.memory;
+  }
+
+  @Override
+  public long getLastSequence() {
+    return state.getLastSequence();
+  }
+
+  @Override
+  public long getDurableSequence() {
+    return durableSequence;
+  }
+
+  @Override
+  public Position getPosition(long sequence) {
+    return state.getPosition(sequence);
+  }
+
+  @Override
+  public ShardRecord getRecord(long sequence) {
+    return state.getRecord(sequence);
+  }
+
+  @Override
+  public void appendRecord(ShardRecord record) {
+    state.appendRecord(record);
+    beginEntry(WalEntryType.RECORD).addValue(record, record.estimateBytes(), ShardRecord::writeTo);
+  }
+
+  @Override
+  public void truncateAfter(long sequence) {
+    if (sequence < getLastSequence()) {
+      state.truncateAfter(sequence);
+      beginEntry(WalEntryType.TRUNCATE).getWriter().writeVarLong(sequence);
+      lowerDurableSequence(sequence);
+    }
+  }
+
+  @Override
+  public ShardRecord commitNextRecord() {
+    markChanged();
+    ShardRecord record = state.commitNextRecord();
+    groupCommit.applyQueue.addRecord(state, record);
+    return record;
+  }
+
+  @Override
+  public ClientSessions getSessions() {
+    return getAppliedState().getSessions();
+  }
+
+  @Override
+  public boolean hasExpiringLogs() {
+    return getAppliedState().logs.hasExpiringLogs();
+  }
+
+  @Override
+  public @Nullable LogProperties findProperties(LogName name) {
+    return getAppliedState().logs.findProperties(name);
+  }
+
+  @Override
+  public void loadProperties(LogName name, Callback<LogName> callback) {
+    propertyLoader.loadProperties(getAppliedState().logs, name, callback);
+  }
+
+  @Override
+  public void prefetchLog(LogName name) {
+    entryReader.tailPrefetcher.addLog(state.logs, name);
+  }
+
+  @Override
+  public LogState getLogState(LogName name) {
+    entryReader.tailPrefetcher.prefetchTails();
+    return getAppliedState().logs.getState(name);
+  }
+
+  @Override
+  public long getLogSequence(LogName name) {
+    return getAppliedState().logs.getLastSequence(name);
+  }
+
+  @Override
+  public void readEntries(
+      LogName name,
+      long fromEntryNumber,
+      long throughEntryNumber,
+      int maxBytes,
+      Callback<List<Entry>> callback) {
+    EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
+    entryReader.readEntries(getAppliedState().logs, request, callback);
+  }
+
+  @Override
+  public @Nullable List<Entry> findEntriesInMemory(
+      LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
+    EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
+    return entryReader.findEntriesInMemory(getAppliedState().logs, request);
+  }
+
+  @Override
+  public void listLogs(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback) {
+    new LogListing(this, prefix, maxNames, callback).readNamesAfter(afterName);
+  }
+
+  @Override
+  public NameRange.@Nullable Page findSortedLogsInMemory(NameRange range) {
+    return nameCache.findPage(getAppliedState().logs, range);
+  }
+
+  @Override
+  public void scanSortedLogs(NameRange range, Callback<NameRange.Page> callback) {
+    nameCache.loadPage(this, getAppliedState().logs, range, callback);
+  }
+
+  @Override
+  public void listNames(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback) {
+    queries.submitListing(
+        getAppliedState().logs, view -> view.listNames(prefix, afterName, maxNames), callback);
+  }
+
+  @Override
+  public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
+    pageReader.readPage(getAppliedState().logs, range, maxBytes, callback);
+  }
+
+  @Override
+  public ShardSnapshot takeSnapshot() {
+    return getAppliedState().takeSnapshot();
+  }
+
+  @Override
+  public void beginTransfer(ShardSnapshot snapshot) {
+    logCommit();
+    getAppliedState().beginTransfer(snapshot);
+    beginEntry(WalEntryType.BEGIN_TRANSFER)
+        .addValue(snapshot, snapshot.sessions().length, ShardSnapshot::writeTo);
+  }
+
+  @Override
+  public @Nullable Transfer getTransfer() {
+    return state.getTransfer();
+  }
+
+  @Override
+  public void addTransferPage(ChangePage page) {
+    // Replayed after the page, a commit would be skipped as a change that its log already has.
+    logCommit();
+    lowerDurableSequence(getAppliedState().addTransferPage(page));
+    loggedCommitSequence = getCommitSequence();
+    beginEntry(WalEntryType.TRANSFER_PAGE)
+        .addValue(page, page.estimateBytes(), ChangePage::writeTo);
+    groupCommit.checkMemtableSize();
+  }
+
+  @Override
+  public List<DamagedRange> getDamagedRanges() {
+    // Every replica asks at every heartbeat, and the streams were a tenth of an idle server's CPU.
+    return damage.isEmpty()
+        ? List.of()
+        : damage.getUnrepairedChunks(getReplicaId()).stream()
+            .map(chunk -> new DamagedRange(chunk.getId(), chunk.getRange()))
+            .toList();
+  }
+
+  @Override
+  public boolean hasIndexCapacityFor(ChangePage page) {
+    return getAppliedState().logs.hasIndexCapacityFor(page);
+  }
+
+  @Override
+  public void restoreChanges(List<StoredChange> changes) {
+    changes.forEach(getAppliedState().logs::restoreChange);
+    groupCommit.checkMemtableSize();
+  }
+
+  /** Bypasses the write-ahead log: one checkpoint adds the changes and retires the chunk. */
+  @Override
+  public void repairRange(DamagedRange range, List<StoredChange> changes) {
+    for (Chunk chunk : damage.getUnrepairedChunks(getReplicaId())) {
+      if (chunk.getId().equals(range.chunkId())) {
+        restoreChanges(changes);
+        damage.markRepaired(chunk);
+        groupCommit.requestCheckpoint();
+      }
+    }
+  }
+
+  int getShard() {
+    return state.shard;
+  }
+
+  long getReplicaId() {
+    return state.logs.replicaId;
+  }
+
+  boolean isDropped() {
+    return state.logs.isDropped();
+  }
+
+  /** Adds the commit point to the batch that is about to be submitted. */
+  void submitChanges() {
+    changed = false;
+    if (!isDropped()) {
+      logCommit();
+      submittedSequence = getLastSequence();
+    }
+  }
+
+  /** Returns whether the durable sequence has risen. */
+  boolean markSubmittedChangesDurable() {
+    boolean risen = submittedSequence > durableSequence;
+    durableSequence = submittedSequence;
+    return risen;
+  }
+
+  private ShardState getAppliedState() {
+    groupCommit.applyQueue.applyRecords();
+    return state;
+  }
+
+  private WalBatch beginEntry(WalEntryType type) {
+    markChanged();
+    groupCommit.beginEntry(type).writeVarLong(state.shard);
+    return groupCommit.getOpenBatch();
+  }
+
+  private void markChanged() {
+    if (isDropped()) {
+      throw new IllegalStateException("shard=" + state.shard + " was dropped");
+    }
+    if (!changed) {
+      changed = true;
+      groupCommit.addChangedShard(this);
+    }
+  }
+
+  private void logCommit() {
+    if (loggedCommitSequence < getCommitSequence()) {
+      loggedCommitSequence = getCommitSequence();
+      groupCommit.logCommit(state.shard, loggedCommitSequence);
+    }
+  }
+
+  private void lowerDurableSequence(long sequence) {
+    submittedSequence = Math.min(submittedSequence, sequence);
+    durableSequence = Math.min(durableSequence, sequence);
+  }
+}

@@ -1,0 +1,262 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.IndexSpace;
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Storage} on a {@link Disk}. The design and the formats are in docs/storage.md. */
+public final class DiskStorage implements Storage {
+  private final DataDirectory directory;
+  private final Workers workers;
+  private final ServerState state;
+  private final DiskState recoveredState;
+  private final Store store;
+  private final StorageMemory memory;
+  private final WriteAheadLog wal;
+  private final GroupCommit groupCommit;
+  private final QueryExecutor queries;
+  private final EntryReader entryReader;
+  private final PageReader pageReader;
+  private final NameCache nameCache;
+  private final PropertyLoader propertyLoader;
+  private final SpaceMonitor space;
+  private final Reclaimer reclaimer;
+  private final Eraser eraser;
+  private final Int2ObjectHashMap<DiskShard> shards = new Int2ObjectHashMap<>();
+  private @Nullable Listener listener;
+  private boolean incarnationWritten;
+
+  /**
+   * Recovers the data directory, or formats it if it is empty. It runs on the event loop and blocks
+   * it.
+   *
+   * @throws IOException if the disk fails, or belongs to another cluster, server or format version
+   */
+  public static Storage open(NodeContext context) throws IOException {
+    Settings settings = context.settings();
+    StorageSettings.ALL.forEach(settings::get);
+    DataDirectory directory =
+        new DataDirectory(context.disk(), SpaceMonitor.getMinFreeBytes(settings));
+    try {
+      Recovery recovery = Recovery.recoverOrFormat(directory, settings, context.loop().getRandom());
+      return new DiskStorage(context, directory, recovery);
+    } catch (IOException e) {
+      directory.closeFiles();
+      throw e;
+    }
+  }
+
+  public static boolean isFormatted(Path directory) {
+    return Files.exists(directory.resolve(DataDirectory.IDENTITY));
+  }
+
+  private DiskStorage(NodeContext context, DataDirectory directory, Recovery recovery)
+      throws IOException {
+    Settings settings = context.settings();
+    ServerImage image = recovery.checkpoint().image();
+    Memtables memtables = recovery.memtables();
+    this.directory = directory;
+    workers = new Workers(context);
+    state = recovery.state();
+    memory = memtables.memory;
+    recoveredState = image.disk();
+    DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
+    store = new Store(directory, workers, damage, recovery.checkpoint());
+    queries = new QueryExecutor(store, state.logMemory);
+    entryReader = new EntryReader(context.loop(), settings, queries);
+    nameCache = new NameCache(context.loop(), settings.get(StorageSettings.READ_CACHE_SIZE));
+    pageReader = new PageReader(context.loop(), settings, store, queries);
+    space = new SpaceMonitor(store, memtables, settings);
+    WalSegments segments =
+        new WalSegments(directory, workers, space, settings, recovery.segments());
+    wal = new WriteAheadLog(context.loop(), workers, segments, image);
+    Compactor compactor = new Compactor(store, space, settings);
+    Flusher flusher = new Flusher(context, state, memtables, store, segments, compactor);
+    groupCommit =
+        new GroupCommit(
+            context,
+            wal,
+            flusher,
+            memtables,
+            new SlabAllocator(memtables, workers),
+            space,
+            this::reportDurableShard);
+    PropertyCache propertyCache = state.logMemory.properties();
+    propertyLoader =
+        new PropertyLoader(
+            queries,
+            workers.properties,
+            groupCommit.applyQueue,
+            propertyCache,
+            compactor.properties);
+    context
+        .loop()
+        .scheduleRepeatedly(PropertyCache.GENERATION_NANOS, propertyCache::dropOlderGeneration);
+    reclaimer = new Reclaimer(memtables, store, space, groupCommit, compactor);
+    reclaimer.scheduleIntervals(context.loop(), settings.get(StorageSettings.RECLAIM_INTERVAL));
+    eraser = new Eraser(context.loop(), store, segments, groupCommit, compactor);
+    eraser.schedulePasses(settings.get(StorageSettings.ERASURE_TIME));
+    new Scrubber(context.loop(), store, settings).scheduleFirstPass();
+    compactor.properties.startDueMerge();
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public DiskState getRecoveredState() {
+    return recoveredState;
+  }
+
+  @Override
+  public void writeIncarnation(long incarnation) {
+    groupCommit.beginEntry(WalEntryType.INCARNATION).writeVarLong(incarnation);
+    state.beginIncarnation(incarnation);
+    incarnationWritten = true;
+  }
+
+  @Override
+  public ShardStorage openShard(int shard) {
+    DiskShard storage = shards.get(shard);
+    if (storage == null) {
+      storage =
+          new DiskShard(
+              state.openShard(shard),
+              groupCommit,
+              queries,
+              entryReader,
+              pageReader,
+              nameCache,
+              propertyLoader,
+              store.damage);
+      shards.put(shard, storage);
+    }
+    return storage;
+  }
+
+  @Override
+  public List<Integer> getShards() {
+    return state.getShards();
+  }
+
+  @Override
+  public void dropShard(int shard) {
+    groupCommit.beginEntry(WalEntryType.DROP_SHARD).writeVarLong(shard);
+    state.dropShard(shard);
+    DiskShard dropped = shards.remove(shard);
+    if (dropped != null) {
+      nameCache.removeReplica(dropped.getReplicaId());
+    }
+    reclaimer.markShardDropped();
+    if (!state.hasShards()) {
+      // A drained server is likely to be switched off before its next scheduled pass.
+      eraser.requestPass();
+    }
+  }
+
+  @Override
+  public void sync(Runnable callback) {
+    groupCommit.sync(callback);
+  }
+
+  @Override
+  public void syncCommitPoints() {
+    groupCommit.syncCommitPoints();
+  }
+
+  @Override
+  public long getDurableLogPosition() {
+    return wal.getDurablePosition();
+  }
+
+  @Override
+  public long getStallNanos() {
+    return wal.getStallNanos();
+  }
+
+  @Override
+  public long getSyncLatencyNanos() {
+    return wal.getSyncLatencyNanos();
+  }
+
+  @Override
+  public MemoryAccount getIndexMemory() {
+    return state.logMemory.index();
+  }
+
+  @Override
+  public IndexSpace getIndexSpace() {
+    return state.logMemory.getIndexSpace();
+  }
+
+  @Override
+  public StorageMemory getMemory() {
+    return memory;
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return groupCommit.isOverloaded();
+  }
+
+  @Override
+  public DiskSpace getDiskSpace() {
+    return space.getSpace();
+  }
+
+  @Override
+  public long getDiskHeadroomBytes() {
+    return space.getHeadroomBytes();
+  }
+
+  @Override
+  public long requestErasure() {
+    return eraser.requestPass();
+  }
+
+  @Override
+  public ErasureStatus getErasureStatus() {
+    return eraser.getStatus();
+  }
+
+  @Override
+  public void close(Runnable onClosed) {
+    // The mark describes the incarnation on the disk, which may be an earlier one that crashed.
+    if (incarnationWritten) {
+      groupCommit.beginEntry(WalEntryType.CLEAN_SHUTDOWN);
+    }
+    groupCommit.close(
+        () ->
+            workers.stop(
+                () ->
+                    workers.submitAction(
+                        workers.flush, "closing files", directory::closeFiles, onClosed)));
+  }
+
+  private void reportDurableShard(int shard) {
+    if (listener != null) {
+      listener.onShardDurable(shard);
+    }
+  }
+
+  private void reportDamagedReplica(long replicaId) {
+    for (int shard : state.getShards()) {
+      if (listener != null && state.openShard(shard).logs.replicaId == replicaId) {
+        listener.onShardDamaged(shard);
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * A range of a file and its CRC32C. The referrer holds the checksum, so misplaced data fails it.
+ */
+record Extent(long offset, int length, int checksum) {
+  static int computeChecksum(byte[] array, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(array, offset, length);
+    return (int) crc.getValue();
+  }
+
+  long getEndOffset() {
+    return offset + length;
+  }
+
+  /** Reads and verifies the range. */
+  ByteReader read(String fileName, DiskFile file) throws IOException {
+    return new ByteReader(readBytes(fileName, file, /* cached= */ true));
+  }
+
+  byte[] readBytes(String fileName, DiskFile file, boolean cached) throws IOException {
+    if (length < 0 || offset > file.getSize() - length) {
+      throw new CorruptFileException("file=" + fileName + " ends before offset=" + getEndOffset());
+    }
+    byte[] bytes = new byte[length];
+    if (cached) {
+      file.read(offset, ByteBuffer.wrap(bytes));
+    } else {
+      file.readUncached(offset, ByteBuffer.wrap(bytes));
+    }
+    verify(fileName, bytes, 0);
+    return bytes;
+  }
+
+  /** Verifies the copy of the range that starts at {@code start} of {@code array}. */
+  void verify(String fileName, byte[] array, int start) throws CorruptFileException {
+    if (computeChecksum(array, start, length) != checksum) {
+      throw new CorruptFileException(
+          "checksum mismatch in file=%s at offset=%d length=%d"
+              .formatted(fileName, offset, length));
+    }
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(offset).writeVarLong(length).writeInt(checksum);
+  }
+
+  static Extent readFrom(ByteReader reader) {
+    return new Extent(reader.readVarLong(), reader.readVarInt(), reader.readInt());
+  }
+}

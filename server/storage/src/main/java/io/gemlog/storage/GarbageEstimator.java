@@ -1,0 +1,77 @@
+package io.gemlog.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Estimates how much of each run is obsolete without reading its blocks: the last keys of the
+ * blocks are a sample of the changes, weighted by size. Runs on a worker.
+ */
+final class GarbageEstimator {
+
+  /** One obsolete log of the minimum fraction of a section is sampled this many times. */
+  private static final int SAMPLES_PER_FRACTION = 2;
+
+  private GarbageEstimator() {}
+
+  /** Returns the runs of which at least {@code minObsoleteFraction} is obsolete. */
+  static List<Compactor.Rewrite> findObsoleteRuns(
+      Checkpoint checkpoint, double minObsoleteFraction) {
+    List<Run> runs = checkpoint.runs();
+    int maxSampledChunks = (int) (SAMPLES_PER_FRACTION / minObsoleteFraction);
+    double[] liveBytes = new double[runs.size()];
+    for (long replicaId : checkpoint.image().getReplicaIds()) {
+      ResetTable resets = ResetTable.load(runs, replicaId);
+      for (int index = 0; index < runs.size(); index++) {
+        Run.Section section = runs.get(index).footer().findSection(replicaId);
+        if (section != null) {
+          liveBytes[index] +=
+              section.sizeBytes()
+                  * estimateLiveFraction(runs.get(index), section, resets, maxSampledChunks);
+        }
+      }
+    }
+    return IntStream.range(0, runs.size())
+        .filter(
+            i -> liveBytes[i] <= (1 - minObsoleteFraction) * runs.get(i).footer().extent.offset())
+        .mapToObj(i -> new Compactor.Rewrite(runs.get(i), (long) liveBytes[i]))
+        .toList();
+  }
+
+  private static double estimateLiveFraction(
+      Run run, Run.Section section, ResetTable resets, int maxSampledChunks) {
+    if (resets.isEmpty()) {
+      return 1;
+    }
+    double sampledBytes = 0;
+    double liveBytes = 0;
+    int chunkCount = section.chunks().size();
+    for (int index = 0; index < chunkCount; index += Math.ceilDiv(chunkCount, maxSampledChunks)) {
+      try {
+        for (Summary block : new Chunk(run, section, index).readDirectory()) {
+          sampledBytes += block.extent().length();
+          liveBytes +=
+              isRemovable(block.lastKey(), run, section, resets) ? 0 : block.extent().length();
+        }
+      } catch (IOException | DamagedChunkException _) {
+        // The rewrite that this triggers reports the damage, or drops the chunk if it is repaired.
+        return 0;
+      }
+    }
+    return liveBytes / sampledBytes;
+  }
+
+  /** Only the block tells whether a change that a trim has kept for its properties has entries. */
+  private static boolean isRemovable(StoreKey key, Run run, Run.Section section, ResetTable resets)
+      throws DamagedChunkException {
+    if (!resets.isTrimmed(key) || resets.isObsolete(key, /* hasEntries= */ true)) {
+      return resets.isTrimmed(key);
+    }
+    EncodedChange change =
+        new RunCursor(run, section, RunCursor.Options.forSeeks(Set.of()))
+            .seek(other -> other.compareTo(key) < 0);
+    return change != null && change.entryCount() > 0;
+  }
+}

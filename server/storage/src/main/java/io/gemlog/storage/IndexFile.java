@@ -1,0 +1,111 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.DiskFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * An immutable file of {@link LogIndex} updates. Applying a checkpoint's index files in order
+ * yields the index as of that checkpoint.
+ *
+ * @param sections the updates by replica id
+ */
+record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Section> sections) {
+  /** The updates of one replica, after which it has {@code logCount} logs. */
+  record Section(int logCount, Extent updates) {}
+
+  /** Writes a new index file. Owned by one worker. */
+  static final class Builder {
+    private final ExtentWriter output;
+    private final SortedMap<Long, Section> sections = new TreeMap<>();
+
+    Builder(DataDirectory directory) throws IOException {
+      output = new ExtentWriter(directory, DataDirectory.INDEX_PREFIX, _ -> {});
+    }
+
+    /** Returns the writer that receives the updates of the next section. */
+    ByteWriter getSectionWriter() {
+      return output.buffer;
+    }
+
+    void finishSection(long replicaId, int logCount) throws IOException {
+      sections.put(replicaId, new Section(logCount, output.finishExtent()));
+    }
+
+    IndexFile finishFile() throws IOException {
+      output.buffer.writeList(
+          sections.entrySet(),
+          (section, writer) -> {
+            writer.writeVarLong(section.getKey()).writeVarLong(section.getValue().logCount);
+            section.getValue().updates.writeTo(writer);
+          });
+      return new IndexFile(output.name, output.file, output.finishFile(), sections);
+    }
+  }
+
+  static LogIndex loadIndex(List<IndexFile> files, long replicaId) throws IOException {
+    LogIndex index = new LogIndex();
+    applyUpdates(files, replicaId, index, /* cached= */ true);
+    return index;
+  }
+
+  private static void applyUpdates(
+      List<IndexFile> files, long replicaId, LogIndex index, boolean cached) throws IOException {
+    List<IndexFile> sources =
+        files.stream().filter(source -> source.sections.containsKey(replicaId)).toList();
+    if (!sources.isEmpty()) {
+      index.reserveCapacity(sources.getLast().getSection(replicaId).logCount);
+    }
+    for (IndexFile source : sources) {
+      index.applyUpdates(
+          new ByteReader(
+              source.getSection(replicaId).updates.readBytes(source.name, source.file, cached)));
+    }
+  }
+
+  /** Writes one file that has the effect of all {@code files} on the given replicas. */
+  static IndexFile mergeFiles(DataDirectory directory, List<IndexFile> files, Set<Long> replicaIds)
+      throws IOException {
+    Builder builder = new Builder(directory);
+    // A table for each replica, or the page cache, would touch new pages for the whole index.
+    LogIndex index = new LogIndex();
+    for (long replicaId : replicaIds) {
+      index.clear();
+      applyUpdates(files, replicaId, index, /* cached= */ false);
+      index.writeAllUpdates(builder.getSectionWriter());
+      builder.finishSection(replicaId, index.getLogCount());
+    }
+    return builder.finishFile();
+  }
+
+  long getSizeBytes() {
+    return footer.getEndOffset();
+  }
+
+  void writeReference(ByteWriter writer) {
+    footer.writeTo(writer.writeString(name));
+  }
+
+  /** Opens the file whose reference {@link #writeReference} wrote. */
+  static IndexFile open(DataDirectory directory, ByteReader reference) throws IOException {
+    String name = reference.readString();
+    Extent footer = Extent.readFrom(reference);
+    DiskFile file = directory.openFile(name);
+    ByteReader reader = footer.read(name, file);
+    SortedMap<Long, Section> sections = new TreeMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      sections.put(reader.readVarLong(), new Section(reader.readVarInt(), Extent.readFrom(reader)));
+    }
+    return new IndexFile(name, file, footer, sections);
+  }
+
+  private Section getSection(long replicaId) {
+    return Objects.requireNonNull(sections.get(replicaId));
+  }
+}

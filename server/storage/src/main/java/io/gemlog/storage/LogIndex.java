@@ -1,0 +1,266 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of every log of one shard, in a linear-probing table of 32-byte slots that is 71% to
+ * 80% full. Once a log has properties, each slot also refers to a shared {@link PropertySummary}.
+ * Once a log has an entry number of 2^31, each slot has 8 more bytes. A slot number is valid until
+ * the next insertion. Owned by one thread.
+ */
+final class LogIndex {
+  private static final int FINGERPRINT_HIGH = 0;
+
+  /** The low 32 bits of the fingerprint, below the 32-bit tail pointer. */
+  private static final int FINGERPRINT_LOW = 1;
+
+  /** The sequence of the last change, which is 0 in a free slot. */
+  private static final int SEQUENCE = 2;
+
+  /**
+   * From the top: whether the log exists, 31 bits of its first entry number, and 32 of its last.
+   */
+  private static final int ENTRY_NUMBERS = 3;
+
+  private static final int FIRST_NUMBER_BITS = 31;
+  private static final int SLOT_WORDS = 4;
+  private static final long SIGN_BIT = Long.MIN_VALUE;
+  private static final int MIN_CAPACITY = 4;
+
+  /**
+   * A smaller table grows by a random amount. Shards fill at the same rate, and would otherwise all
+   * resize their large tables within the same second.
+   */
+  private static final int MAX_STAGGERED_CAPACITY = 256;
+
+  /** Covers the table, and the part of the runs' summaries that a short log causes. */
+  private static final int MAX_BYTES_PER_LOG = 64;
+
+  /** A replica's part of the name and the timer that the primary keeps for an expiring log. */
+  private static final int TIMER_BYTES = 256;
+
+  private SharedSummaries sharedSummaries = new SharedSummaries();
+
+  /** By slot, with null for a log without properties. Null while no log has had any. */
+  private @Nullable LogProperties @Nullable [] summaries;
+
+  /** By slot, the remaining bits of both entry numbers. Null while these are all zero. */
+  private long @Nullable [] highBits;
+
+  private long[] words = new long[MIN_CAPACITY * SLOT_WORDS];
+  private int capacity = MIN_CAPACITY;
+  private int logCount;
+
+  int getLogCount() {
+    return logCount;
+  }
+
+  /** Removes all logs, and keeps the capacity. */
+  void clear() {
+    Arrays.fill(words, 0);
+    sharedSummaries = new SharedSummaries();
+    summaries = null;
+    logCount = 0;
+  }
+
+  boolean hasExpiringLogs() {
+    return sharedSummaries.getExpiringLogCount() > 0;
+  }
+
+  /** Unlike the table, this estimate grows evenly with each log. */
+  long estimateHeapBytes() {
+    return (long) logCount * MAX_BYTES_PER_LOG
+        + (long) sharedSummaries.getExpiringLogCount() * TIMER_BYTES
+        + sharedSummaries.getHeapBytes();
+  }
+
+  long getTableBytes() {
+    return (long) capacity
+        * (SLOT_WORDS * Long.BYTES
+            + (summaries == null ? 0 : Integer.BYTES)
+            + (highBits == null ? 0 : Long.BYTES));
+  }
+
+  /** Returns the slot of the log, or else the free slot that {@link #putState} would use. */
+  int findSlot(NameHasher.Fingerprint fingerprint) {
+    int slot = getHomeSlot(fingerprint.high());
+    while (words[slot + SEQUENCE] != 0
+        && (words[slot + FINGERPRINT_HIGH] != fingerprint.high()
+            || (int) words[slot + FINGERPRINT_LOW] != fingerprint.low())) {
+      slot = getNextSlot(slot);
+    }
+    return slot;
+  }
+
+  /** Loads the cache lines that a probe is likely to need, for {@link Prefetcher}. */
+  long prefetchSlot(long fingerprintHigh) {
+    int slot = getHomeSlot(fingerprintHigh);
+    return words[slot] + words[getNextSlot(slot) + ENTRY_NUMBERS];
+  }
+
+  /** Returns the slot of the log, like {@link #findSlot}, after making room to insert it. */
+  int prepareSlot(NameHasher.Fingerprint fingerprint) {
+    if ((logCount + 1) * 5L > capacity * 4L) {
+      int maxGrowth = capacity / 8 + 1;
+      boolean staggered = capacity < MAX_STAGGERED_CAPACITY;
+      resizeTable(
+          capacity + maxGrowth - (staggered ? Math.floorMod(fingerprint.low(), maxGrowth) : 0));
+    }
+    return findSlot(fingerprint);
+  }
+
+  /** Returns the sequence of the log's last change, or 0. */
+  long getSequence(int slot) {
+    return words[slot + SEQUENCE];
+  }
+
+  /** Returns a hint at the log's last change in memory: see {@link ChangeBuffer}. */
+  int getTailPointer(int slot) {
+    return (int) (words[slot + FINGERPRINT_LOW] >>> Integer.SIZE);
+  }
+
+  LogState getState(int slot) {
+    if (getSequence(slot) == 0) {
+      return LogState.NEVER_WRITTEN;
+    }
+    long low = words[slot + ENTRY_NUMBERS];
+    long high = highBits == null ? 0 : highBits[slot / SLOT_WORDS];
+    return new LogState(
+        low < 0,
+        (high >>> Integer.SIZE << FIRST_NUMBER_BITS) | ((low & ~SIGN_BIT) >>> Integer.SIZE),
+        joinHalves(high, low),
+        getSummary(slot));
+  }
+
+  /** Stores the summarized state of a log in the slot that {@link #prepareSlot} returned. */
+  void putState(
+      int slot,
+      NameHasher.Fingerprint fingerprint,
+      long sequence,
+      LogState state,
+      int tailPointer) {
+    if (getSequence(slot) == 0) {
+      logCount++;
+    }
+    if (!state.properties().equals(getSummary(slot))) {
+      replaceSummary(slot, state.properties());
+    }
+    words[slot + FINGERPRINT_HIGH] = fingerprint.high();
+    words[slot + FINGERPRINT_LOW] = joinHalves(tailPointer, fingerprint.low());
+    words[slot + SEQUENCE] = sequence;
+    putEntryNumbers(slot, state);
+  }
+
+  private void putEntryNumbers(int slot, LogState state) {
+    long first = state.firstEntryNumber();
+    long last = state.lastEntryNumber();
+    words[slot + ENTRY_NUMBERS] =
+        (joinHalves(first, last) & ~SIGN_BIT) | (state.exists() ? SIGN_BIT : 0);
+    long high = joinHalves(first >>> FIRST_NUMBER_BITS, last >>> Integer.SIZE);
+    if (highBits == null && high != 0) {
+      highBits = new long[capacity];
+    }
+    if (highBits != null) {
+      highBits[slot / SLOT_WORDS] = high;
+    }
+  }
+
+  /** Returns the low 32 bits of {@code upper}, above those of {@code lower}. */
+  private static long joinHalves(long upper, long lower) {
+    return upper << Integer.SIZE | Integer.toUnsignedLong((int) lower);
+  }
+
+  /** Encodes every log as an update to an empty index. */
+  void writeAllUpdates(ByteWriter writer) {
+    for (int slot = 0; slot < words.length; slot += SLOT_WORDS) {
+      if (getSequence(slot) != 0) {
+        LogState state = getState(slot);
+        IndexUpdate.of(
+                getFingerprint(slot),
+                getSequence(slot),
+                state,
+                !state.properties().isEmpty(),
+                false)
+            .writeTo(writer);
+      }
+    }
+  }
+
+  /**
+   * Makes room for {@code expectedLogCount} logs. Without it, the updates of {@link
+   * #writeAllUpdates}, which are in slot order, would form one long probe sequence.
+   */
+  void reserveCapacity(int expectedLogCount) {
+    if (expectedLogCount * 5L > capacity * 4L) {
+      resizeTable(Math.toIntExact(expectedLogCount * 7L / 5));
+    }
+  }
+
+  void applyUpdates(ByteReader reader) {
+    while (reader.hasRemaining()) {
+      IndexUpdate update = IndexUpdate.readFrom(reader);
+      int slot = prepareSlot(update.fingerprint());
+      putState(slot, update.fingerprint(), update.sequence(), update.toState(getSummary(slot)), 0);
+    }
+  }
+
+  private LogProperties getSummary(int slot) {
+    LogProperties summary = summaries == null ? null : summaries[slot / SLOT_WORDS];
+    return summary == null ? LogProperties.EMPTY : summary;
+  }
+
+  private void replaceSummary(int slot, LogProperties summary) {
+    if (!getSummary(slot).isEmpty()) {
+      sharedSummaries.releaseSummary(getSummary(slot));
+    }
+    if (summaries == null) {
+      summaries = new LogProperties[capacity];
+    }
+    summaries[slot / SLOT_WORDS] =
+        summary.isEmpty() ? null : sharedSummaries.acquireSummary(summary);
+  }
+
+  private NameHasher.Fingerprint getFingerprint(int slot) {
+    return new NameHasher.Fingerprint(
+        words[slot + FINGERPRINT_HIGH], (int) words[slot + FINGERPRINT_LOW]);
+  }
+
+  /** Preserves the order of fingerprints, so a resize reads and writes sequentially. */
+  private int getHomeSlot(long fingerprintHigh) {
+    return (int) Math.unsignedMultiplyHigh(fingerprintHigh, capacity) * SLOT_WORDS;
+  }
+
+  private int getNextSlot(int slot) {
+    return slot + SLOT_WORDS == words.length ? 0 : slot + SLOT_WORDS;
+  }
+
+  private void resizeTable(int newCapacity) {
+    long[] previous = words;
+    @Nullable LogProperties[] previousSummaries = summaries;
+    summaries = summaries == null ? null : new LogProperties[newCapacity];
+    long[] previousHighBits = highBits;
+    highBits = highBits == null ? null : new long[newCapacity];
+    words = new long[Math.multiplyExact(newCapacity, SLOT_WORDS)];
+    capacity = newCapacity;
+    for (int source = 0; source < previous.length; source += SLOT_WORDS) {
+      if (previous[source + SEQUENCE] != 0) {
+        int slot = getHomeSlot(previous[source + FINGERPRINT_HIGH]);
+        while (getSequence(slot) != 0) {
+          slot = getNextSlot(slot);
+        }
+        System.arraycopy(previous, source, words, slot, SLOT_WORDS);
+        if (highBits != null && previousHighBits != null) {
+          highBits[slot / SLOT_WORDS] = previousHighBits[source / SLOT_WORDS];
+        }
+        if (summaries != null && previousSummaries != null) {
+          summaries[slot / SLOT_WORDS] = previousSummaries[source / SLOT_WORDS];
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.gemlog.storage;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+
+/** Reads all changes of some runs at the pace of background work. Owned by one worker. */
+final class MergeScan {
+  /** Merging a change takes about as long as copying this many bytes of its body. */
+  private static final int HEADER_COST_BYTES = 32;
+
+  /** What the cursors of all inputs read ahead together. */
+  private static final int READ_AHEAD_BYTES = 4 << 20;
+
+  /** Receives the changes of a replica in key order. */
+  interface Output {
+    void addChange(EncodedChange change) throws IOException;
+  }
+
+  private final List<Run> inputs;
+  private final Workers workers;
+  private final DataDirectory directory;
+  private final RunCursor.Options options;
+  private long uncheckedBytes;
+
+  MergeScan(ServerImage image, List<Run> inputs, Workers workers, DataDirectory directory) {
+    this.inputs = inputs;
+    this.workers = workers;
+    this.directory = directory;
+    options =
+        new RunCursor.Options(
+            new HashSet<>(image.repairedChunks()),
+            _ -> true,
+            new BlockBuffers(),
+            Math.ceilDiv(READ_AHEAD_BYTES, Math.max(1, inputs.size())));
+  }
+
+  /** Returns false if it stopped early, because the disk lacks space or the storage is closing. */
+  boolean readSection(long replicaId, Output output) throws IOException, DamagedChunkException {
+    ChangeCursor cursor = new MergingCursor(RunCursor.openCursors(inputs, replicaId, options));
+    for (EncodedChange change = cursor.seekFirst(); change != null; change = cursor.next()) {
+      output.addChange(change);
+      uncheckedBytes += change.length() + HEADER_COST_BYTES;
+      if (uncheckedBytes >= BackgroundPacer.STEP_BYTES) {
+        uncheckedBytes = 0;
+        workers.pacer.paceMerge();
+        if (workers.isStopping() || !directory.hasSpace(BackgroundPacer.STEP_BYTES)) {
+          return false;
+        }
+      }
+    }
+    options.buffers().releaseArrays();
+    return true;
+  }
+}

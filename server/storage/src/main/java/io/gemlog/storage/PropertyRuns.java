@@ -1,0 +1,42 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Runs that repeat only the properties of the ordinary runs, as about one {@link PropertyPatch} per
+ * log each. They spare a query the log's entries, and can always be derived again.
+ *
+ * @param runs oldest first
+ * @param complete false if the oldest patches are missing, as after an upgrade from format 1
+ */
+record PropertyRuns(List<Run> runs, boolean complete) {
+  static final PropertyRuns EMPTY = new PropertyRuns(List.of(), true);
+
+  /** Opens what {@link #writeReferences} wrote. A checkpoint of format 1 ends before it. */
+  static PropertyRuns open(DataDirectory directory, ByteReader reader) throws IOException {
+    return reader.hasRemaining()
+        ? new PropertyRuns(Run.openAll(directory, reader), reader.readBoolean())
+        : new PropertyRuns(List.of(), false);
+  }
+
+  void writeReferences(ByteWriter writer) {
+    writer.writeList(runs, Run::writeReference).writeBoolean(complete);
+  }
+
+  PropertyRuns addRuns(List<Run> newest) {
+    return new PropertyRuns(Stream.concat(runs.stream(), newest.stream()).toList(), complete);
+  }
+
+  /** Replaces the runs from index {@code start} to before {@code end} by a merge's output. */
+  PropertyRuns replaceRuns(int start, int end, List<Run> output) {
+    List<Run> updated = new ArrayList<>(runs.subList(0, start));
+    updated.addAll(output);
+    updated.addAll(runs.subList(end, runs.size()));
+    return new PropertyRuns(updated, true);
+  }
+}

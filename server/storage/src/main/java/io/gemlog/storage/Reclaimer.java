@@ -1,0 +1,87 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Frees the space of trimmed entries and dropped shards, even on an otherwise idle server: one
+ * interval checkpoints the resets and drops, and the next compacts. While space is low, an interval
+ * lasts at most a second. Owned by the loop.
+ */
+final class Reclaimer {
+  private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A run is rewritten if at least this fraction of it is obsolete. */
+  private static final double MIN_OBSOLETE_FRACTION = 0.25;
+
+  private static final double MIN_OBSOLETE_FRACTION_IF_LOW = 0.01;
+
+  private final Memtables memtables;
+  private final Store store;
+  private final SpaceMonitor space;
+  private final GroupCommit groupCommit;
+  private final Compactor compactor;
+  private boolean shardDropped;
+  private boolean searching;
+  private long searchedPosition = -1;
+  private double searchedFraction;
+
+  Reclaimer(
+      Memtables memtables,
+      Store store,
+      SpaceMonitor space,
+      GroupCommit groupCommit,
+      Compactor compactor) {
+    this.memtables = memtables;
+    this.store = store;
+    this.space = space;
+    this.groupCommit = groupCommit;
+    this.compactor = compactor;
+  }
+
+  void scheduleIntervals(EventLoop loop, long intervalNanos) {
+    loop.scheduleRepeatedly(intervalNanos, this::reclaimSpace);
+    loop.scheduleRepeatedly(SPACE_CHECK_INTERVAL_NANOS, this::checkSpace);
+  }
+
+  void markShardDropped() {
+    shardDropped = true;
+  }
+
+  private void checkSpace() {
+    space.startMeasurement();
+    groupCommit.resumeCheckpoint();
+    if (isSpaceLow()) {
+      reclaimSpace();
+    } else {
+      compactor.startDueWork(); // Reads alone can make a merge due.
+    }
+  }
+
+  private boolean isSpaceLow() {
+    return space.getSpace() != DiskSpace.AMPLE;
+  }
+
+  private void reclaimSpace() {
+    if ((shardDropped || memtables.getActive().hasReset()) && groupCommit.hasRoomForFlush()) {
+      shardDropped = false;
+      groupCommit.requestCheckpoint();
+    }
+    long position = store.getCheckpoint().image().disk().logPosition();
+    double fraction = isSpaceLow() ? MIN_OBSOLETE_FRACTION_IF_LOW : MIN_OBSOLETE_FRACTION;
+    if (!searching && (position > searchedPosition || fraction < searchedFraction)) {
+      searching = true;
+      searchedPosition = position;
+      searchedFraction = fraction;
+      compactor.searchRuns(
+          checkpoint -> GarbageEstimator.findObsoleteRuns(checkpoint, fraction),
+          rewrites -> {
+            searching = false;
+            rewrites.forEach(compactor::addRewrite);
+          });
+    } else {
+      compactor.startDueWork();
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.protocol.shard.StoredChange;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: committed state, followed by a suffix of uncommitted records.
+ *
+ * <p>Queries see committed state only. A restart may move the commit point back, turning committed
+ * records into uncommitted ones again, but it keeps every record through the durable sequence.
+ */
+public interface ShardStorage extends RecordLog {
+  /** Receives the result of a query on the event loop; at once, if memory suffices to serve it. */
+  interface Callback<T> {
+    void onResult(T result);
+
+    /** The data is damaged, or the shard was dropped meanwhile. */
+    void onUnavailable(String reason);
+
+    /** Returns a callback that passes its result to {@code handler}, and a failure to this one. */
+    default <R> Callback<R> withResultHandler(Consumer<R> handler) {
+      return new Callback<>() {
+        @Override
+        public void onResult(R result) {
+          handler.accept(result);
+        }
+
+        @Override
+        public void onUnavailable(String reason) {
+          Callback.this.onUnavailable(reason);
+        }
+      };
+    }
+  }
+
+  /**
+   * A transfer in progress, which survives restarts.
+   *
+   * @param remaining the changes still to be fetched
+   */
+  record Transfer(ShardSnapshot snapshot, ChangeRange remaining) {}
+
+  /** Returns the committed sessions, which the caller must not modify. */
+  ClientSessions getSessions();
+
+  /** Returns whether any log can expire, without reading the disk. */
+  boolean hasExpiringLogs();
+
+  /** Hints that the log's state and last entry are about to be read, together with other logs. */
+  void prefetchLog(LogName name);
+
+  /** Returns the state of a log, with a {@link PropertySummary}, without reading the disk. */
+  LogState getLogState(LogName name);
+
+  /** Returns all properties of a log, if memory holds them, or null. */
+  @Nullable LogProperties findProperties(LogName name);
+
+  /**
+   * Reads the properties of a log into memory, and passes its name to the callback. Of several that
+   * wait for one log, at least the first then gets a result from {@link #findProperties}.
+   */
+  void loadProperties(LogName name, Callback<LogName> callback);
+
+  /** Returns the sequence of a log's last committed change, or 0. */
+  long getLogSequence(LogName name);
+
+  /**
+   * Reads the entries from {@code fromEntryNumber} through {@code throughEntryNumber}, all of which
+   * exist now. The result ends early with the entry at which its cost reaches {@code maxBytes}, or
+   * with the last that has been read ahead. A later trim or delete does not affect it.
+   */
+  void readEntries(
+      LogName name,
+      long fromEntryNumber,
+      long throughEntryNumber,
+      int maxBytes,
+      Callback<List<Entry>> callback);
+
+  /** Returns what {@link #readEntries} would, if memory holds it, or null. */
+  @Nullable List<Entry> findEntriesInMemory(
+      LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes);
+
+  /**
+   * Lists, in order, the first {@code maxNames} existing logs with {@code prefix} after {@code
+   * afterName}.
+   */
+  void listLogs(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);
+
+  /** Returns the first names of {@code range} if memory holds them, or null. */
+  NameRange.@Nullable Page findSortedLogsInMemory(NameRange range);
+
+  /**
+   * Reads all names for {@link #findSortedLogsInMemory}, and returns the first of {@code range}. It
+   * makes an earlier scan of this shard that is still running unavailable.
+   */
+  void scanSortedLogs(NameRange range, Callback<NameRange.Page> callback);
+
+  /** Lists like {@link #listLogs}, and includes the names of deleted logs. */
+  void listNames(
+      String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);
+
+  /**
+   * Reads the first changes of {@code range}, which ends at or below the commit sequence, until
+   * they reach {@code maxBytes}. Changes that a committed reset has made obsolete may be missing.
+   * Once the callback has returned, the next call for any shard may reuse the page's memory.
+   */
+  void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback);
+
+  /** Returns the commit position and the sessions at it. */
+  ShardSnapshot takeSnapshot();
+
+  /**
+   * Starts a transfer to {@code snapshot}, which is ahead of the commit point, replacing any other.
+   */
+  void beginTransfer(ShardSnapshot snapshot);
+
+  /**
+   * Returns the transfer in progress, or null. It ends if the commit point reaches its snapshot.
+   */
+  @Nullable Transfer getTransfer();
+
+  /**
+   * Stores the next page of the transfer, skipping the changes that a log already has.
+   *
+   * <p>The last page moves the commit point to the snapshot and installs its sessions. The records
+   * after that point are kept if the suffix holds the snapshot's position, and discarded otherwise.
+   */
+  void addTransferPage(ChangePage page);
+
+  /** Returns false if {@code page} would enlarge an index that is far beyond its capacity. */
+  boolean hasIndexCapacityFor(ChangePage page);
+
+  /** The changes of a damaged chunk. Another chunk may have an equal range. */
+  record DamagedRange(ChunkId chunkId, ChangeRange range) {}
+
+  /** Returns the ranges that failed their checksum and are not yet repaired. */
+  List<DamagedRange> getDamagedRanges();
+
+  /** Stores further copies of {@code changes}, which are part of a damaged range. */
+  void restoreChanges(List<StoredChange> changes);
+
+  /**
+   * Replaces a damaged {@code range}, given those of its {@code changes} that are not yet restored.
+   */
+  void repairRange(DamagedRange range, List<StoredChange> changes);
+}

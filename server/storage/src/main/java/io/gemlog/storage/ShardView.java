@@ -1,0 +1,115 @@
+package io.gemlog.storage;
+
+import static io.gemlog.storage.RunCursor.Options.NO_SCAN;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.shard.ChangeKey;
+import io.gemlog.protocol.shard.ChangeRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored changes of one replica at one instant. Its queries run on a worker.
+ *
+ * @param buffers the changes in memory, newest first; the runs repeat those that are flushed
+ * @param runs oldest first
+ */
+record ShardView(
+    long replicaId,
+    List<ChangeBuffer.Snapshot> buffers,
+    List<Run> runs,
+    Set<ChunkId> repairedChunks,
+    DirectoryCache directories) {
+  /** What the cursors of a scan read ahead together. */
+  private static final int SCAN_READ_BYTES = 2 << 20;
+
+  private record SequenceRange(long after, long through) {
+    boolean overlaps(long minSequence, long maxSequence) {
+      return maxSequence > after && minSequence <= through;
+    }
+  }
+
+  /** Returns the changes that no run holds yet, newest first. */
+  List<ChangeBuffer.Snapshot> getUnflushedBuffers() {
+    return buffers.stream().filter(buffer -> !buffer.flushed()).toList();
+  }
+
+  RunCursor.Options createSeekOptions(BlockBuffers blockBuffers) {
+    return new RunCursor.Options(repairedChunks, _ -> true, blockBuffers, NO_SCAN, directories);
+  }
+
+  /** Returns a cursor that yields at least the changes of one log through {@code lastSequence}. */
+  ChangeCursor openLogCursor(LogName name, long lastSequence, BlockBuffers blockBuffers) {
+    return mergeSources(
+        new SequenceRange(0, lastSequence), hash -> hash == name.getHash(), blockBuffers, NO_SCAN);
+  }
+
+  ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
+    ChangeKey afterKey = range.afterKey();
+    int runCount =
+        (int) runs.stream().filter(run -> run.footer().findSection(replicaId) != null).count();
+    ChangeCursor cursor =
+        openCursorFrom(
+            afterKey == null ? null : afterKey.name(),
+            new SequenceRange(range.afterSequence(), range.throughSequence()),
+            scanBuffers.blocks(),
+            Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runCount)));
+    return new ChangeScan(cursor, range, scanBuffers);
+  }
+
+  /** Returns the first {@code maxNames} names with {@code prefix}, including deleted logs. */
+  List<LogName> listNames(String prefix, @Nullable LogName afterName, int maxNames)
+      throws DamagedChunkException {
+    ChangeCursor cursor =
+        openCursorFrom(
+            afterName, new SequenceRange(0, Long.MAX_VALUE), new BlockBuffers(), NO_SCAN);
+    List<LogName> names = new ArrayList<>();
+    for (LogName name = afterName; names.size() < maxNames; ) {
+      LogName previous = name;
+      EncodedChange change =
+          cursor.seek(key -> previous != null && key.name().compareTo(previous) <= 0);
+      if (change == null) {
+        break;
+      }
+      name = change.key().name();
+      if (name.toString().startsWith(prefix)) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  private ChangeCursor openCursorFrom(
+      @Nullable LogName firstName,
+      SequenceRange sequences,
+      BlockBuffers blockBuffers,
+      int scanReadBytes) {
+    long minHash = firstName == null ? 0 : firstName.getHash();
+    LongPredicate hashFilter = hash -> Long.compareUnsigned(hash, minHash) >= 0;
+    return mergeSources(sequences, hashFilter, blockBuffers, scanReadBytes);
+  }
+
+  /** Returns a cursor that yields at least the changes which match the arguments. */
+  private ChangeCursor mergeSources(
+      SequenceRange sequences,
+      LongPredicate hashFilter,
+      BlockBuffers blockBuffers,
+      int scanReadBytes) {
+    List<ChangeCursor> cursors = new ArrayList<>();
+    for (ChangeBuffer.Snapshot buffer : getUnflushedBuffers()) {
+      if (sequences.overlaps(buffer.minSequence(), buffer.maxSequence())) {
+        cursors.add(new BufferCursor(buffer, hashFilter));
+      }
+    }
+    Predicate<Summary> filter =
+        summary -> sequences.overlaps(summary.minSequence(), summary.maxSequence());
+    RunCursor.Options options =
+        new RunCursor.Options(repairedChunks, filter, blockBuffers, scanReadBytes);
+    cursors.addAll(RunCursor.openCursors(runs.reversed(), replicaId, options));
+    return new MergingCursor(cursors);
+  }
+}

@@ -1,0 +1,37 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.codec.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of a {@link Memtable}. A 32-bit address is the index of a slab above an offset of
+ * {@code offsetBits}.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Slabs(byte[][] arrays, int offsetBits) {
+  /** With its header, such an array fills one G1 region, which no collection copies. */
+  private static final int REGION_SLAB_BYTES = (4 << 20) - 64;
+
+  /** Returns the slab size for a total capacity. From half a region on, G1 uses a whole one. */
+  static int selectSlabBytes(long capacityBytes, int minBytes) {
+    long slabBytes = Math.max(capacityBytes / 8, minBytes);
+    return slabBytes < REGION_SLAB_BYTES / 2 ? (int) slabBytes : REGION_SLAB_BYTES;
+  }
+
+  byte[] getArray(int address) {
+    return arrays[address >>> offsetBits];
+  }
+
+  int getOffset(int address) {
+    return address & ((1 << offsetBits) - 1);
+  }
+
+  EncodedChange readChange(int address, @Nullable LogName likelyName) {
+    byte[] array = getArray(address);
+    ByteReader reader =
+        new ByteReader(array, getOffset(address), array.length - getOffset(address));
+    long previousDistance = reader.readVarLong();
+    return EncodedChange.readAt(array, reader.getOffset(), previousDistance, likelyName);
+  }
+}

@@ -1,0 +1,129 @@
+package io.gemlog.storage;
+
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeFailureException;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs blocking tasks off the event loop and returns their results to it. Owned by the loop. */
+final class Workers {
+  /** A task that may block on the disk. */
+  interface IoTask<T> {
+    T run() throws IOException;
+  }
+
+  /** A task without a result that may block on the disk. */
+  interface IoAction {
+    void run() throws IOException;
+  }
+
+  /**
+   * One each for a compaction, an index merge, a merge of properties, a segment, a deletion or
+   * scrub, and a measurement of the free space.
+   */
+  private static final int MAINTENANCE_THREADS = 6;
+
+  private static final int TRANSFER_THREADS = 2;
+  private static final int PROPERTY_THREADS = 2;
+
+  final Executor wal;
+  final Executor flush;
+  final Executor maintenance;
+  final Executor read;
+  final Executor listing;
+
+  /** Reads for other replicas, which the reads of clients must not queue behind. */
+  final Executor transfer;
+
+  /** Reads properties, for which writes wait. */
+  final Executor properties;
+
+  final BackgroundPacer pacer;
+
+  private final EventLoop loop;
+
+  private int pendingCount;
+  private volatile boolean stopping;
+  private @Nullable Runnable onStopped;
+
+  Workers(NodeContext context) {
+    Disk disk = context.disk();
+    loop = context.loop();
+    pacer = new BackgroundPacer(disk::pauseWorker, this::isStopping);
+    wal = disk.createWorker(Storage.LOG_WORKER_NAME, 1);
+    flush = disk.createWorker(Storage.FLUSH_WORKER_NAME, 1);
+    maintenance = disk.createWorker(Storage.MAINTENANCE_WORKER_NAME, MAINTENANCE_THREADS);
+    read =
+        disk.createWorker(
+            Storage.READ_WORKER_NAME, context.settings().get(StorageSettings.READ_THREADS));
+    listing = disk.createWorker(Storage.LISTING_WORKER_NAME, 1);
+    transfer = disk.createWorker(Storage.TRANSFER_WORKER_NAME, TRANSFER_THREADS);
+    properties = disk.createWorker(Storage.PROPERTY_WORKER_NAME, PROPERTY_THREADS);
+  }
+
+  /**
+   * Passes the result of {@code task} to {@code onResult} on the loop. A failure stops the node.
+   */
+  <T> void submitTask(Executor executor, String operation, IoTask<T> task, Consumer<T> onResult) {
+    pendingCount++;
+    executor.execute(
+        () -> {
+          Runnable completion = runTask(operation, task, onResult);
+          loop.execute(
+              () -> {
+                completion.run();
+                pendingCount--;
+                reportIfStopped();
+              });
+        });
+  }
+
+  void submitAction(Executor executor, String operation, IoAction action, Runnable onDone) {
+    submitTask(
+        executor,
+        operation,
+        () -> {
+          action.run();
+          return true;
+        },
+        _ -> onDone.run());
+  }
+
+  /** Returns whether optional work should end. Any thread may call this. */
+  boolean isStopping() {
+    return stopping;
+  }
+
+  /** Runs {@code callback} once no task is left. */
+  void stop(Runnable callback) {
+    stopping = true;
+    onStopped = callback;
+    reportIfStopped();
+  }
+
+  private void reportIfStopped() {
+    if (pendingCount == 0 && onStopped != null) {
+      loop.execute(onStopped);
+      onStopped = null;
+    }
+  }
+
+  private static <T> Runnable runTask(String operation, IoTask<T> task, Consumer<T> onResult) {
+    try {
+      T result = task.run();
+      return () -> onResult.accept(result);
+    } catch (IOException e) {
+      return () -> {
+        throw new NodeFailureException(operation + " failed", e);
+      };
+    } catch (RuntimeException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.EventLoop;
+import java.io.IOException;
+
+/**
+ * Collects entries into a batch while the previous batch is written and synced. At most one batch
+ * is ever unsynced, which lets recovery tell a torn tail from damage. Owned by the loop.
+ */
+final class WriteAheadLog {
+
+  private static final int LATENCY_SMOOTHING = 8;
+
+  final long nonce;
+
+  private final EventLoop loop;
+  private final Workers workers;
+  private final WalSegments segments;
+  private WalBatch openBatch = new WalBatch();
+  private WalBatch submittedBatch = new WalBatch();
+  private long submittedPosition;
+  private long durablePosition;
+  private long writeStartNanos;
+  private long syncLatencyNanos;
+
+  /** Continues from a durable checkpoint with {@code image}. */
+  WriteAheadLog(EventLoop loop, Workers workers, WalSegments segments, ServerImage image) {
+    this.loop = loop;
+    this.workers = workers;
+    this.segments = segments;
+    nonce = image.walNonce();
+    submittedPosition = durablePosition = image.disk().logPosition();
+  }
+
+  /** Starts an entry in the open batch, and returns the writer for its fields. */
+  ByteWriter beginEntry(WalEntryType type) {
+    return openBatch.getWriter().writeEnum(type);
+  }
+
+  WalBatch getOpenBatch() {
+    return openBatch;
+  }
+
+  boolean isWriting() {
+    return submittedPosition > durablePosition;
+  }
+
+  long getSubmittedPosition() {
+    return submittedPosition;
+  }
+
+  long getDurablePosition() {
+    return durablePosition;
+  }
+
+  long getStallNanos() {
+    return isWriting() ? loop.getNanoTime() - writeStartNanos : 0;
+  }
+
+  long getSyncLatencyNanos() {
+    return syncLatencyNanos;
+  }
+
+  /** Submits the open batch, to be written and synced. No other batch may be in progress. */
+  void writeBatch(Runnable onDurable) {
+    WalBatch batch = openBatch;
+    openBatch = submittedBatch;
+    submittedBatch = batch;
+
+    long position = submittedPosition;
+    submittedPosition += batch.getPaddedBytes();
+    workers.pacer.setLogPosition(submittedPosition);
+    writeStartNanos = loop.getNanoTime();
+    WalSegments.Location location = segments.allocateBatch(position, batch.getPaddedBytes());
+    workers.submitTask(
+        workers.wal,
+        "writing the write-ahead log",
+        () -> writeAndSync(batch, position, location),
+        latencyNanos -> {
+          completeBatch(latencyNanos);
+          onDurable.run();
+        });
+  }
+
+  /** Runs on the worker, and returns the time that it took. */
+  private long writeAndSync(WalBatch batch, long position, WalSegments.Location location)
+      throws IOException {
+    long startNanos = writeStartNanos;
+    batch.writeDurably(location, position, nonce);
+    return loop.getNanoTime() - startNanos;
+  }
+
+  private void completeBatch(long latencyNanos) {
+    durablePosition = submittedPosition;
+    syncLatencyNanos +=
+        (latencyNanos - syncLatencyNanos) / (syncLatencyNanos == 0 ? 1 : LATENCY_SMOOTHING);
+    submittedBatch.clear();
+  }
+}

@@ -1,0 +1,74 @@
+package io.gemlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.storage.ClientSessions.Outcome;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class ClientSessionsTest {
+  private static final long CLIENT_ID = 7;
+  private static final int CLIENT_COUNT = 50;
+
+  @Test
+  void retainsExactlyTheUnreleasedOutcomesWhetherOrNotItIsReadInBetween() {
+    Random random = new Random(1);
+    ClientSessions unread = new ClientSessions();
+    ClientSessions reloaded = new ClientSessions();
+    long oldestRetainedId = 1;
+    long lastId = 5_000;
+
+    for (long id = 1; id <= lastId; id++) {
+      // Long pipelines alternate with single writes, so that the ring grows and shrinks.
+      int pipelineLength = id / 1_000 % 2 == 0 ? 200 + random.nextInt(100) : 1;
+      oldestRetainedId = Math.max(oldestRetainedId, id - pipelineLength + 1);
+      Receipt receipt = new Receipt(CLIENT_ID, id, oldestRetainedId, 0, id % 3 > 0, 10 * id);
+      ShardRecord record = new ShardRecord(1, id, receipt, Change.NONE);
+      unread.applyRecord(record);
+      reloaded.applyRecord(record);
+      reloaded = ClientSessions.decode(reloaded.encode());
+
+      assertThat(reloaded.findOutcome(CLIENT_ID, oldestRetainedId))
+          .isEqualTo(new Outcome(oldestRetainedId % 3 > 0, 10 * oldestRetainedId));
+      assertThat(reloaded.findOutcome(CLIENT_ID, oldestRetainedId - 1)).isNull();
+      if (id % 1_900 == 0 || id == lastId - 1) {
+        assertThat(unread.encode()).isEqualTo(reloaded.encode());
+      }
+    }
+
+    assertThat(unread.getLastRequestId(CLIENT_ID)).isEqualTo(lastId);
+  }
+
+  @Test
+  void snapshotIgnoresWhatFollowsItsStart() {
+    Random random = new Random(1);
+    ClientSessions sessions = new ClientSessions();
+    long id = 0;
+    for (int round = 0; round < 300; round++) {
+      ClientSessions expected = ClientSessions.decode(sessions.encode());
+      ClientSessions.Snapshot snapshot = sessions.beginSnapshot();
+      for (int step = random.nextInt(40); step > 0; step--) {
+        Receipt receipt = new Receipt(random.nextInt(CLIENT_COUNT), ++id, id, id, true, id);
+        switch (random.nextInt(50)) {
+          case 0 ->
+              sessions.applyRecord(new ShardRecord(1, id, null, new Change.SessionExpiry(id - 30)));
+          case 1 -> sessions.beginSnapshot();
+          default -> sessions.applyRecord(new ShardRecord(1, id, receipt, Change.NONE));
+        }
+        snapshot.encodeSlice(random.nextInt(40));
+      }
+
+      ClientSessions actual = ClientSessions.decode(snapshot.finishEncoding());
+      assertThat(actual.getHorizonMillis()).isEqualTo(expected.getHorizonMillis());
+      for (int client = 0; client < CLIENT_COUNT; client++) {
+        long lastId = expected.getLastRequestId(client);
+        assertThat(actual.getLastRequestId(client)).isEqualTo(lastId);
+        assertThat(actual.findOutcome(client, lastId))
+            .isEqualTo(expected.findOutcome(client, lastId));
+      }
+    }
+  }
+}

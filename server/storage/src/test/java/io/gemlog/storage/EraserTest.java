@@ -1,0 +1,113 @@
+package io.gemlog.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.simulation.FileSearch;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EraserTest {
+  private static final LogName KEPT = LogName.of("kept");
+  private static final LogName REMOVED = LogName.of("removed");
+
+  private final StorageFixture fixture =
+      new StorageFixture(
+          1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "30s"));
+
+  @Test
+  void deletedLogLeavesRunsAndSegmentsWithinTheErasureTime() {
+    fixture.simulation.runFor(Duration.ofHours(2));
+    appendAmongOtherEntries(0);
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+    fixture.simulation.runFor(Duration.ofMinutes(12));
+    assertThat(findFilesWith("removed/0"))
+        .anyMatch(name -> name.startsWith(DataDirectory.RUN_PREFIX))
+        .anyMatch(name -> name.startsWith(DataDirectory.WAL_PREFIX));
+
+    fixture.simulation.runFor(Duration.ofHours(12));
+
+    assertErased();
+  }
+
+  @Test
+  void serverThatRestartsOftenStillErases() {
+    appendAmongOtherEntries(0);
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+    fixture.sync();
+    fixture.restartAfterPowerLoss();
+
+    fixture.simulation.runFor(Duration.ofMinutes(61));
+
+    assertErased();
+  }
+
+  @Test
+  void droppedReplicaIsErasedOnRequest() {
+    appendAmongOtherEntries(1);
+    fixture.storage.dropShard(1);
+
+    eraseData();
+
+    assertErased();
+  }
+
+  @Test
+  void requestDuringAPassWaitsForTheNextPass() {
+    appendAmongOtherEntries(0);
+    fixture.storage.requestErasure();
+    fixture.simulation.runFor(Duration.ofMillis(100));
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+
+    eraseData();
+
+    assertErased();
+  }
+
+  @Test
+  void trimWithinABatchErasesItsFirstEntries() {
+    appendAmongOtherEntries(0);
+    LogName name = LogName.of("batch");
+    EntryBatch batch =
+        EntryBatch.of(List.of("trimmed".getBytes(UTF_8), "remaining".getBytes(UTF_8)));
+    fixture.commitOperation(name, new WriteOperation.Append(batch, LogProperties.EMPTY));
+    fixture.commitOperation(name, new WriteOperation.Trim(2));
+
+    eraseData();
+    fixture.restartAfterPowerLoss();
+
+    assertThat(findFilesWith("trimmed")).isEmpty();
+    List<Entry> entries =
+        fixture.runQuery(c -> fixture.storage.openShard(0).readEntries(name, 2, 2, 100, c));
+    assertThat(entries.getFirst().data()).asString(UTF_8).isEqualTo("remaining");
+  }
+
+  /** Makes {@link #REMOVED} 2% of the data, which is too little for a rewrite that frees space. */
+  private void appendAmongOtherEntries(int shard) {
+    for (int round = 0; round < 20; round++) {
+      fixture.appendEntries(0, KEPT, 50);
+      fixture.appendEntries(shard, REMOVED, 1);
+    }
+  }
+
+  private List<String> findFilesWith(String text) {
+    return FileSearch.findFilesWith(fixture.machine, text);
+  }
+
+  private void eraseData() {
+    long pass = fixture.storage.requestErasure();
+    fixture.waitUntil(() -> fixture.storage.getErasureStatus().completedPass() >= pass);
+  }
+
+  private void assertErased() {
+    fixture.restartAfterPowerLoss();
+    assertThat(findFilesWith("removed/0")).isEmpty();
+    fixture.assertEntries(0, KEPT, 1, 1_000);
+  }
+}

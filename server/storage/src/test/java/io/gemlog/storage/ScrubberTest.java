@@ -1,0 +1,81 @@
+package io.gemlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.LogName;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScrubberTest {
+  private static final Duration UPTIME = Duration.ofSeconds(5);
+  private static final int MAX_RESTART_COUNT = 200;
+
+  /** The uptime is shorter than the interval in the first case, and than a pass in the second. */
+  @ParameterizedTest
+  @CsvSource({"30s, 8MiB", "1s, 4KiB"})
+  void serverThatRestartsOftenFindsDamageInItsNewestRun(String interval, String rate) {
+    StorageFixture fixture =
+        new StorageFixture(
+            1,
+            StorageFixture.SMALL_SETTINGS
+                .with(StorageSettings.SCRUB_INTERVAL, interval)
+                .with(StorageSettings.SCRUB_RATE, rate)
+                .with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    fixture.appendEntries(0, LogName.of("doc/1"), 2000);
+    fixture.runBackgroundWork();
+    fixture.restartAfterPowerLoss();
+    fixture.runBackgroundWork();
+    fixture.disk.flipBit(fixture.listFiles(DataDirectory.RUN_PREFIX).getLast(), 400);
+
+    for (int count = 0; count < MAX_RESTART_COUNT && fixture.damageEvents.isEmpty(); count++) {
+      fixture.restartAfterPowerLoss();
+      fixture.simulation.runFor(UPTIME);
+    }
+
+    assertThat(fixture.damageEvents).containsExactly(0);
+  }
+
+  @Test
+  void findsDamageInEachChunkOfARun() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    fixture.appendEntries(0, LogName.of("doc/1"), 2000);
+    fixture.runBackgroundWork();
+    String largestRun =
+        Collections.max(
+            fixture.listFiles(DataDirectory.RUN_PREFIX),
+            Comparator.comparingLong(fixture.disk::getFileSize));
+    for (int quarter = 1; quarter <= 3; quarter++) {
+      fixture.disk.flipBit(largestRun, 8 * (fixture.disk.getFileSize(largestRun) * quarter / 4));
+    }
+    fixture.settings = fixture.settings.with(StorageSettings.SCRUB_INTERVAL, "1s");
+    fixture.restartAfterPowerLoss();
+
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(fixture.storage.openShard(0).getDamagedRanges()).hasSize(3);
+  }
+
+  /** A cached block would hide damage on the disk, and displace those that queries have read. */
+  @Test
+  void blockReadsBypassThePageCache() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    fixture.appendEntries(0, LogName.of("doc/1"), 2000);
+    fixture.runBackgroundWork();
+    fixture.settings = fixture.settings.with(StorageSettings.SCRUB_INTERVAL, "1s");
+    ReadCounter counter = new ReadCounter();
+    fixture.diskWrapper = counter::wrapDisk;
+    fixture.restartAfterPowerLoss();
+
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(counter.uncachedBytes.get()).isGreaterThan(fixture.getRunBytes() / 2);
+  }
+}

@@ -1,0 +1,150 @@
+/* The fence, the proof, the assembly of a replica from segments, and the salvage. */
+
+inline publish_fence(proposer) {
+  NEXT.epoch = CURRENT.epoch + 1;
+  NEXT.primary = CURRENT.primary;
+  NEXT.members = CURRENT.members;
+  NEXT.witnesses = CURRENT.witnesses;
+  NEXT.is_fenced = true;
+  for (i : 0 .. SERVERS - 1) {
+    NEXT.named_in[i] = CURRENT.named_in[i]
+  }
+  publish_version(proposer)
+}
+
+#define IS_USABLE(log) (!IS_EXCLUDED(log) && !PRECEDES_SEAL(log))
+
+/* Whether the tail of `s` is at or above every commit, unless its disk is rolled back. */
+#define BOUNDS_COMMITS(s) (CURRENT.named_in[s] > lost_in[s] && (CONTAINS(CURRENT.members, s) \
+  || (SEGMENT(s).appointment != 0 \
+    && (!HAS(WITNESS_APPOINTMENT) || SEGMENT(s).appointment == CURRENT.named_in[s]) \
+    && (!HAS(WITNESS_EPOCH) || SEGMENT(s).epochs[SEGMENT(s).tail] >= SEGMENT(s).stream_epoch))))
+
+hidden byte tail_count, lost_holders, has_every_record, reaches_floor, has_all_responses;
+
+/* Sets `highest`, `is_proven` and `has_all_responses` from the inventories of `responders`, without the
+ * segments of the servers in `omitted`. */
+inline evaluate_inventories(responders, omitted) {
+  highest = 0;
+  tail_count = 0;
+  lost_holders = 0;
+  has_all_responses = true;
+  is_proven = false;
+  for (i : 0 .. SERVERS - 1) {
+    limit = (HAS(FORMER_HOLDERS) -> holder_since[i] : CURRENT.named_in[i]);
+    lost_holders = lost_holders | (limit <= lost_in[i]) << i;
+    has_all_responses = has_all_responses && (limit == 0 || CONTAINS(responders, i));
+    WHEN(CONTAINS(responders, i))
+      WHEN(BOUNDS_COMMITS(i) && CONTAINS(CURRENT.members | ~omitted, i))
+        tail_count++;
+        is_proven = is_proven || IS_RUNNING_IN(CURRENT, i)
+      END;
+      for (j : i * SLOTS .. i * SLOTS + SLOTS - 1) {
+        WHEN(IS_USABLE(logs[j]) && (j % SLOTS == 0 || !CONTAINS(omitted, i)))
+          highest = MAX(highest, TAIL(logs[j]))
+        END
+      }
+    END
+  }
+  has_every_record = omitted == 0 || !HAS(OMISSION_BOUND);
+  reaches_floor = true;
+  for (i : 1 .. ALL_SERVERS) {
+    WHEN(CONTAINS(copy_sets, i))
+      reaches_floor = reaches_floor && (SIZE(i) > 1 || !HAS(RAISED_FLOOR) || highest >= raised_floor);
+      has_every_record = has_every_record && (SIZE(i) == 1 || !HAS(SURVIVING_DISK) || (i & ~lost_holders) != 0)
+    END
+  }
+  is_proven = highest / 8 >= seal_epoch && (is_proven
+    || (has_all_responses && reaches_floor && (has_every_record || tail_count > 0))
+    || (SIZE(COPY_SET(CURRENT)) == 1 -> highest >= floor_position : tail_count >= 1 + HAS(TWO_TAILS)))
+}
+
+#define CONTINUES(log, s) (log.appointment != 0 && IS_USABLE(log) && TAIL(log) > TAIL(REPLICA(s)) \
+  && (!HAS(GAPLESS_CHAIN) || REACHES(REPLICA(s), log, log.start)))
+
+inline copy_segment(log, s, last) {
+  for (count : MAX(log.start, REPLICA(s).commit) + 1 .. last) {
+    store_record(log, REPLICA(s), count)
+  }
+  REPLICA(s).commit = MAX(REPLICA(s).commit, MIN(log.commit, last))
+}
+
+inline assemble_replica(s, responders, omitted) {
+  for (i : 1 .. CHANGES) {
+    for (j : 0 .. SERVERS * SLOTS - 1) {
+      WHEN(CONTAINS(responders & ~damaged_servers & ~omitted, j / SLOTS) && CONTINUES(logs[j], s))
+        copy_segment(logs[j], s, logs[j].tail)
+      END
+    }
+  }
+  skip
+}
+
+/* At each sequence, takes the record of the segment with the highest tail that holds one. */
+inline seal_replica(s) {
+  WHEN(!HAS(SALVAGE_SUFFIX))
+    limit = REPLICA(s).commit;
+    truncate_log(REPLICA(s), limit)
+  END;
+  highest = TAIL(REPLICA(s));
+  count = REPLICA(s).tail;
+  for (i : REPLICA(s).commit + 1 .. RECORDS) {
+    limit = highest;
+    for (j : 0 .. SERVERS * SLOTS - 1) {
+      WHEN(HAS(SALVAGE_SEGMENTS) && logs[j].appointment != 0 && logs[j].start < i && TAIL(logs[j]) > limit)
+        limit = TAIL(logs[j]);
+        count = MAX(count, logs[j].tail);
+        REPLICA(s).epochs[i] = logs[j].epochs[i]
+      END
+    }
+  }
+  seal_epoch = CURRENT.epoch;
+  recovery_epoch = 0;
+  REPLICA(s).tail = (HAS(NUMBER_GAP) -> RECORDS : count) + 1;
+  REPLICA(s).commit = REPLICA(s).tail;
+  REPLICA(s).epochs[REPLICA(s).tail] = seal_epoch
+}
+
+/* Whether every copy of a visible record was rolled back or lost, or two that responded were old. */
+inline note_unavoidable_loss(s) {
+  for (i : 1 .. SEQUENCES) {
+    is_loss_unavoidable = is_loss_unavoidable || (visible_epochs[i] != 0
+      && REPLICA(s).epochs[i] != visible_epochs[i]
+      && ((old_count > 0 && guarantors[i] == 0) || (old_count > 1 && !has_all_responses)))
+  }
+  skip
+}
+
+/* `s` acts if it has the highest replica of `responders`. */
+inline recover_shard(s, responders, omitted, new_witnesses) {
+  evaluate_inventories(responders, omitted);
+  found = IS_USABLE(REPLICA(s));
+  for (i : 0 .. SERVERS - 1) {
+    found = found && !(CONTAINS(responders, i) && IS_USABLE(REPLICA(i)) && TAIL(REPLICA(i)) > TAIL(REPLICA(s)))
+  }
+  WHEN(found && (is_proven || (has_all_responses && omitted == damaged_servers)))
+    for (i : 0 .. SERVERS - 1) {
+      WHEN(HAS(FENCE) && CONTAINS(responders, i)) advance_view(i, version) END
+    }
+    assemble_replica(s, responders, omitted);
+    if
+    :: is_proven && TAIL(REPLICA(s)) >= highest ->
+      note_unavoidable_loss(s);
+      WHEN(!has_all_responses || omitted != 0)
+        recovery_epoch = CURRENT.epoch + 1;
+        recovery_tail = TAIL(REPLICA(s))
+      END;
+      publish_members(s, SET(s), new_witnesses, ALL_SERVERS)
+    :: else ->
+      WHEN(has_all_responses && omitted == damaged_servers)
+        check_real_loss();
+#if SALVAGE
+        WHEN(seal_epoch == 0)
+          seal_replica(s);
+          publish_members(s, SET(s), new_witnesses, ALL_SERVERS)
+        END
+#endif
+      END
+    fi
+  END
+}

@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.gemlog</groupId>
+    <artifactId>gemlog-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>gemlog-verification</artifactId>
+  <description>Whole-cluster simulation and its invariants.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-simulation</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-controller</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,184 @@
+package io.gemlog.verification;
+
+import static io.gemlog.verification.history.Invariant.CONVERGENCE;
+import static io.gemlog.verification.history.Invariant.SELF_RECOVERY;
+
+import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.cluster.SimulatedCluster;
+import io.gemlog.verification.fault.LossBudget;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the status after the faults have ended, and runs the commands that it names. A status may
+ * name a command only after losses that the fault model does not promise to survive.
+ */
+record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Operator.class);
+  private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration STOP_DETECTION_TIME = Duration.ofSeconds(5);
+
+  /** How long the servers get to repair damage before the operator gives up a disk. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Runs until every shard has three running members and every controller votes. */
+  void waitForConvergence() {
+    waitForStatus(this::isConverged);
+  }
+
+  /** Runs until every controller votes. Replicas need not catch up while the workload runs. */
+  void waitForControllers() {
+    waitForStatus(this::areNodesActive);
+  }
+
+  private void waitForStatus(Predicate<ClusterStatus> condition) {
+    long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+    long repairDeadlineNanos = simulation.getNowNanos() + REPAIR_TIMEOUT.toNanos();
+    String waitReason = "";
+    while (simulation.getNowNanos() < deadlineNanos) {
+      simulation.runFor(POLL_INTERVAL);
+      try {
+        ClusterStatus status = awaitResult(cluster.getAdmin().getStatus());
+        if (condition.test(status)) {
+          return;
+        }
+        waitReason =
+            "controllers=%s blockedShards=%s"
+                .formatted(status.controllers(), status.blockedShards());
+        runCommands(status, simulation.getNowNanos() >= repairDeadlineNanos);
+      } catch (CompletionException e) {
+        waitReason = String.valueOf(e.getMessage()).replace('\n', ' ');
+        recoverControllers(waitReason);
+      }
+    }
+    throw CONVERGENCE.createViolation("shards=%s %s", cluster.getUnconvergedShards(), waitReason);
+  }
+
+  /** Runs the command that the status must name after most controllers have lost their disks. */
+  void forceRecovery() {
+    String waitReason =
+        awaitResult(cluster.getAdmin().getStatus().handle((_, failure) -> String.valueOf(failure)));
+    CONVERGENCE.check(
+        waitReason.contains("force-recovery"), "the status names no command: %s", waitReason);
+    LOGGER.debug(
+        "Recovered from the loss of most controllers: {}",
+        awaitResult(cluster.getAdmin().forceRecovery()));
+  }
+
+  void acceptLoss(int shard) {
+    LOGGER.debug("Accepted a loss: {}", awaitResult(cluster.getAdmin().acceptLoss(shard)));
+  }
+
+  private boolean isConverged(ClusterStatus status) {
+    return status.isAtFullStrength()
+        && cluster.getUnconvergedShards().isEmpty()
+        && areNodesActive(status);
+  }
+
+  private boolean areNodesActive(ClusterStatus status) {
+    return cluster.getNodes().stream().allMatch(node -> node.getMachine().isRunning())
+        && status.servers().stream()
+            .allMatch(server -> server.live() && server.drainState() == DrainState.ACTIVE)
+        && status.controllers().size() == cluster.getControllers().size()
+        && status.controllers().stream()
+            .map(ClusterStatus.ControllerStatus::role)
+            .allMatch(role -> role == ControllerRole.LEADER || role == ControllerRole.FOLLOWER);
+  }
+
+  private void runCommands(ClusterStatus status, boolean repairTimedOut) {
+    // While a server is still starting, the status cannot know what its disk holds.
+    List<BlockedShard> blockedShards =
+        status.servers().stream().allMatch(server -> server.live() && server.info().ready())
+            ? status.blockedShards()
+            : List.of();
+    // Before any time passes, since a command that is still in flight may recover a shard.
+    blockedShards.stream().filter(blocked -> !isDamaged(blocked)).forEach(this::checkAdvice);
+    for (ServerStatus server : status.servers()) {
+      if (server.drainState() != DrainState.ACTIVE) {
+        awaitResult(cluster.getAdmin().undrain(server.info().id()));
+      }
+    }
+    for (BlockedShard blocked : blockedShards) {
+      if (blocked.command().contains("salvage")) {
+        LOGGER.debug(
+            "Salvaged a shard: {}", awaitResult(cluster.getAdmin().salvage(blocked.shard())));
+      } else if (repairTimedOut && !isDamaged(blocked)) {
+        // By now the workload has no request left that could reach a reopened name.
+        acceptLoss(blocked.shard());
+      } else if (repairTimedOut) {
+        replaceDamagedDisk(blocked);
+        return;
+      }
+    }
+  }
+
+  private static boolean isDamaged(BlockedShard blocked) {
+    return blocked.reason().contains("failed its checksum");
+  }
+
+  /** The configuration that leads to a salvage is checked when it is published. */
+  private void checkAdvice(BlockedShard blocked) {
+    boolean salvaged =
+        !cluster
+            .getMonitor()
+            .getView()
+            .getShard(blocked.shard())
+            .recoveries()
+            .getSalvages()
+            .isEmpty();
+    SELF_RECOVERY.check(
+        blocked.command().contains("salvage")
+            || (salvaged && blocked.command().contains("accept-loss")),
+        "no loss justifies %s",
+        blocked);
+  }
+
+  /** Only a bit that was flipped in the last copy justifies this. */
+  private void replaceDamagedDisk(BlockedShard blocked) {
+    List<Member> members = cluster.getMonitor().getView().getShard(blocked.shard()).members();
+    ClusterNode server = cluster.getServer(members.getFirst().serverId());
+    CONVERGENCE.check(
+        members.size() == 1
+            && server.isCorrupted()
+            && blocked.command().endsWith("declare-lost " + server),
+        "damage remains although members=%s: %s",
+        members,
+        blocked);
+    server.setDowntime(CONVERGENCE_TIMEOUT);
+    server.getMachine().losePower();
+    simulation.runFor(STOP_DETECTION_TIME);
+    LOGGER.debug(
+        "Gave up a damaged disk: {}", awaitResult(cluster.getAdmin().declareLost(server.getId())));
+    server.getDisk().wipe();
+    server.setDowntime(Duration.ZERO);
+  }
+
+  private void recoverControllers(String waitReason) {
+    LOGGER.debug("A command failed: {}", waitReason);
+    if (waitReason.contains("force-recovery")) {
+      CONVERGENCE.check(
+          budget.hasControllerLostData(), "intact controllers need an operator: %s", waitReason);
+      LOGGER.debug(
+          "Forced the controllers' recovery: {}",
+          awaitResult(cluster.getAdmin().forceRecovery().exceptionally(Throwable::toString)));
+    }
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    return simulation.awaitResult(future, CONVERGENCE_TIMEOUT);
+  }
+}

@@ -1,0 +1,169 @@
+package io.gemlog.verification.cluster;
+
+import static io.gemlog.verification.history.Invariant.NO_UNEXPECTED_STOP;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.runtime.Node;
+import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.simulation.Simulation;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A data server or controller on its own machine, under a supervisor that restarts it. */
+public final class ClusterNode {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(20);
+  private static final Duration DELAY_AFTER_FAILURE = Duration.ofMillis(500);
+
+  static final int PORT = 7400;
+
+  private final Simulation simulation;
+  private final SimulatedMachine machine;
+  private final int id;
+  private final boolean server;
+  private final Node.Factory factory;
+  private Settings settings;
+  private Duration nextDowntime = Duration.ZERO;
+  private long restartNanos;
+  private boolean down = true;
+  private boolean supervised = true;
+  private boolean corrupted;
+  private boolean diskLimited;
+  private boolean diskLimitedSinceStart;
+  private boolean declaredLost;
+
+  ClusterNode(
+      Simulation simulation,
+      SimulatedMachine machine,
+      int id,
+      boolean server,
+      Node.Factory factory,
+      Settings settings) {
+    this.simulation = simulation;
+    this.machine = machine;
+    this.id = id;
+    this.server = server;
+    this.factory = factory;
+    this.settings = settings;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public boolean isServer() {
+    return server;
+  }
+
+  public SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  public SimulatedDisk getDisk() {
+    return machine.getDisk();
+  }
+
+  /** Replaces the settings of later starts. */
+  public void setSettings(Settings newSettings) {
+    settings = newSettings;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public Address getAddress() {
+    return new Address(machine.getName(), PORT);
+  }
+
+  /** Sets how long the supervisor waits after the process next ends, or from now if it has. */
+  public void setDowntime(Duration downtime) {
+    nextDowntime = downtime;
+    restartNanos = simulation.getNowNanos() + downtime.toNanos();
+  }
+
+  /** Permits the node to stop itself. It must still recover by a restart alone. */
+  public void markCorrupted() {
+    corrupted = true;
+  }
+
+  /** Permits the node to stop itself when it learns of the declaration. */
+  public void markDeclaredLost() {
+    declaredLost = true;
+  }
+
+  public boolean isCorrupted() {
+    return corrupted;
+  }
+
+  /** Limits the disk to {@code bytes}, which permits the node to stop for lack of space. */
+  public void setDiskCapacity(long bytes) {
+    getDisk().setCapacityBytes(bytes);
+    diskLimited = bytes < SimulatedDisk.DEFAULT_CAPACITY_BYTES;
+    diskLimitedSinceStart |= diskLimited;
+  }
+
+  public void endSupervision() {
+    supervised = false;
+  }
+
+  void supervise() {
+    if (!supervised) {
+      return;
+    }
+    if (!machine.isRunning()) {
+      if (!down) {
+        onProcessEnded();
+      }
+      if (simulation.getNowNanos() >= restartNanos) {
+        LOGGER.debug("Starting {}", this);
+        down = false;
+        diskLimitedSinceStart = diskLimited;
+        nextDowntime = Duration.ZERO;
+        machine.startNode(factory, settings);
+      }
+    }
+    simulation.schedule(SUPERVISION_INTERVAL, this::supervise);
+  }
+
+  private void onProcessEnded() {
+    down = true;
+    NodeFailureException failure = machine.getProcess().getFailure();
+    setDowntime(failure == null ? nextDowntime : DELAY_AFTER_FAILURE);
+    if (failure == null) {
+      return;
+    }
+    LOGGER.debug("{} stopped itself: {}", this, failure.getMessage());
+    NO_UNEXPECTED_STOP.check(
+        corrupted
+            || isInjected(failure)
+            || (diskLimitedSinceStart && isDiskFull(failure))
+            || (declaredLost && isSuperseded(failure)),
+        "%s stopped: %s",
+        this,
+        failure.getMessage());
+  }
+
+  /** The storage stops at its reserve, before a write fails. */
+  private static boolean isDiskFull(NodeFailureException failure) {
+    return String.valueOf(failure.getMessage()).contains("disk is full");
+  }
+
+  private static boolean isSuperseded(NodeFailureException failure) {
+    return String.valueOf(failure.getMessage()).contains("was superseded");
+  }
+
+  private static boolean isInjected(Throwable failure) {
+    return failure instanceof SimulatedDisk.InjectedIOException
+        || (failure.getCause() != null && isInjected(failure.getCause()));
+  }
+
+  @Override
+  public String toString() {
+    return machine.getName();
+  }
+}

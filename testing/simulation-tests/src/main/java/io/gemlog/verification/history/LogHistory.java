@@ -1,0 +1,299 @@
+package io.gemlog.verification.history;
+
+import static io.gemlog.verification.history.Invariant.INTEGRITY;
+import static io.gemlog.verification.history.Invariant.OUTCOME_HONESTY;
+import static io.gemlog.verification.history.Invariant.P1_DURABILITY;
+import static io.gemlog.verification.history.Invariant.P2_DENSITY;
+import static io.gemlog.verification.history.Invariant.P3_CONDITION;
+import static io.gemlog.verification.history.Invariant.P4_LINEARIZABILITY;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
+import io.gemlog.client.IncompleteLogException;
+import io.gemlog.client.LogSlice;
+import io.gemlog.client.OutcomeUnknownException;
+import io.gemlog.client.RejectedException;
+import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks every answer about one log as it arrives.
+ *
+ * <p>The first and last entry numbers of a log only rise. So an answer is linearizable if it
+ * reaches the {@link Bounds} that completed answers had established when its request began, and
+ * shows only the effects of writes that have been called and have not definitely failed.
+ */
+public final class LogHistory {
+  /** The property in which appends may record their id. */
+  public static final String WRITER_PROPERTY = "writer";
+
+  /** The {@code beforeEntryNumber} that stands for a delete. */
+  public static final long DELETE = Long.MAX_VALUE;
+
+  /** What any request that begins now must see at least. */
+  public record Bounds(long firstEntryNumber, long lastEntryNumber) {}
+
+  /** One call of a trim or a delete. */
+  public static final class Removal {
+    private final Bounds boundsAtCall;
+    private long beforeEntryNumber;
+
+    private Removal(Bounds boundsAtCall, long beforeEntryNumber) {
+      this.boundsAtCall = boundsAtCall;
+      this.beforeEntryNumber = beforeEntryNumber;
+    }
+  }
+
+  private final String name;
+  private final EntryHistory entries;
+  private final List<Removal> removals = new ArrayList<>();
+
+  /** The appends with a TTL that were called so recently that it cannot have passed. */
+  private final List<Append> unexpiredAppends = new ArrayList<>();
+
+  private boolean expiryPossible;
+  private long firstEntryNumber = 1;
+  private boolean deletePossible;
+  private boolean appendCalled;
+  private boolean salvaged;
+
+  public LogHistory(String name) {
+    this.name = name;
+    this.entries = new EntryHistory(name);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Bounds getBounds() {
+    return new Bounds(firstEntryNumber, entries.getLastEntryNumber());
+  }
+
+  /** Returns a number that no entry of this log can exceed. */
+  public long getSubmittedEntryCount() {
+    return entries.getSubmittedEntryCount();
+  }
+
+  /**
+   * Records a salvage, after which only the appends in {@code intactTags} must keep their numbers.
+   * The bounds remain, so a successful read must still show every entry that anyone has seen.
+   */
+  public void markSalvaged(Set<Long> intactTags) {
+    salvaged = true;
+    entries.markSalvaged(intactTags);
+  }
+
+  public boolean isSalvaged() {
+    return salvaged;
+  }
+
+  /** Checks that only a salvaged log is reported as sealed, and the entries that come with that. */
+  public void observeFailure(Throwable failure) {
+    if (failure instanceof RejectedException rejected && rejected.getReason() == Reason.SEALED) {
+      P1_DURABILITY.check(salvaged, "log=%s was not salvaged, but %s", name, failure);
+    }
+    if (failure instanceof IncompleteLogException incomplete) {
+      incomplete.getSurvivingSlice().entries().forEach(this::observeEntry);
+    }
+  }
+
+  public Append beginAppend(int clientId, int entryCount, int fillerBytes, long expectedLast) {
+    return beginAppend(clientId, entryCount, fillerBytes, expectedLast, null);
+  }
+
+  /** Records the call of an append that may apply only if {@code predecessor} does. */
+  public Append beginAppend(
+      int clientId,
+      int entryCount,
+      int fillerBytes,
+      long expectedLast,
+      @Nullable Append predecessor) {
+    appendCalled = true;
+    return entries.addAppend(clientId, entryCount, fillerBytes, expectedLast, predecessor);
+  }
+
+  public void acknowledgeAppend(Append append, Acknowledgment result) {
+
+    append.acknowledged = true;
+    P2_DENSITY.check(
+        result.lastEntryNumber() - result.firstEntryNumber() + 1 == append.entryCount,
+        "log=%s answered %s with %s",
+        name,
+        append,
+        result);
+    entries.observeAppend(append, result.firstEntryNumber());
+  }
+
+  public void failAppend(Append append, Throwable failure) {
+
+    if (!(failure instanceof OutcomeUnknownException)) {
+      append.definiteFailure = failure;
+      entries.checkOutcome(append);
+    }
+    if (failure instanceof ConflictException conflict) {
+      long last = conflict.getLastEntryNumber();
+      observeLastEntryNumber(last, new Bounds(1, append.lastEntryNumberAtCall));
+      P3_CONDITION.check(
+          append.isConditional()
+              && (last != append.expectedLastEntryNumber || append.predecessor != null),
+          "log=%s reported a conflict at lastEntryNumber=%d for %s",
+          name,
+          last,
+          append);
+    }
+  }
+
+  /** Records that {@code append} sets a TTL, and that no expiry may remove its entries yet. */
+  public void forbidExpiry(Append append) {
+    unexpiredAppends.add(append);
+  }
+
+  /** Records that the TTL of {@code append} may have passed. */
+  public void permitExpiry(Append append) {
+    unexpiredAppends.remove(append);
+    expiryPossible = true;
+    deletePossible = true;
+  }
+
+  /** Records the call of a trim, or of a delete if {@code beforeEntryNumber} is {@link #DELETE}. */
+  public Removal beginRemoval(long beforeEntryNumber) {
+    Removal removal = new Removal(getBounds(), beforeEntryNumber);
+    removals.add(removal);
+    deletePossible |= beforeEntryNumber == DELETE;
+    return removal;
+  }
+
+  public void acknowledgeRemoval(Removal removal, Acknowledgment result) {
+    observeLastEntryNumber(result.lastEntryNumber(), removal.boundsAtCall);
+    removal.beforeEntryNumber = Math.min(removal.beforeEntryNumber, result.lastEntryNumber() + 1);
+    observeFirstEntryNumber(removal.beforeEntryNumber);
+  }
+
+  public void failRemoval(Removal removal, Throwable failure) {
+    if (!(failure instanceof OutcomeUnknownException)) {
+      removals.remove(removal);
+      OUTCOME_HONESTY.check(
+          isRemovalPossible(firstEntryNumber),
+          "log=%s starts at entry=%d through a removal that the client reported as %s",
+          name,
+          firstEntryNumber,
+          failure);
+    }
+  }
+
+  public void observeEntry(Entry entry) {
+    if (salvaged) {
+      entries.observeSurvivingEntry(entry);
+    } else {
+      entries.observeEntry(entry);
+    }
+  }
+
+  public void observeFirstEntryNumber(long number) {
+    P1_DURABILITY.check(
+        isRemovalPossible(number),
+        "log=%s lacks entries below %d that nobody removed and that cannot have expired",
+        name,
+        number);
+    firstEntryNumber = Math.max(firstEntryNumber, number);
+  }
+
+  public void observeState(LogState state, Bounds boundsAtCall) {
+    observeLastEntryNumber(state.lastEntryNumber(), boundsAtCall);
+    observeFirstEntryNumber(state.firstEntryNumber());
+    P4_LINEARIZABILITY.check(
+        state.firstEntryNumber() >= boundsAtCall.firstEntryNumber,
+        "log=%s has %s after entries below %d were removed",
+        name,
+        state,
+        boundsAtCall.firstEntryNumber);
+    boolean empty = state.firstEntryNumber() == state.lastEntryNumber() + 1;
+    INTEGRITY.check(
+        state.lastEntryNumber() == 0
+            ? !state.exists()
+            : state.exists() || (deletePossible && empty),
+        "log=%s has the impossible %s",
+        name,
+        state);
+  }
+
+  /** Checks the state of a log to which every append writes {@link #WRITER_PROPERTY}. */
+  public void observeWriterProperty(LogState state) {
+    String writer = state.properties().getValue(WRITER_PROPERTY);
+    INTEGRITY.check(writer.isEmpty() != state.exists(), "log=%s has %s", name, state);
+    if (state.exists()) {
+      Append append = entries.getAppend(Integer.parseInt(writer));
+      entries.observeAppend(append, state.lastEntryNumber() - append.entryCount + 1);
+    }
+  }
+
+  /** Checks a read from {@code fromEntryNumber}, or of the last entries if that is null. */
+  public void observeSlice(
+      LogSlice slice, @Nullable Long fromEntryNumber, int maxEntries, Bounds boundsAtCall) {
+    LogState state = slice.state();
+    observeState(state, boundsAtCall);
+    long from =
+        fromEntryNumber == null ? state.lastEntryNumber() - maxEntries + 1 : fromEntryNumber;
+    long first = Math.max(from, state.firstEntryNumber());
+    long expectedCount = Math.clamp(state.lastEntryNumber() - first + 1, 0, maxEntries);
+    P2_DENSITY.check(
+        slice.entries().size() == expectedCount,
+        "log=%s returned entryCount=%d from entry=%d with maxEntries=%d and %s",
+        name,
+        slice.entries().size(),
+        from,
+        maxEntries,
+        state);
+    long expectedNumber = first;
+    for (Entry entry : slice.entries()) {
+      P2_DENSITY.check(
+          entry.number() == expectedNumber,
+          "log=%s returned entry=%d in place of entry=%d",
+          name,
+          entry.number(),
+          expectedNumber);
+      observeEntry(entry);
+      expectedNumber++;
+    }
+  }
+
+  /** Checks whether a listing that has just completed includes this log. */
+  public void observeListing(boolean listed, Bounds boundsAtCall) {
+    P4_LINEARIZABILITY.check(
+        listed ? appendCalled : deletePossible || salvaged || boundsAtCall.lastEntryNumber == 0,
+        "log=%s has listed=%b with %s",
+        name,
+        listed,
+        boundsAtCall);
+  }
+
+  private void observeLastEntryNumber(long number, Bounds boundsAtCall) {
+    P4_LINEARIZABILITY.check(
+        number >= boundsAtCall.lastEntryNumber,
+        "log=%s has lastEntryNumber=%d, but entry=%d was visible before the call",
+        name,
+        number,
+        boundsAtCall.lastEntryNumber);
+    entries.observeLastEntryNumber(number);
+  }
+
+  /** Returns whether a trim, a delete or an expiry may have removed the entries below a number. */
+  public boolean isRemovalPossible(long beforeEntryNumber) {
+    return beforeEntryNumber <= 1
+        || removals.stream().anyMatch(removal -> removal.beforeEntryNumber >= beforeEntryNumber)
+        || isExpiryPossible(beforeEntryNumber);
+  }
+
+  private boolean isExpiryPossible(long beforeEntryNumber) {
+    return expiryPossible
+        && unexpiredAppends.stream()
+            .noneMatch(
+                append -> append.acknowledged && append.firstEntryNumber < beforeEntryNumber);
+  }
+}

@@ -1,0 +1,195 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.message.PeerMessage.SpaceReport;
+import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.simulation.SimulatedProcess;
+import io.gemlog.storage.StorageSettings;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Disks that fill up to {@code disk-reserve}. */
+final class FullDiskScenarioTest {
+  private static final String BULK_LOG = "bulk";
+  private static final int CAPACITY_BYTES = 4 << 20;
+  private static final int ENTRY_BYTES = 10_000;
+  private static final int CAPACITY_ENTRIES = CAPACITY_BYTES / ENTRY_BYTES;
+  static final Settings SETTINGS =
+      ClusterScenario.SERVER_SETTINGS
+          .with(StorageSettings.WAL_SEGMENT_SIZE, "32KiB")
+          .with(StorageSettings.MEMTABLE_SIZE, "64KiB")
+          .with(StorageSettings.DISK_RESERVE, "1MiB");
+
+  @Nested
+  final class WithoutSpareServer extends ShardScenario {
+    WithoutSpareServer() {
+      super(/* serverCount= */ 3, SETTINGS);
+    }
+
+    @Test
+    void fullClusterRefusesAppendsUntilADelete() {
+      fillDisks(primary, backup1, backup2);
+
+      assertEntries("a");
+      assertRecoveryAfter(client.delete(BULK_LOG));
+    }
+
+    @Test
+    void fullBackupRefusesAppendsUntilATrim() {
+      fillDisks(backup2);
+
+      assertThat(awaitRejection(client))
+          .hasMessageContaining("the disk of " + backup2 + " is full");
+      assertRecoveryAfter(client.trim(BULK_LOG, 50));
+    }
+
+    @Test
+    void newLinkRepeatsALostReportOfFreeSpace() {
+      fillDisks(backup2);
+      var reports =
+          messages
+              .select(SpaceReport.class)
+              .to(primary)
+              .where(report -> !report.space().isFull())
+              .drop();
+      backup2.getDisk().setCapacityBytes(1L << 40);
+      waitUntil(reports::wasSent);
+      runFor(Duration.ofMillis(10));
+      reports.stopDropping();
+
+      network.resetConnections(primary.getMachine(), backup2.getMachine());
+      runFor(Duration.ofSeconds(1));
+
+      assertThat(append("b").copyCount()).isEqualTo(3);
+    }
+
+    @Test
+    void fullClusterRestartsWithAllCopies() {
+      fillDisks(primary, backup1, backup2);
+
+      powerOff(primary, backup1, backup2);
+      recoverCluster();
+
+      assertEntries("a");
+      assertRecoveryAfter(client.delete(BULK_LOG));
+    }
+
+    @Test
+    void deleteIsNotHeldUpByEarlierAppendsOfItsClient() {
+      fillDisks(primary);
+
+      var append = client.append(BULK_LOG, new byte[1]);
+      assertRecoveryAfter(client.delete(BULK_LOG));
+
+      assertFails(append, RejectedException.class);
+    }
+
+    @Test
+    void learnerStopsCopyingUntilItHasSpace() {
+      removeBackup2();
+      for (int count = 0; count < CAPACITY_ENTRIES; count++) {
+        awaitResult(client.append(BULK_LOG, Incompressible.createBytes(count, ENTRY_BYTES)));
+      }
+      backup2.getDisk().setCapacityBytes(CAPACITY_BYTES);
+      restart(backup2);
+      SimulatedProcess learner = backup2.getMachine().getProcess();
+      runFor(ofSeconds(20));
+      assertThat(append("b").copyCount()).isEqualTo(2);
+
+      backup2.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+
+      waitForMembers(primary, backup1, backup2);
+      assertThat(learner.getFailure()).isNull();
+    }
+
+    @Test
+    void shardContinuesWithoutADiskThatAnotherProcessHasFilled() {
+      backup2.getDisk().setCapacityBytes(backup2.getDisk().getUsedBytes() + (400 << 10));
+
+      waitForMembers(primary, backup1);
+      assertThat(append("b").copyCount()).isEqualTo(2);
+      SimulatedProcess process = backup2.getMachine().getProcess();
+      backup2.getDisk().setCapacityBytes(0);
+      runFor(Duration.ofMinutes(1));
+
+      backup2.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      waitForMembers(primary, backup1, backup2);
+      assertThat(process.getFailure()).isNull();
+    }
+
+    @Test
+    void clientOfVersion1GetsAFinalRefusal() {
+      fillDisks(primary);
+      Caller released = createCaller(cluster.getServerAddresses());
+      released.machine().setMaxProtocolVersion(1);
+
+      RejectedException rejection = awaitRejection(released.client());
+
+      assertThat(rejection.getReason()).isEqualTo(RejectedException.Reason.INVALID);
+      assertThat(rejection).hasMessageContaining("is full");
+    }
+
+    private void fillDisks(ClusterNode... servers) {
+      var processes = Stream.of(servers).map(server -> server.getMachine().getProcess()).toList();
+      Stream.of(servers).forEach(server -> server.getDisk().setCapacityBytes(CAPACITY_BYTES));
+      runFor(ofSeconds(2));
+      assertThat(awaitRejection(client).getReason())
+          .isEqualTo(RejectedException.Reason.STORAGE_FULL);
+      assertThat(processes).allMatch(process -> process.getFailure() == null);
+    }
+
+    private RejectedException awaitRejection(GemlogClient writer) {
+      for (int count = 0; count < CAPACITY_ENTRIES; count++) {
+        var append = writer.append(BULK_LOG, Incompressible.createBytes(count, ENTRY_BYTES));
+        waitUntil(append::isDone);
+        if (append.isCompletedExceptionally()) {
+          return (RejectedException) append.exceptionNow();
+        }
+      }
+      throw new AssertionError("no append was refused");
+    }
+
+    private void assertRecoveryAfter(CompletableFuture<?> removal) {
+      long version = getConfiguration().version();
+      awaitResult(removal);
+      runFor(ofSeconds(5));
+      assertThat(append("b").copyCount()).isEqualTo(3);
+      assertThat(getConfiguration().version()).isEqualTo(version);
+      assertEntries("a", "b");
+    }
+  }
+
+  @Nested
+  final class WithSpareServer extends ClusterScenario {
+    WithSpareServer() {
+      super(/* serverCount= */ 4, /* shardCount= */ 12, SETTINGS, Settings.DEFAULTS);
+    }
+
+    @Test
+    void fullServerIsReplacedAndNoAppendFails() {
+      GemlogClient client = createCaller(cluster.getServerAddresses()).client();
+      int fullId = cluster.getMonitor().getShardOf(BULK_LOG).getPrimary().serverId();
+      ClusterNode full = cluster.getServer(fullId);
+      SimulatedProcess process = full.getMachine().getProcess();
+      full.getDisk().setCapacityBytes(CAPACITY_BYTES);
+      runFor(ofSeconds(2));
+
+      for (int count = 0; count < CAPACITY_ENTRIES; count++) {
+        awaitResult(client.append(BULK_LOG, Incompressible.createBytes(count, ENTRY_BYTES)));
+      }
+
+      waitUntil(() -> full.getDisk().getUsedBytes() < CAPACITY_BYTES / 4);
+      assertThat(awaitResult(client.append(BULK_LOG, new byte[1])).copyCount()).isEqualTo(3);
+      assertThat(process.getFailure()).isNull();
+    }
+  }
+}

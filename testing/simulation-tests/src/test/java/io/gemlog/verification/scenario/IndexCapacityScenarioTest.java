@@ -1,0 +1,68 @@
+package io.gemlog.verification.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.runtime.Settings;
+import io.gemlog.server.DataServer;
+import io.gemlog.storage.StorageSettings;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** Many primaries, none of which reaches its capacity, create logs that share one backup. */
+final class IndexCapacityScenarioTest extends ClusterScenario {
+  private static final int LOG_CAPACITY = 400;
+  private static final long CAPACITY_BYTES = 64 * LOG_CAPACITY;
+
+  private final ClusterNode backup = cluster.getServer(1);
+  private final GemlogClient client = createCaller(cluster.getServerAddresses()).client();
+  private final List<String> logs = selectLogsWithBackup(backup, LOG_CAPACITY * 3 / 2);
+
+  IndexCapacityScenarioTest() {
+    super(
+        /* serverCount= */ 8,
+        /* shardCount= */ 80,
+        SERVER_SETTINGS.with(StorageSettings.LOG_INDEX_SIZE, CAPACITY_BYTES + "B"),
+        Settings.DEFAULTS);
+  }
+
+  @Test
+  void fullBackupStopsTheCreationOfLogs() {
+    assertThatThrownBy(this::createLogs)
+        .hasCauseInstanceOf(RejectedException.class)
+        .hasMessageContaining("the logs of " + backup + " fill its log-index-size");
+
+    assertThat(getIndexBytes()).isBetween(CAPACITY_BYTES, CAPACITY_BYTES * 9 / 8);
+    assertThat(awaitResult(client.append(logs.getFirst(), encode("b"))).copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void learnerStopsCopyingLogsThatWereCreatedWithoutIt() {
+    powerOff(backup);
+    createLogs();
+
+    restart(backup);
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(getIndexBytes()).isBetween(CAPACITY_BYTES * 5 / 4, CAPACITY_BYTES * 11 / 8);
+    logs.forEach(log -> awaitResult(client.append(log, encode("b"))));
+  }
+
+  private void createLogs() {
+    logs.forEach(log -> awaitResult(client.append(log, encode("a"))));
+  }
+
+  private long getIndexBytes() {
+    runFor(Duration.ofSeconds(2));
+    return ((DataServer) Objects.requireNonNull(backup.getMachine().findNode()))
+        .getMetrics()
+        .toStatistics(backup.getId())
+        .getValue(Metric.LOG_INDEX_BYTES);
+  }
+}

@@ -1,0 +1,43 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two members are rolled back unnoticed, and the third returns after {@code cold-recovery-wait}.
+ */
+final class LateIntactDiskScenarioTest extends ShardScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void intactMemberKeepsItsEntriesAndTheStatusReportsTheLoss(int idleMillis) {
+    var reports = messages.select(Report.class).drop();
+    Snapshot primaryDisk = primary.getDisk().takeSnapshot();
+    Snapshot backupDisk = backup1.getDisk().takeSnapshot();
+    append("b");
+    append("c");
+    runFor(ofMillis(idleMillis));
+    powerOff(primary, backup1, backup2);
+    primary.getDisk().restoreSnapshot(primaryDisk);
+    backup1.getDisk().restoreSnapshot(backupDisk);
+    reports.stopDropping();
+    restart(primary, backup1);
+    runFor(ofSeconds(10));
+
+    restart(backup2);
+    runFor(ofSeconds(10));
+
+    BlockedShard blocked = waitForBlockedShard();
+    assertThat(blocked.reason()).contains(backup2.toString());
+    assertThat(blocked.command()).contains("accept-loss");
+    assertThat(readDisk(backup2)).containsExactly("a", "b", "c");
+    acceptLoss();
+    waitUntil(() -> getBlockedShards().isEmpty());
+  }
+}

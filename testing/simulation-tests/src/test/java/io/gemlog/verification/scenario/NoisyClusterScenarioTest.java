@@ -1,0 +1,118 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.Delay;
+import io.gemlog.simulation.NoisyHost;
+import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Where no server is slower than the others, or none can replace it. Times are simulated. */
+class NoisyClusterScenarioTest {
+  private static final Settings WITHOUT_PROBES =
+      Settings.DEFAULTS.with(ReplicationSettings.MIN_FAILURE_TIMEOUT, "400ms");
+
+  @Test
+  void noisyHostsAreNoWorseThanWithTheFixedTimeout() {
+    Measurement adaptive = measureOnNoisyHosts(Settings.DEFAULTS);
+    Measurement fixed = measureOnNoisyHosts(WITHOUT_PROBES);
+
+    assertThat(adaptive.getLatency(99)).isLessThanOrEqualTo(fixed.getLatency(99));
+    assertThat(adaptive.getLatency(99.9)).isLessThanOrEqualTo(fixed.getLatency(99.9));
+    assertThat(adaptive.getMinCopyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void removesNobodyWhenEveryLinkBecomesSlow() {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, 24, Settings.DEFAULTS);
+    scenario.network.setDelay(Delay.ofMillis(15, 40));
+    scenario.runFor(ofSeconds(20));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  void keepsAZoneThatBecomesDistant() {
+    TimedLoadScenario scenario =
+        new TimedLoadScenario(6, 24, Settings.DEFAULTS) {
+          @Override
+          void prepareMachines() {
+            cluster
+                .getServers()
+                .forEach(
+                    server ->
+                        server.setSettings(
+                            server
+                                .getSettings()
+                                .with(ReplicationSettings.ZONE, "zone-" + (server.getId() % 3))));
+          }
+        };
+    for (int serverId : List.of(3, 6)) {
+      scenario.forEachLink(
+          scenario.cluster.getServer(serverId).getMachine(),
+          (source, target) -> scenario.network.setExtraDelay(source, target, ofMillis(40)));
+    }
+    scenario.runFor(ofSeconds(2));
+    scenario.removedServerIds.clear();
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(scenario.cluster.getUnconvergedShards()).isEmpty();
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  void removesNobodyWhenAllDisksStall() {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, 24, Settings.DEFAULTS);
+    scenario.cluster.getServers().forEach(server -> server.getDisk().stall(ofSeconds(2)));
+    scenario.runFor(ofSeconds(4));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  void withoutASpareServerOnlyOneCopyIsGivenUp() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 1, Settings.DEFAULTS);
+    List<Member> members = scenario.cluster.getMonitor().getView().getShard(0).members();
+    scenario.powerOff(scenario.cluster.getServer(members.getFirst().serverId()));
+    assertThat(scenario.measureAppends(ofSeconds(3)).getLatency(100)).isLessThan(ofMillis(50));
+
+    scenario.cluster.getServer(members.getLast().serverId()).getMachine().stallCpu(ofMillis(300));
+    assertThat(scenario.measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsASlowMemberThatMinReplicasNeeds() {
+    TimedLoadScenario scenario =
+        new TimedLoadScenario(3, 6, Settings.DEFAULTS.with(ReplicationSettings.MIN_REPLICAS, 3));
+    scenario.cluster.getServer(1).getMachine().stallCpu(ofMillis(150));
+    scenario.runFor(ofSeconds(1));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  private static Measurement measureOnNoisyHosts(Settings settings) {
+    TimedLoadScenario scenario = new TimedLoadScenario(8, 48, settings);
+    List<NoisyHost> hosts =
+        scenario.cluster.getNodes().stream()
+            .map(
+                node ->
+                    new NoisyHost(
+                        scenario.simulation,
+                        List.of(node.getMachine()),
+                        ofMillis(200),
+                        Delay.ofMillis(3, 300)))
+            .toList();
+    Measurement measurement = scenario.measureAppends(ofSeconds(60));
+    hosts.forEach(NoisyHost::stop);
+    scenario.runFor(ofSeconds(1));
+    assertThat(scenario.cluster.getUnconvergedShards()).isEmpty();
+
+    return measurement;
+  }
+}

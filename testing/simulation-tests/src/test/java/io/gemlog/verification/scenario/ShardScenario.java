@@ -1,0 +1,172 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.GemlogException;
+import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.runtime.Settings;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * One shard with one log, whose entry 1 is "a". The three members keep the names of their initial
+ * roles throughout a test.
+ */
+abstract class ShardScenario extends SingleShardScenario {
+
+  final ClusterNode primary = getMembers().get(0);
+  final ClusterNode backup1 = getMembers().get(1);
+  final ClusterNode backup2 = getMembers().get(2);
+
+  /** An append whose record the primary has sent. */
+  record PendingAppend(CompletableFuture<Acknowledgment> future, long sequence) {}
+
+  ShardScenario() {
+    this(3, SERVER_SETTINGS);
+  }
+
+  ShardScenario(int serverCount, Settings serverSettings) {
+    super(serverCount, serverSettings);
+    assertThat(append("a").copyCount()).isEqualTo(3);
+    runFor(ofSeconds(1));
+  }
+
+  final List<ClusterNode> listSpareServers() {
+    return cluster.getServers().stream().filter(server -> !getMembers().contains(server)).toList();
+  }
+
+  /** Appends {@code data}, powers all members off, and rolls {@code servers} back undetectably. */
+  final void appendAndRollBack(String data, ClusterNode... servers) {
+    var reports = messages.select(Report.class).drop();
+    var oldDisks = Stream.of(servers).map(server -> server.getDisk().takeSnapshot()).toList();
+    append(data);
+    runFor(ofMillis(500));
+    powerOff(primary, backup1, backup2);
+    for (int index = 0; index < servers.length; index++) {
+      servers[index].getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    reports.stopDropping();
+  }
+
+  final void removeBackup2() {
+    powerOff(backup2);
+    waitForMembers(primary, backup1);
+  }
+
+  /** Powers the primary off, and lets only {@code successor} propose itself. */
+  final void failOver(ClusterNode successor) {
+    ClusterNode failed = getMembers().getFirst();
+    var rivals =
+        messages
+            .select(Propose.class)
+            .where(propose -> propose.proposer().serverId() != successor.getId())
+            .drop();
+    powerOff(failed);
+    waitUntil(() -> getMembers().getFirst().equals(successor));
+    rivals.stopDropping();
+  }
+
+  /** Creates a client that is connected to the current primary. */
+  final Caller connectToPrimary() {
+    List<Address> addresses = getMembers().stream().map(ClusterNode::getAddress).toList();
+    Caller connected = createCaller(addresses);
+    awaitResult(connected.client().getLastEntryNumber(LOG));
+    return connected;
+  }
+
+  final Acknowledgment append(String data) {
+    return awaitResult(client.append(LOG, encode(data)));
+  }
+
+  final PendingAppend beginAppend(Caller writer, String data) {
+    var records = messages.select(Replicate.class).where(sent -> sent.record().receipt() != null);
+    CompletableFuture<Acknowledgment> future = writer.client().append(LOG, encode(data));
+    waitUntil(records::wasSent);
+    return new PendingAppend(future, records.getSent().getLast().record().sequence());
+  }
+
+  /**
+   * Starts an append whose record {@code excluded} never receives, and every other member syncs.
+   */
+  final PendingAppend beginAppendWithout(ClusterNode excluded, String data) {
+    messages.select(Replicate.class).from(getMembers().getFirst()).to(excluded).drop();
+    var acknowledgments = messages.select(Acknowledge.class);
+    PendingAppend append = beginAppend(caller, data);
+    waitUntil(() -> isAcknowledged(acknowledgments, append));
+    return append;
+  }
+
+  /** Leaves uncommitted entries on all members but {@code excluded}. Their writer never retries. */
+  final void storeUncommitted(List<String> entries, ClusterNode... excluded) {
+    Caller writer = connectToPrimary();
+    for (ClusterNode backup : excluded) {
+      messages.select(Replicate.class).from(getMembers().getFirst()).to(backup).drop();
+    }
+    List<PendingAppend> appends = entries.stream().map(data -> beginAppend(writer, data)).toList();
+    runFor(ofMillis(50));
+    assertThat(appends).noneMatch(append -> append.future().isDone());
+    writer.machine().crash();
+  }
+
+  static boolean isAcknowledged(
+      MessageScript.Selection<Acknowledge> acknowledgments, PendingAppend append) {
+    return acknowledgments.getSent().stream()
+        .anyMatch(sent -> sent.durableSequence() >= append.sequence());
+  }
+
+  static List<String> listRuns(ClusterNode server) {
+    return server.getDisk().listFiles().stream().filter(name -> name.startsWith("run-")).toList();
+  }
+
+  /** Starts {@code learner}, and powers it off again once it has synced some of a transfer. */
+  final void transferPages(ClusterNode learner, int pageCount) {
+    var pages = messages.select(ChangesResult.class).to(learner);
+    restart(learner);
+    for (int millis = 0; millis < 3_000 && pages.getSent().size() < pageCount; millis++) {
+      runFor(ofMillis(1));
+    }
+    pages.drop();
+    runFor(ofMillis(500));
+    powerOff(learner);
+    pages.stopDropping();
+  }
+
+  final void assertEntryNumber(CompletableFuture<Acknowledgment> append, long expectedNumber) {
+    assertThat(awaitResult(append).lastEntryNumber()).isEqualTo(expectedNumber);
+  }
+
+  final void assertUnavailable() {
+    GemlogClient prober = createCaller(cluster.getServerAddresses()).client();
+    var read = prober.read(LOG, 1, 1);
+    assertFails(prober.append(LOG, encode("refused")), GemlogException.class);
+    assertFails(read, RejectedException.class);
+  }
+
+  final void assertEntries(String... expected) {
+    List<Entry> entries = awaitResult(client.read(LOG, 1, Integer.MAX_VALUE)).entries();
+    assertThat(decode(entries)).containsExactly(expected);
+    assertThat(entries.getLast().number()).isEqualTo(expected.length);
+  }
+
+  final void assertEveryReplicaHolds(String... expected) {
+    forEachSoleMember(() -> assertEntries(expected));
+  }
+
+  final void assertEveryReplicaIsSealedWith(String... expected) {
+    forEachSoleMember(
+        () -> assertThat(decode(readSurvivingEntries(LOG))).containsExactly(expected));
+  }
+}

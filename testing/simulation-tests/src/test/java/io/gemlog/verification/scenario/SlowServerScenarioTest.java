@@ -1,0 +1,157 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
+import io.gemlog.protocol.cluster.SlowServer.Cause;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.Delay;
+import io.gemlog.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One of six servers with default settings dies silently or becomes slow. Times are simulated. */
+class SlowServerScenarioTest extends TimedLoadScenario {
+  private static final int FAULTY_ID = 2;
+  private static final Duration MAX_WAIT = ofMillis(50);
+
+  private final SimulatedMachine faulty = cluster.getServer(FAULTY_ID).getMachine();
+  private final Duration baselineP99 = measureAppends(ofSeconds(3)).getLatency(99);
+
+  SlowServerScenarioTest() {
+    super(/* serverCount= */ 6, /* shardCount= */ 24, Settings.DEFAULTS);
+  }
+
+  @Test
+  void silentDeathsOfTwoMembersCostNoCopy() {
+    powerOff(cluster.getServer(FAULTY_ID));
+    Measurement first = measureAppends(ofSeconds(1));
+    powerOff(cluster.getServer(FAULTY_ID + 1));
+    Measurement second = measureAppends(ofSeconds(2));
+
+    assertThat(first.getLatency(100)).isLessThan(MAX_WAIT);
+    assertThat(second.getLatency(100)).isLessThan(MAX_WAIT.multipliedBy(2));
+    assertThat(first.getMinCopyCount()).isEqualTo(3);
+    assertThat(second.getMinCopyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void silentDeathTogetherWithTheControllerLeader() {
+    powerOff(cluster.getServer(FAULTY_ID), findController(ControllerRole.LEADER));
+
+    assertThat(measureAppends(ofSeconds(1)).getLatency(100)).isLessThan(ofMillis(300));
+  }
+
+  @Test
+  void pausedServerRejoinsAtOnceWithoutACopy() {
+    List<Message> fetches = recordMessages(FetchChanges.class);
+    faulty.stallCpu(ofMillis(150));
+
+    assertThat(measureAppends(ofMillis(250)).getLatency(100)).isLessThan(MAX_WAIT);
+    assertThat(removedServerIds).containsExactly(FAULTY_ID);
+    assertThat(cluster.getUnconvergedShards()).isEmpty();
+    assertThat(fetches).isEmpty();
+  }
+
+  @Test
+  void leavesNoShardWithOneMember() {
+    faulty.stallCpu(ofMillis(250));
+    cluster.getServer(FAULTY_ID + 1).getMachine().stallCpu(ofMillis(250));
+    runFor(ofMillis(200));
+
+    assertThat(removedServerIds).containsExactly(FAULTY_ID, FAULTY_ID + 1);
+    assertThat(cluster.getMonitor().getShards()).allMatch(shard -> shard.members().size() > 1);
+  }
+
+  @Test
+  void removesSlowDisk() {
+    faulty.getDisk().setLatency(Delay.ofMillis(80, 81));
+    assertExcludedFor(Cause.DISK);
+  }
+
+  @Test
+  void removesDiskThatIsSlowBelowTheTimeout() {
+    faulty.getDisk().setLatency(Delay.ofMillis(15, 19));
+    assertExcludedFor(Cause.DISK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 200})
+  void removesDelayedServer(int delayMillis) {
+    simulation
+        .getMachines()
+        .forEach(other -> network.setExtraDelay(faulty, other, ofMillis(delayMillis)));
+    assertExcludedFor(Cause.NETWORK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.3})
+  void removesServerThatLosesPackets(double probability) {
+    forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, probability));
+    assertExcludedFor(Cause.NETWORK);
+  }
+
+  /**
+   * Its bandwidth suffices for the acknowledgments of a backup, and adds a few milliseconds to
+   * them.
+   */
+  @Test
+  void movesPrimariesOffServerThatLacksBandwidth() {
+    network.limitBandwidth(faulty, /* bytesPerSecond= */ 60_000);
+    runFor(ofSeconds(1));
+
+    assertThat(measureAppends(ofSeconds(10)).getLatency(99)).isLessThan(ofMillis(10));
+    assertThat(removedServerIds).containsExactly(FAULTY_ID);
+  }
+
+  @Test
+  void removesServerUnderACpuQuota() {
+    for (int period = 0; period < 100; period++) {
+      simulation.schedule(ofMillis(200L * period), () -> faulty.stallCpu(ofMillis(120)));
+    }
+    assertExcludedFor(Cause.CPU);
+  }
+
+  @Test
+  void removesStarvedServerUntilItRecovers() {
+    faulty.setMessageCost(Duration.ofNanos(500_000));
+    assertExcludedFor(Cause.CPU);
+
+    faulty.setMessageCost(Duration.ZERO);
+    waitUntil(() -> cluster.getUnconvergedShards().isEmpty());
+  }
+
+  private void assertExcludedFor(Cause cause) {
+    assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
+    Measurement later = measureAppends(ofSeconds(10));
+
+    assertThat(later.getLatency(99)).isLessThan(baselineP99.multipliedBy(5).dividedBy(4));
+    assertThat(later.getMinCopyCount()).isEqualTo(3);
+    assertThat(removedServerIds).containsExactly(FAULTY_ID);
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).servers())
+        .filteredOn(server -> server.slowCause() != null)
+        .extracting(server -> server.info().id(), ServerStatus::slowCause)
+        .containsExactly(tuple(FAULTY_ID, cause));
+  }
+
+  private List<Message> recordMessages(Class<? extends Message> type) {
+    List<Message> recorded = new ArrayList<>();
+    network.addObserver(
+        (_, _, message) -> {
+          if (type.isInstance(message)) {
+            recorded.add(message);
+          }
+        });
+    return recorded;
+  }
+}

@@ -1,0 +1,247 @@
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import {
+  startBrowser,
+  startWorkload,
+  type ClientBrowser,
+  type WorkloadHandle,
+} from "./browser.js";
+import { openClient, pollValue } from "./client-fixtures.js";
+import { Cluster, type NodeStatus } from "./cluster.js";
+import { FaultProxy, isAppend } from "./fault-proxy.js";
+import { readTexts } from "./workload.js";
+
+const TEST_TIMEOUT_MILLIS = 240_000;
+
+let browser: ClientBrowser;
+let cluster: Cluster;
+let urls: string[];
+
+beforeAll(async () => {
+  browser = await startBrowser();
+  cluster = await Cluster.start({
+    GEMLOG_CORS_ORIGINS: browser.origin,
+    GEMLOG_HTTP_DRAIN_DELAY: "1s",
+    GEMLOG_SSE_LIFETIME: "10m", // A restart of the live reads would hide a redundant subscription.
+  });
+  urls = (await cluster.getServers()).map(({ httpUrl }) => httpUrl);
+});
+
+afterAll(() => Promise.all([browser?.close(), cluster?.remove()]));
+
+async function openTab() {
+  const tab = await browser.openTab();
+  onTestFinished(() => tab.close());
+  return tab;
+}
+
+/** Starts one editor in Node.js and one in Chromium. */
+async function startEditors(
+  prefix: string,
+  nodeUrls = urls,
+  tabUrls = urls,
+): Promise<WorkloadHandle[]> {
+  const editors = [
+    await startWorkload(undefined, nodeUrls, prefix, "node"),
+    await startWorkload(await openTab(), tabUrls, prefix, "tab"),
+  ];
+  onTestFinished(() => editors[0]("close"));
+  await waitForDeliveries(editors);
+  return editors;
+}
+
+async function waitForDeliveries(editors: WorkloadHandle[]): Promise<void> {
+  for (const callEditor of editors) {
+    const getCount = async () =>
+      (await callEditor("getProgress")).deliveredCount;
+    const initialCount = await getCount();
+    await pollValue(getCount).toBeGreaterThan(initialCount + 20);
+  }
+}
+
+async function findOwnServer(callEditor: WorkloadHandle): Promise<NodeStatus> {
+  const servers = await cluster.getServers();
+  let url: string | undefined;
+  await pollValue(
+    async () => (url = (await callEditor("getProgress")).url),
+  ).toBeDefined();
+  return servers.find(({ httpUrl }) => httpUrl === url)!;
+}
+
+/** Every operation succeeded, and the logs hold exactly what was acknowledged and delivered. */
+async function checkHistories(
+  prefix: string,
+  editors: WorkloadHandle[],
+): Promise<void> {
+  await Promise.all(editors.map((callEditor) => callEditor("finishEditing")));
+  const reader = openClient(urls[0]);
+  const stored = await readTexts(reader, `${prefix}/edits`);
+  const expectedTurns: string[] = [];
+  for (const callEditor of editors) {
+    await pollValue(() => callEditor("getProgress")).toMatchObject({
+      deliveredCount: stored.length,
+    });
+    const { edits, wonTurns, delivered, errors } =
+      await callEditor("getHistory");
+    expect(errors).toEqual([]);
+    expect(delivered).toEqual(stored);
+    const ownTexts = new Set(edits.map(({ text }) => text));
+    expect(stored.filter((text) => ownTexts.has(text))).toEqual([...ownTexts]);
+    expect(
+      edits.filter(
+        ({ text, entryNumber }) =>
+          entryNumber && stored[entryNumber - 1] !== text,
+      ),
+    ).toEqual([]);
+    for (const { text, entryNumber } of wonTurns) {
+      expect(expectedTurns[entryNumber - 1]).toBeUndefined();
+      expectedTurns[entryNumber - 1] = text;
+    }
+  }
+  expect(await readTexts(reader, `${prefix}/turns`)).toEqual(expectedTurns);
+}
+
+test(
+  "ten tabs follow 200 logs each, replace half of them, and save, without TLS",
+  async () => {
+    const tabs = await Promise.all(Array.from({ length: 10 }, openTab));
+    const followers = await Promise.all(
+      tabs.map((tab) =>
+        tab.evaluateHandle((url) => {
+          const client = new gemlog.GemlogClient({ urls: [url] });
+          const counts = Array<number | string>(300).fill(0);
+          const followLog = (index: number) =>
+            client.subscribe(`many/${index}`, {
+              onPage: ({ entries }) =>
+                (counts[index] = Number(counts[index]) + entries.length),
+              onError: ({ message }) => (counts[index] = message),
+            });
+          const subscriptions = counts
+            .slice(0, 200)
+            .map((_, index) => followLog(index));
+          return { client, counts, followLog, subscriptions };
+        }, urls[0]),
+      ),
+    );
+
+    async function saveAndExpectCounts(
+      ...countsPerHundred: number[]
+    ): Promise<void> {
+      await Promise.all(
+        followers.map((follower) =>
+          follower.evaluate(({ client, counts }) =>
+            Promise.all(
+              counts.map((_, index) => client.append(`many/${index}`, "edit")),
+            ),
+          ),
+        ),
+      );
+      for (const follower of followers) {
+        await pollValue(() =>
+          follower.evaluate(({ counts }) => counts),
+        ).toEqual(countsPerHundred.flatMap((count) => Array(100).fill(count)));
+      }
+      await pollValue(countUpstreamSubscriptions).toBe(200);
+    }
+
+    await saveAndExpectCounts(10, 10, 0);
+    for (const follower of followers) {
+      await follower.evaluate(({ followLog, subscriptions }) =>
+        subscriptions.slice(0, 100).forEach((subscription, index) => {
+          subscription.cancel();
+          followLog(200 + index);
+        }),
+      );
+    }
+    await saveAndExpectCounts(10, 20, 20);
+    await Promise.all(tabs.map((tab) => tab.close()));
+    await pollValue(countUpstreamSubscriptions).toBe(0);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+async function countUpstreamSubscriptions(): Promise<number> {
+  let count = 0;
+  for (const url of urls) {
+    const metrics = await (await fetch(`${url}/metrics`)).text();
+    count += Number(/^gemlog_subscriptions (\d+)/m.exec(metrics)![1]);
+  }
+  return count;
+}
+
+test(
+  "editors lose nothing when single requests and responses are dropped",
+  async () => {
+    const proxies = await Promise.all(urls.slice(0, 2).map(FaultProxy.start));
+    onTestFinished(() => proxies.forEach((proxy) => proxy.stop()));
+    const editors = await startEditors(
+      "dropped",
+      [proxies[0].url],
+      [proxies[1].url],
+    );
+    for (const proxy of proxies) {
+      for (const fault of ["drop-request", "drop-response"] as const) {
+        proxy.injectFault(
+          fault,
+          (head) => isAppend(head) && "if-match" in head,
+        );
+        proxy.injectFault(
+          fault,
+          (head) => isAppend(head) && !("if-match" in head),
+        );
+        proxy.injectFault(fault, (head) => head[":method"] === "GET");
+      }
+    }
+    await pollValue(() =>
+      proxies.map(({ injectedCount }) => injectedCount),
+    ).toEqual([6, 6]);
+    await checkHistories("dropped", editors);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+test(
+  "editors continue while their server is paused, and its resumption doubles nothing",
+  async () => {
+    const editors = await startEditors("paused");
+    for (const editor of editors) {
+      const server = await findOwnServer(editor);
+      await cluster.pauseServer(server, () => waitForDeliveries(editors));
+      await cluster.waitUntilHealthy();
+    }
+    await checkHistories("paused", editors);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+test.each(["SIGKILL", "SIGTERM"] as const)(
+  "editors continue through %s and a restart of their server",
+  async (signal) => {
+    const editors = await startEditors(signal);
+    for (const editor of editors) {
+      const server = await findOwnServer(editor);
+      await cluster.stopServer(server, signal);
+      await waitForDeliveries(editors);
+      await cluster.startNode(server.id);
+      await cluster.waitUntilHealthy();
+    }
+    await checkHistories(signal, editors);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+test(
+  "editors report a stop of the whole cluster, and save their edits after it",
+  async () => {
+    const editors = await startEditors("outage");
+    await cluster.stopNodes();
+    for (const callEditor of editors) {
+      await pollValue(() => callEditor("getProgress")).toMatchObject({
+        state: "offline",
+      });
+    }
+    await cluster.startNodes();
+    await waitForDeliveries(editors);
+    await checkHistories("outage", editors);
+  },
+  TEST_TIMEOUT_MILLIS,
+);

@@ -1,0 +1,118 @@
+import { once } from "node:events";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { WebSocket } from "ws";
+import {
+  openClient,
+  openProxiedClient,
+  pollValue,
+  recordSubscription,
+} from "./client-fixtures.js";
+import { Cluster } from "./cluster.js";
+
+let cluster: Cluster;
+let url: string;
+
+beforeAll(async () => {
+  vi.stubEnv("NODE_TLS_REJECT_UNAUTHORIZED", "0"); // The cluster has a CA of its own.
+  cluster = await Cluster.start({}, "--secure");
+  [{ httpUrl: url }] = await cluster.getServers();
+});
+
+afterAll(() => cluster?.remove());
+
+test("a token's scope applies to each log of a connection", async () => {
+  const token = await cluster.createToken(
+    "ada",
+    "read,append",
+    "--prefix=own/",
+  );
+  const client = openClient(url, { getToken: () => token });
+  const own = recordSubscription(client, "own/a");
+  const foreign = recordSubscription(client, "foreign/a");
+  await client.append("own/a", "a");
+  await expect(client.append("foreign/a", "a")).rejects.toMatchObject({
+    code: "forbidden",
+  });
+  await expect(client.trim("own/a", 2)).rejects.toMatchObject({
+    code: "forbidden",
+  });
+  await pollValue(() => foreign).toMatchObject({
+    pages: [],
+    errors: [{ code: "forbidden" }],
+  });
+  await pollValue(() => own.texts).toEqual(["a"]);
+});
+
+test("a client without a token can do nothing", async () => {
+  const client = openClient(url);
+  await expect(
+    client.append("own/b", new Uint8Array(100_000)),
+  ).rejects.toMatchObject({ code: "unauthorized" });
+  await expect(client.read("own/b")).rejects.toMatchObject({
+    code: "unauthorized",
+  });
+});
+
+test("an expired token ends a subscription, unless the callback has a new one", async () => {
+  const lasting = await cluster.createToken("ada", "read,append", "--prefix=");
+  const expiring = await cluster.createToken(
+    "ada",
+    "read,append",
+    "--prefix=",
+    "--lifetime=6s",
+  );
+  const getToken = vi
+    .fn()
+    .mockResolvedValueOnce(expiring)
+    .mockRejectedValueOnce(new Error("login is down"))
+    .mockResolvedValue(lasting);
+  const client = openClient(url, { getToken });
+  const errorMessages: unknown[] = [];
+  client.addStatusListener(({ error }) => errorMessages.push(error?.message));
+  const refreshed = recordSubscription(client, "expiry");
+  const expired = recordSubscription(
+    openClient(url, { getToken: () => expiring }),
+    "expiry",
+  );
+  await client.append("expiry", "before");
+  await pollValue(() => expired.errors).toMatchObject([
+    { code: "unauthorized" },
+  ]);
+  await client.append("expiry", "after");
+  await pollValue(() => refreshed.texts).toEqual(["before", "after"]);
+  expect(expired.texts).toEqual(["before"]);
+  expect(getToken).toHaveBeenCalledTimes(3);
+  expect(errorMessages).toContain("getToken failed: login is down");
+});
+
+test("a token of another subject closes the client, so no append precedes a delayed one", async () => {
+  const getToken = vi
+    .fn()
+    .mockResolvedValueOnce(
+      await cluster.createToken("guest", "append", "--prefix="),
+    )
+    .mockResolvedValue(
+      await cluster.createToken("ada???>>>", "read,append", "--prefix="),
+    );
+  const { client, proxy } = await openProxiedClient(url, { getToken });
+  proxy.injectFault("hold-request");
+  const controller = new AbortController();
+  const delayed = expect(
+    client.append("subjects", "first", controller),
+  ).rejects.toMatchObject({ name: "OutcomeUnknownError" });
+  await pollValue(() => proxy.injectedCount).toBe(1);
+  controller.abort();
+  await delayed;
+  const expected = { code: "subject-changed" };
+  await expect(client.read("subjects")).rejects.toMatchObject(expected);
+  await expect(client.append("subjects", "second")).rejects.toMatchObject(
+    expected,
+  );
+});
+
+test("a page of an unlisted origin cannot open a WebSocket", async () => {
+  const socket = new WebSocket(`${url}/v1/socket`, {
+    origin: "https://unlisted.example",
+  });
+  await expect(once(socket, "open")).rejects.toThrow("403");
+});

@@ -1,0 +1,171 @@
+import { once } from "node:events";
+import { connect, createServer, type AddressInfo } from "node:net";
+import { pipeline } from "node:stream/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import {
+  decodeMessage,
+  encodeMessage,
+  MessageKind,
+  type Message,
+} from "../../client/browser/src/messages.js";
+import {
+  openClient,
+  pollValue,
+  recordSubscription,
+} from "./client-fixtures.js";
+import { Cluster } from "./cluster.js";
+
+const MAX_STREAMS = 20;
+
+let cluster: Cluster;
+let url: string;
+
+beforeAll(async () => {
+  cluster = await Cluster.start({
+    GEMLOG_HTTP_DRAIN_DELAY: "1s",
+    GEMLOG_HTTP_MAX_STREAMS: String(MAX_STREAMS),
+    GEMLOG_HTTP_TRANSFER_TIMEOUT: "3s",
+  });
+  [{ httpUrl: url }] = await cluster.getServers();
+});
+
+afterAll(() => cluster?.remove());
+
+async function openSocket() {
+  const socket = new WebSocket(`${url}/v1/socket`);
+  const messages: Message[] = [];
+  onTestFinished(() => socket.terminate());
+  socket.binaryType = "arraybuffer";
+  await once(socket, "message");
+  socket.on("message", (data: ArrayBuffer) =>
+    messages.push(decodeMessage(data)),
+  );
+  const findStatus = (id: number) =>
+    messages.find(({ requestId }) => requestId === id)?.head?.[":status"];
+  return { socket, messages, findStatus };
+}
+
+function encodeLiveRead(requestId: number, log: string): Uint8Array {
+  return encodeMessage(MessageKind.End, requestId, {
+    ":method": "GET",
+    ":path": `/v1/stream/${log}?absent=empty&offset=-1&live=sse`,
+  });
+}
+
+test("the handshake checks the host", async () => {
+  const socket = new WebSocket(`${url}/v1/socket`, {
+    headers: { host: "unlisted.example" },
+  });
+  await expect(once(socket, "open")).rejects.toThrow("403");
+});
+
+test.each([
+  { name: "text", messages: ["hello"] },
+  { name: "a truncated message", messages: [Uint8Array.of(1)] },
+  { name: "an oversized message", messages: [new Uint8Array(40_000)] },
+  {
+    name: "a head without a path",
+    messages: [encodeMessage(MessageKind.End, 1, {})],
+  },
+  {
+    name: "a request id in use",
+    messages: [encodeLiveRead(1, "a"), encodeLiveRead(1, "b")],
+  },
+])("$name closes the socket", async ({ messages }) => {
+  const { socket } = await openSocket();
+  messages.forEach((message) => socket.send(message));
+  const [code] = await once(socket, "close");
+  expect([1002, 1003, 1009]).toContain(code);
+});
+
+test("a truncated entry gets 400, and an unfinished request 408", async () => {
+  const { socket, findStatus } = await openSocket();
+  const head = {
+    ":method": "POST",
+    ":path": "/v1/stream/partial?absent=empty&format=length-prefixed",
+  };
+  socket.send(
+    encodeMessage(MessageKind.End, 1, head, Uint8Array.of(0, 0, 0, 2, 7)),
+  );
+  socket.send(
+    encodeMessage(MessageKind.Part, 2, head, Uint8Array.of(0, 0, 0, 1, 7)),
+  );
+  await pollValue(() => [findStatus(1), findStatus(2)]).toEqual(["400", "408"]);
+  expect((await fetch(`${url}/v1/stream/partial`)).status).toBe(404);
+});
+
+test("a receiver that stalls is disconnected", async () => {
+  const client = openClient(url);
+  await client.append("large", Array(8).fill("x".repeat(1 << 20)));
+  const { socket } = await openSocket();
+  socket.pause();
+  for (let requestId = 1; requestId <= 10; requestId++) {
+    socket.send(encodeLiveRead(requestId, "large"));
+  }
+  await client.append("large", "saved meanwhile");
+  await pollValue(() => {
+    socket.ping(); // A paused socket notices the close only when it writes.
+    return socket.readyState;
+  }).not.toBe(WebSocket.OPEN);
+});
+
+test("open requests count against http-max-streams until they are aborted", async () => {
+  const { socket, findStatus } = await openSocket();
+  for (let requestId = 1; requestId <= MAX_STREAMS + 1; requestId++) {
+    socket.send(encodeLiveRead(requestId, "limited"));
+  }
+  socket.send(encodeMessage(MessageKind.Abort, 1));
+  socket.send(encodeLiveRead(MAX_STREAMS + 2, "limited"));
+  await pollValue(() =>
+    [0, 1, 2].map((excess) => findStatus(MAX_STREAMS + excess)),
+  ).toEqual(["200", "503", "200"]);
+});
+
+test("the client moves a large entry over a link that is slower than its ping timeout allows", async () => {
+  const BYTES_PER_MILLISECOND = 30;
+  const SLICE_BYTES = 1500;
+  async function* throttleBytes(source: AsyncIterable<Buffer>) {
+    for await (const chunk of source) {
+      for (let offset = 0; offset < chunk.length; offset += SLICE_BYTES) {
+        const slice = chunk.subarray(offset, offset + SLICE_BYTES);
+        await sleep(slice.length / BYTES_PER_MILLISECOND);
+        yield slice;
+      }
+    }
+  }
+  const link = createServer((downstream) => {
+    const upstream = connect(Number(new URL(url).port), "127.0.0.1");
+    void Promise.allSettled([
+      pipeline(downstream, throttleBytes, upstream),
+      pipeline(upstream, throttleBytes, downstream),
+    ]);
+  }).listen(0, "127.0.0.1");
+  onTestFinished(() => void link.close());
+  await once(link, "listening");
+  const client = openClient(
+    `http://127.0.0.1:${(link.address() as AddressInfo).port}`,
+  );
+  const { texts } = recordSubscription(client, "throttled");
+  await client.append("throttled", "x".repeat(60_000));
+  await client.append("throttled", "end");
+  await pollValue(() => texts.map(({ length }) => length)).toEqual([60_000, 3]);
+}, 120_000);
+
+test("a stopping server says so, ends live reads, and then closes the socket", async () => {
+  const { socket, messages, findStatus } = await openSocket();
+  socket.send(encodeLiveRead(1, "drained"));
+  await pollValue(() => findStatus(1)).toBe("200");
+  const [server] = await cluster.getServers();
+  const [[code]] = await Promise.all([
+    once(socket, "close"),
+    cluster.stopServer(server, "SIGTERM"),
+  ]);
+  expect(code).toBe(1001);
+  expect(messages.map(({ kind }) => kind)).toEqual([
+    MessageKind.ChunkEnd,
+    MessageKind.Draining,
+    MessageKind.End,
+  ]);
+});

@@ -1,0 +1,276 @@
+import { DurableStream, IdempotentProducer } from "@durable-streams/client";
+import { randomUUID } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import {
+  afterAll,
+  beforeAll,
+  describe,
+  expect,
+  onTestFinished,
+  test,
+  vi,
+} from "vitest";
+import { Cluster } from "./cluster.js";
+import { connectProvider } from "./editor.js";
+import { startNginx, type Proxy } from "./nginx.js";
+
+const MEBIBYTE = 1 << 20;
+const LONG_TIMEOUT = { timeout: 180_000 };
+
+// With this lifetime, an event that the proxy buffers arrives in no test.
+const ENVIRONMENT = {
+  GEMLOG_SSE_LIFETIME: "60m",
+  GEMLOG_JAVA_OPTIONS: "-XX:MaxRAM=512m",
+};
+
+let cluster: Cluster;
+
+vi.setConfig({ testTimeout: LONG_TIMEOUT.timeout });
+
+beforeAll(async () => {
+  vi.stubEnv("NODE_TLS_REJECT_UNAUTHORIZED", "0"); // The proxy's certificate is self-signed.
+  cluster = await Cluster.start(ENVIRONMENT);
+});
+
+afterAll(() => cluster?.remove());
+
+function pollValue<T>(getValue: () => T | Promise<T>) {
+  return expect.poll(getValue, { timeout: 40_000 });
+}
+
+async function expectStoredText(url: string, docId: string, expected: string) {
+  const { text } = await connectProvider(url, docId);
+  await pollValue(() => text.length).toBe(expected.length);
+  expect(text.toString() === expected).toBe(true);
+}
+
+/** Restarts each server once the previous one is ready, while 20 editors type through `url`. */
+async function expectLosslessRestarts(url: string, signal: NodeJS.Signals) {
+  const docIds = Array.from({ length: 20 }, () => randomUUID());
+  const editors = await Promise.all(
+    docIds.map((docId) => connectProvider(url, docId)),
+  );
+  const typing = setInterval(
+    () => editors.forEach(({ text }) => text.insert(text.length, "x")),
+    20,
+  );
+  try {
+    for (const server of await cluster.getServers()) {
+      await cluster.stopServer(server, signal);
+      await cluster.startNode(server.id);
+      await expect
+        .poll(
+          async () => (await fetch(`${server.httpUrl}/ready`)).status,
+          LONG_TIMEOUT,
+        )
+        .toBe(200);
+    }
+  } finally {
+    clearInterval(typing);
+  }
+  await Promise.all(editors.map(({ provider }) => provider.flush()));
+  expect(editors.flatMap(({ errors }) => errors.map(String))).toEqual([]);
+  for (const [index, { text }] of editors.entries()) {
+    await expectStoredText(url, docIds[index], text.toString());
+  }
+}
+
+describe.each(["http", "https"] as const)("behind nginx with %s", (scheme) => {
+  let proxy: Proxy;
+
+  beforeAll(async () => {
+    const servers = await cluster.getServers();
+    proxy = await startNginx(
+      scheme,
+      servers.map((server) => server.httpUrl),
+    );
+  });
+
+  afterAll(() => proxy?.stop());
+
+  async function createProducer(contentType: string) {
+    const url = `${proxy.url}/v1/stream/${randomUUID()}`;
+    const stream = await DurableStream.create({ url, contentType });
+    const errors: Error[] = [];
+    const producer = new IdempotentProducer(stream, "writer", {
+      onError: (error) => errors.push(error),
+    });
+    return { stream, producer, errors };
+  }
+
+  test.each([
+    [
+      "12,000 small values",
+      () => Array.from({ length: 12_000 }, (_, index) => ({ index })),
+    ],
+    ["1,200 values of 1,000 bytes", () => Array(1200).fill("x".repeat(1000))],
+    [
+      "a full batch of digits and an 8 MiB value",
+      () => [...Array(MEBIBYTE - 1).fill(7), "x".repeat(8 * MEBIBYTE - 2)],
+    ],
+    ["two full batches of digits", () => Array(2 * MEBIBYTE).fill(7)],
+  ])("the producer stores %s", async (_, createValues) => {
+    const { stream, producer, errors } =
+      await createProducer("application/json");
+    const values = createValues();
+    values.forEach((value) => producer.append(JSON.stringify(value)));
+    await producer.flush();
+    expect(errors).toEqual([]);
+    await producer.close();
+
+    const stored: unknown[] = [];
+    const response = await stream.stream({ live: "long-poll" });
+    response.subscribeJson((batch) => void stored.push(...batch.items));
+    await pollValue(() => stored.length).toBe(values.length);
+    expect(JSON.stringify(stored) === JSON.stringify(values)).toBe(true);
+  });
+
+  test("the producer stores a binary batch above 1 MiB", async () => {
+    const { stream, producer, errors } = await createProducer(
+      "application/octet-stream",
+    );
+    for (let count = 0; count < 1049; count++) {
+      producer.append(new Uint8Array(1000));
+    }
+    await producer.flush();
+    expect(errors).toEqual([]);
+    const response = await stream.stream({ live: false });
+    expect((await response.body()).length).toBe(1_049_000);
+  });
+
+  test("the producer reports a closed log instead of repeating its append", async () => {
+    const { stream, producer, errors } = await createProducer("text/plain");
+    producer.append("first");
+    await producer.flush();
+    await stream.close();
+    producer.append("second");
+    await producer.flush();
+    expect(errors).toHaveLength(1);
+  });
+
+  test.each([0, 2])(
+    "live text survives appends of single bytes, from byte %i",
+    async (startIndex) => {
+      const { stream } = await createProducer("text/plain");
+      const bytes = new TextEncoder().encode("a🎨é\r\nb");
+      const appendBytes = async (part: Uint8Array) => {
+        for (const byte of part) {
+          await stream.append(Uint8Array.of(byte));
+          await sleep(50);
+        }
+      };
+      await appendBytes(bytes.subarray(0, startIndex));
+      const chunks: Uint8Array[] = [];
+      const response = await stream.stream({ live: "sse" });
+      onTestFinished(
+        response.subscribeBytes((chunk) => void chunks.push(chunk.data)),
+      );
+      await appendBytes(bytes.subarray(startIndex));
+      // Server-sent events in text form have only one kind of line break.
+      await pollValue(() => Buffer.concat(chunks).toString()).toMatch(
+        /^a🎨é\r?\nb$/u,
+      );
+    },
+  );
+
+  test("locations stay valid under another path prefix", async () => {
+    const url = `${proxy.url}/logs/a/${randomUUID()}`;
+    const created = await fetch(url, { method: "PUT" });
+    expect(new URL(created.headers.get("location")!, url).href).toBe(url);
+    expect((await fetch(`${url}?offset=snapshot`)).url).toBe(
+      `${url}?offset=-1`,
+    );
+  });
+
+  test("a page of the proxy's origin may write, and no other page", async () => {
+    const createLog = (origin: string, site: string) =>
+      fetch(`${proxy.url}/logs/${randomUUID()}`, {
+        method: "PUT",
+        headers: { origin, "sec-fetch-site": site },
+      });
+    expect((await createLog(proxy.url, "same-origin")).status).toBe(201);
+    expect(
+      (await createLog("https://other.example", "cross-site")).status,
+    ).toBe(403);
+  });
+
+  test("12 Yjs updates of 8 MiB are stored at once, and one reaches 20 live editors", async () => {
+    const docIds = Array.from({ length: 12 }, () => randomUUID());
+    const connectAll = (ids: string[]) =>
+      Promise.all(ids.map((docId) => connectProvider(proxy.url, docId)));
+    const authors = await connectAll(docIds);
+    const readers = await connectAll(Array(20).fill(docIds[0]));
+    const expected = "x".repeat(8 * MEBIBYTE);
+    await Promise.all(authors.map(({ appendText }) => appendText(expected)));
+    expect(authors.flatMap(({ errors }) => errors)).toEqual([]);
+    for (const { text } of readers) {
+      await pollValue(() => text.length).toBe(expected.length);
+    }
+    await expectStoredText(proxy.url, docIds[1], expected);
+  });
+
+  test.each(["Q1%20plan", "Q2 plan", "café", encodeURIComponent("日本/100%")])(
+    "a disconnect leaves document %s open",
+    async (name) => {
+      const docId = `${scheme}/${name}`;
+      const leaving = await connectProvider(proxy.url, docId);
+      await leaving.appendText("a");
+      await leaving.provider.disconnect();
+      const staying = await connectProvider(proxy.url, docId);
+      await staying.appendText("b");
+      expect(staying.errors).toEqual([]);
+      await expectStoredText(proxy.url, docId, "ab");
+    },
+  );
+
+  test("edits after a lost disconnect are stored, and repeated requests only once", async () => {
+    const send = fetch;
+    const spy = vi
+      .spyOn(globalThis, "fetch")
+      .mockImplementation(async (url, options) => {
+        const headers = new Headers(options?.headers);
+        if (headers.has("stream-closed")) {
+          throw new TypeError("the request is lost");
+        }
+        if (headers.has("producer-id")) {
+          await send(url, options);
+        }
+        return send(url, options);
+      });
+    onTestFinished(() => spy.mockRestore());
+    const docId = randomUUID();
+    const editor = await connectProvider(proxy.url, docId);
+    for (const session of ["abc", "de", "fghi"]) {
+      for (const character of session) {
+        await editor.appendText(character);
+      }
+      await editor.provider.disconnect();
+      await editor.provider.connect();
+    }
+    const state = await fetch(`${proxy.url}/logs/notes/docs/${docId}`, {
+      method: "HEAD",
+    });
+    expect(state.headers.get("gemlog-last-entry")).toBe("9");
+    await expectStoredText(proxy.url, docId, "abcdefghi");
+  });
+
+  test("a rolling restart fails no request and loses no text", () =>
+    expectLosslessRestarts(proxy.url, "SIGTERM"));
+});
+
+test("with the documented nginx locations, crashes lose no text", async () => {
+  const manual = await readFile(
+    new URL("../../docs/http.md", import.meta.url),
+    "utf8",
+  );
+  const [locations] = manual.match(/^  location .*?(?=^})/ms)!;
+  const servers = await cluster.getServers();
+  const proxy = await startNginx(
+    "http",
+    servers.map((server) => server.httpUrl),
+    locations,
+  );
+  onTestFinished(() => proxy.stop());
+  await expectLosslessRestarts(proxy.url, "SIGKILL");
+});

@@ -1,0 +1,41 @@
+import type { GemlogClient } from "@gemlog/client";
+import { GemlogProvider, type ProviderOptions } from "@gemlog/client/yjs";
+import { onTestFinished } from "vitest";
+import * as Y from "yjs";
+import { isAppend } from "./fault-proxy.js";
+
+export const isDocumentAppend: typeof isAppend = (head) =>
+  isAppend(head) && !head[":path"]?.includes("awareness=");
+
+/** Opens a text document, until the current test ends. */
+export function openEditor(
+  client: GemlogClient,
+  log: string,
+  options?: ProviderOptions,
+  doc = new Y.Doc(),
+) {
+  const provider = new GemlogProvider(client, log, doc, options);
+  onTestFinished(() => doc.destroy());
+  const errors: Error[] = [];
+  provider.on("error", (error) => errors.push(error));
+  const text = doc.getText();
+  const saveText = (characters: string) => {
+    text.insert(text.length, characters);
+    return provider.flush();
+  };
+  return {
+    provider,
+    doc,
+    text,
+    errors,
+    saveText,
+    getText: () => text.toString(),
+  };
+}
+
+/** Like {@link openEditor}, but waits until the document is loaded. */
+export async function loadEditor(...parameters: Parameters<typeof openEditor>) {
+  const editor = openEditor(...parameters);
+  await new Promise((resolve) => editor.provider.once("sync", resolve));
+  return editor;
+}

@@ -1,0 +1,103 @@
+package io.gemlog.backup;
+
+import io.gemlog.client.BackupClient;
+import io.gemlog.client.NamePage;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Writes a snapshot to an empty cluster, which may have any number of shards. */
+public record BackupRestore(BackupClient client, BackupDirectory directory, Progress progress) {
+  /** A larger entry starts a write, which could otherwise exceed the limit of a batch. */
+  private static final int MAX_BATCHED_ENTRY_BYTES = 1 << 20;
+
+  public void restoreSnapshot(Snapshot snapshot) throws IOException, InterruptedException {
+    NamePage cluster = client.listNames(0, null).join();
+    if (cluster.clusterId().equals(snapshot.clusterId())) {
+      throw new IOException(
+          "the backup is of clusterId=%s; restore it to a cluster with a new cluster-id, which old clients refuse"
+              .formatted(snapshot.clusterId()));
+    }
+    if (NameScanner.countNames(client, cluster.shardCount(), 1) > 0) {
+      throw new IOException(
+          "clusterId=%s is not empty; restore to a cluster that has never been written"
+              .formatted(cluster.clusterId()));
+    }
+    progress.runShards(snapshot.shards().size(), shard -> restoreShard(snapshot, shard));
+  }
+
+  private void restoreShard(Snapshot snapshot, int shard) throws IOException {
+    RequestWindow window = new RequestWindow();
+    try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
+      for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
+        String name = log.name().toString();
+        reader.readEntries(log, entries -> importEntries(name, entries, window));
+        restoreState(name, log.state(), window);
+        progress.addLog();
+      }
+    }
+    window.awaitAll();
+  }
+
+  /** Sends one write for each run of entries with the same timestamp. */
+  private void importEntries(String log, List<Entry> entries, RequestWindow window) {
+    int start = 0;
+    for (int end = 1; end <= entries.size(); end++) {
+      Entry first = entries.get(start);
+      if (end == entries.size()
+          || entries.get(end).timestampMillis() != first.timestampMillis()
+          || entries.get(end).data().length > MAX_BATCHED_ENTRY_BYTES) {
+        List<Entry> batch = entries.subList(start, end);
+        List<byte[]> payloads = batch.stream().map(Entry::data).toList();
+        window.addRequest(
+            client.importEntries(log, first.number(), first.timestampMillis(), payloads),
+            Entry.getCostBytes(batch));
+        start = end;
+      }
+    }
+    progress.addEntries(entries);
+  }
+
+  /** Follows the entries, because a property may close the log. */
+  private void restoreState(String log, LogState state, RequestWindow window) {
+    WriteCondition complete = WriteCondition.ofLastEntryNumber(state.lastEntryNumber());
+    if (state.firstEntryNumber() > state.lastEntryNumber()) {
+      window.addRequest(client.importEntries(log, state.firstEntryNumber(), 0, List.of()), 0);
+    }
+    if (!state.exists()) {
+      window.addRequest(client.deleteIf(log, complete), 0);
+    } else if (!state.properties().isEmpty()) {
+      for (LogProperties updates : splitProperties(state.properties())) {
+        window.addRequest(
+            client.appendBatchIf(log, complete, List.of(), updates), updates.estimateBytes());
+      }
+    }
+  }
+
+  /** Returns updates that each fit a write. Only the last can close the log. */
+  private static List<LogProperties> splitProperties(LogProperties properties) {
+    List<String> keys = new ArrayList<>(properties.values().keySet());
+    keys.sort(Comparator.comparing(LifecycleProperties.CLOSED::equals));
+    List<LogProperties> parts = new ArrayList<>();
+    LogProperties part = LogProperties.EMPTY;
+    for (String key : keys) {
+      LogProperties property = properties.selectKeys(List.of(key));
+      LogProperties extended = part.merge(property);
+      if (extended.estimateBytes() > Limits.MAX_PROPERTIES_BYTES) {
+        parts.add(part);
+        part = property;
+      } else {
+        part = extended;
+      }
+    }
+    parts.add(part);
+    return parts;
+  }
+}

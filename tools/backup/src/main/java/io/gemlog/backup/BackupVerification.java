@@ -1,0 +1,103 @@
+package io.gemlog.backup;
+
+import io.gemlog.client.BackupClient;
+import io.gemlog.client.LogSlice;
+import io.gemlog.client.NamePage;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Checks a snapshot. The first damaged frame or difference fails with an {@link IOException}. */
+public record BackupVerification(BackupDirectory directory, Snapshot snapshot, Progress progress) {
+  /** Checks every frame that a restore would read, and that no entry is missing. */
+  public void verifyFiles() throws IOException, InterruptedException {
+    progress.runShards(
+        snapshot.shards().size(),
+        shard -> {
+          try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
+            for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
+              reader.readEntries(log, progress::addEntries);
+              progress.addLog();
+            }
+          }
+        });
+  }
+
+  /**
+   * Also compares the snapshot with a cluster. The exported cluster may have later writes; any
+   * other must be identical.
+   */
+  public void verifyCluster(BackupClient client) throws IOException, InterruptedException {
+    NamePage cluster = client.listNames(0, null).join();
+    boolean exact = !cluster.clusterId().equals(snapshot.clusterId());
+    progress.runShards(snapshot.shards().size(), shard -> compareShard(client, shard, exact));
+    if (exact
+        && NameScanner.countNames(client, cluster.shardCount(), snapshot.countLogs() + 1)
+            > snapshot.countLogs()) {
+      throw new IOException(
+          "the cluster has more logs than the backup's logCount=" + snapshot.countLogs());
+    }
+  }
+
+  private void compareShard(BackupClient client, int shard, boolean exact) throws IOException {
+    RequestWindow window = new RequestWindow();
+    try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
+      for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
+        String name = log.name().toString();
+        LogState expected = log.state();
+        window.addRequest(
+            progress
+                .acceptSealed(name, client.readWithProperties(name, 0, 0, 1))
+                .thenAccept(actual -> compareStates(name, expected, actual.state(), exact)),
+            expected.properties().estimateBytes());
+        reader.readEntries(
+            log,
+            entries -> {
+              window.addRequest(
+                  progress
+                      .acceptSealed(
+                          name, client.read(name, entries.getFirst().number(), entries.size()))
+                      .thenAccept(slice -> compareEntries(name, entries, slice)),
+                  Entry.getCostBytes(entries));
+              progress.addEntries(entries);
+            });
+        progress.addLog();
+      }
+    }
+    window.awaitAll();
+  }
+
+  private static void compareStates(String log, LogState expected, LogState actual, boolean exact) {
+    if (exact ? !actual.equals(expected) : LogCopier.isBehind(actual, expected)) {
+      throw createDifference(
+          "log=%s has %s in the cluster, but %s in the backup".formatted(log, actual, expected));
+    }
+  }
+
+  /** Skips the entries that the cluster has trimmed, which {@link #compareStates} judges. */
+  private static void compareEntries(String log, List<Entry> entries, LogSlice slice) {
+    int index = 0;
+    for (Entry expected : entries) {
+      if (expected.number() >= slice.state().firstEntryNumber()
+          && (index == slice.entries().size()
+              || !isSameEntry(expected, slice.entries().get(index++)))) {
+        throw createDifference(
+            "entryNumber=%d of log=%s differs between the cluster and the backup"
+                .formatted(expected.number(), log));
+      }
+    }
+  }
+
+  private static boolean isSameEntry(Entry left, Entry right) {
+    return left.number() == right.number()
+        && left.timestampMillis() == right.timestampMillis()
+        && Arrays.equals(left.data(), right.data());
+  }
+
+  private static UncheckedIOException createDifference(String message) {
+    return new UncheckedIOException(new IOException(message));
+  }
+}

@@ -1,0 +1,64 @@
+package io.gemlog.backup;
+
+import io.gemlog.client.IncompleteLogException;
+import io.gemlog.client.LogSlice;
+import io.gemlog.protocol.Entry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts what an operation has processed. Thread-safe. */
+public final class Progress {
+  private final LongAdder logCount = new LongAdder();
+  private final LongAdder entryCount = new LongAdder();
+  private final LongAdder dataBytes = new LongAdder();
+  private final LongAdder finishedShardCount = new LongAdder();
+  private final Set<String> sealedLogs = ConcurrentHashMap.newKeySet();
+  private volatile int shardCount;
+
+  /** Runs and counts {@code task} for each of {@code count} shards. */
+  void runShards(int count, ShardTasks.Task task) throws IOException, InterruptedException {
+    shardCount = count;
+    ShardTasks.runAll(
+        count,
+        shard -> {
+          task.run(shard);
+          finishedShardCount.increment();
+        });
+  }
+
+  /**
+   * Returns a future with the result of {@code read} or, if {@code log} is sealed, what survives.
+   */
+  CompletableFuture<LogSlice> acceptSealed(String log, CompletableFuture<LogSlice> read) {
+    return IncompleteLogException.acceptSurviving(read, _ -> sealedLogs.add(log));
+  }
+
+  /** Returns the number of logs read that may have lost entries in the cluster. */
+  public int getSealedLogCount() {
+    return sealedLogs.size();
+  }
+
+  void addLog() {
+    logCount.increment();
+  }
+
+  void addEntries(List<Entry> entries) {
+    entryCount.add(entries.size());
+    dataBytes.add(entries.stream().mapToLong(entry -> entry.data().length).sum());
+  }
+
+  @Override
+  public String toString() {
+    return "shards=%d/%d logs=%d entries=%d bytes=%d"
+        .formatted(
+            finishedShardCount.sum(),
+            shardCount,
+            logCount.sum(),
+            entryCount.sum(),
+            dataBytes.sum());
+  }
+}

@@ -1,0 +1,206 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.ClientOptions;
+import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.NodeId;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ServerInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(
+    description = "Inspect and operate a cluster. --bootstrap may also name controllers.",
+    subcommands = {
+      AdminStatusCommand.class,
+      AdminDescribeCommand.class,
+      AdminWaitCommand.class,
+      AdminCommand.BootstrapCommand.class,
+      AdminCommand.DrainCommand.class,
+      AdminCommand.UndrainCommand.class,
+      AdminDecommissionCommand.class,
+      AdminEraseCommand.class,
+      AdminCommand.DeclareLostCommand.class,
+      AdminShardCommand.SalvageCommand.class,
+      AdminShardCommand.AcceptLossCommand.class,
+      AdminCommand.RemoveControllerCommand.class,
+      AdminCommand.ForceRecoveryCommand.class
+    })
+final class AdminCommand {
+  /** Requests one change, and prints the controllers' description of the result. */
+  abstract static class ChangeCommand extends Subcommand {
+    @Mixin final ClientOptions clientOptions = new ClientOptions();
+
+    /** Returns the limit of a long wait: {@code --timeout} if it is given, or else an hour. */
+    final Duration getWaitLimit() {
+      return getSpec().commandLine().getParseResult().hasMatchedOption("--timeout")
+          ? clientOptions.getTimeout()
+          : Duration.ofSeconds(StatusPoller.DEFAULT_LIMIT_SECONDS);
+    }
+
+    /** Runs before the connection opens, and throws to cancel the change. */
+    void prepareChange(StandardStreams streams) throws IOException {}
+
+    abstract CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams)
+        throws IOException, InterruptedException;
+
+    @Override
+    final void run(StandardStreams streams) throws IOException, InterruptedException {
+      prepareChange(streams);
+      try (AdminClient admin = clientOptions.connectAdmin()) {
+        streams.printLine(requestChange(admin, streams).join());
+      }
+    }
+  }
+
+  abstract static class ServerCommand extends ChangeCommand {
+    @Parameters(
+        paramLabel = "SERVER",
+        converter = ServerIdConverter.class,
+        description = "A data server, such as server-3.")
+    int serverId;
+  }
+
+  @Command(name = "bootstrap", description = "Form a new cluster from running nodes, once.")
+  static final class BootstrapCommand extends ChangeCommand {
+    @Option(
+        names = "--servers",
+        required = true,
+        paramLabel = "N",
+        description = "Place the shards once this many servers are ready.")
+    private int serverCount;
+
+    @Option(
+        names = "--shards",
+        paramLabel = "N",
+        description =
+            "Number of shards, which never changes. Default: "
+                + ClusterLayout.SHARDS_PER_SERVER
+                + " a server.")
+    private @Nullable Integer shardCount;
+
+    @Override
+    void prepareChange(StandardStreams streams) {
+      checkMinimum("--servers", serverCount, 1);
+      checkMinimum("--shards", getShardCount(), 1);
+    }
+
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.bootstrap(getShardCount(), serverCount);
+    }
+
+    private int getShardCount() {
+      long defaultCount = (long) serverCount * ClusterLayout.SHARDS_PER_SERVER;
+      return shardCount != null ? shardCount : (int) Math.min(defaultCount, Limits.MAX_SHARD_COUNT);
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description =
+          "Start to move a server's shards to other servers. 'admin wait' shows the progress.")
+  static final class DrainCommand extends ServerCommand {
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.drain(serverId);
+    }
+  }
+
+  @Command(name = "undrain", description = "Return a drained or decommissioned server to service.")
+  static final class UndrainCommand extends ServerCommand {
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.undrain(serverId);
+    }
+  }
+
+  @Command(name = "declare-lost", description = "Declare that a stopped server's disk is lost.")
+  static final class DeclareLostCommand extends ServerCommand {
+    @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
+
+    @Override
+    void prepareChange(StandardStreams streams) throws IOException {
+      confirmation.confirmConsequence(
+          streams,
+          ("Shards stop waiting for the disk of %s and never trust it again. Acknowledged entries"
+                  + " that only this disk holds are lost. This cannot be undone.")
+              .formatted(ServerInfo.formatId(serverId)));
+    }
+
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.declareLost(serverId);
+    }
+  }
+
+  @Command(name = "remove-controller", description = "Remove a stopped controller from the group.")
+  static final class RemoveControllerCommand extends ChangeCommand {
+    @Parameters(
+        paramLabel = "CONTROLLER",
+        converter = ControllerIdConverter.class,
+        description = "A controller, such as controller-3.")
+    private int controllerId;
+
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.removeController(controllerId);
+    }
+  }
+
+  @Command(name = "force-recovery", description = "Stop waiting for missing controllers.")
+  static final class ForceRecoveryCommand extends ChangeCommand {
+    @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
+
+    @Override
+    void prepareChange(StandardStreams streams) throws IOException {
+      confirmation.confirmConsequence(
+          streams,
+          "The reachable controllers form a new group from the newest state that they and the"
+              + " connected servers hold. If the missing controllers still run, or a newer state"
+              + " exists only on unreachable nodes, acknowledged entries can be lost.");
+    }
+
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.forceRecovery();
+    }
+  }
+
+  static final class ServerIdConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return parseNodeNumber(text, NodeId.Role.SERVER, "a data server");
+    }
+  }
+
+  static final class ControllerIdConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return parseNodeNumber(text, NodeId.Role.CONTROLLER, "a controller");
+    }
+  }
+
+  /** Accepts a name such as {@code server-3}, and {@code 3}. */
+  private static int parseNodeNumber(String text, NodeId.Role role, String roleDescription) {
+    try {
+      String prefix = text.matches("[0-9]+") ? role.name().toLowerCase(Locale.ROOT) + "-" : "";
+      NodeId id = NodeId.parse(prefix + text);
+      if (id.role() == role) {
+        return id.number();
+      }
+      throw new TypeConversionException(id + " is not " + roleDescription);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.client.admin.AdminException;
+import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ServerInfo;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "decommission",
+    description =
+        "Drain a server and wait until no shard needs it and its data is erased: for an hour, or for a given --timeout.")
+final class AdminDecommissionCommand extends AdminCommand.ServerCommand {
+  @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
+
+  @Override
+  void prepareChange(StandardStreams streams) throws IOException {
+    confirmation.confirmConsequence(
+        streams,
+        "Every replica on %s moves to another server, and its local copy is then deleted."
+            .formatted(ServerInfo.formatId(serverId)));
+  }
+
+  @Override
+  CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams)
+      throws IOException, InterruptedException {
+    admin.drain(serverId).join();
+
+    try {
+      ClusterStatus drained =
+          new StatusPoller(admin, streams, getWaitLimit())
+              .waitUntil(status -> countReplicas(status) == 0, this::describeProgress);
+      String result = admin.decommission(serverId).join();
+      if (isLive(drained) && admin.getView().join().getFeatureLevel() >= 2) {
+        admin.eraseRemovedData(List.of(serverId), getWaitLimit()).join();
+      } else {
+        streams.printDiagnostic(
+            ServerInfo.formatId(serverId)
+                + " cannot confirm that its data is erased: delete its data directory");
+      }
+      return CompletableFuture.completedFuture(result);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof AdminException failure && failure.isTimeout()) {
+        throw new StatusPoller.LimitException(
+            "the server is draining, but " + failure.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private boolean isLive(ClusterStatus status) {
+    return status.servers().stream()
+        .anyMatch(server -> server.info().id() == serverId && server.live());
+  }
+
+  private int countReplicas(ClusterStatus status) {
+    return status.servers().stream()
+        .filter(server -> server.info().id() == serverId)
+        .mapToInt(server -> server.memberCount() + server.learnerCount())
+        .sum();
+  }
+
+  private String describeProgress(ClusterStatus status) {
+    return "%s still holds %d replicas%s"
+        .formatted(
+            ServerInfo.formatId(serverId),
+            countReplicas(status),
+            status.movingShardCount() > 0
+                ? ""
+                : ", and none is moving yet (each needs another running server)");
+  }
+}

@@ -1,0 +1,47 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.LogPage;
+import io.gemlog.cluster.ClientOptions;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(description = "Print the names of the logs, sorted.")
+final class ListCommand extends Subcommand {
+  private static final int PAGE_NAMES = 100_000;
+
+  @Parameters(arity = "0..1", paramLabel = "PREFIX", description = "Only names that start so.")
+  private String prefix = "";
+
+  @Option(names = "--after", paramLabel = "NAME", description = "Only names that follow this one.")
+  private String after = "";
+
+  @Option(names = "--limit", paramLabel = "N", description = "Print at most this many names.")
+  private @Nullable Long limit;
+
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+
+  @Override
+  void run(StandardStreams streams) throws IOException {
+    long remainingCount = limit == null ? Long.MAX_VALUE : limit;
+    checkMinimum("--limit", remainingCount, 1);
+    try (GemlogClient client = clientOptions.createClientBuilder().build()) {
+      for (String afterName = after; remainingCount > 0; ) {
+        LogPage page =
+            client.listPage(prefix, afterName, (int) Math.min(remainingCount, PAGE_NAMES)).join();
+        for (String name : page.names()) {
+          streams.printLine(name);
+        }
+        if (page.last()) {
+          return;
+        }
+        afterName = page.getLastName();
+        remainingCount -= page.names().size();
+      }
+    }
+  }
+}

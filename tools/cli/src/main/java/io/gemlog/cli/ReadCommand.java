@@ -1,0 +1,144 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.IncompleteLogException;
+import io.gemlog.client.LogSlice;
+import io.gemlog.client.TrimmedException;
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogState;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints a log page by page, fetching the next page while it prints the current one. */
+@Command(description = "Print a log, one entry per line.")
+final class ReadCommand extends LogCommand {
+  private static final int PAGE_ENTRIES = 50_000;
+  private static final int PAGE_BYTES = 8 << 20;
+
+  @Option(
+      names = "--from",
+      paramLabel = "N",
+      description = "Start at entry number N. Default: the first entry that is not trimmed.")
+  private @Nullable Long fromEntryNumber;
+
+  @Option(names = "--last", paramLabel = "N", description = "Skip all but the last N entries.")
+  private long lastCount = Long.MAX_VALUE;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Then print new entries as they commit, until interrupted.")
+  private boolean follow;
+
+  @Option(names = "--json", description = "Print each entry as JSON, with number and timestamp.")
+  private boolean json;
+
+  @Mixin private final ProgressOption progress = new ProgressOption();
+
+  private final AtomicLong printedCount = new AtomicLong();
+
+  @Override
+  void run(StandardStreams streams) throws IOException, InterruptedException {
+    long requestedNumber = fromEntryNumber == null ? 1 : fromEntryNumber;
+    checkMinimum("--from", requestedNumber, 1);
+    checkMinimum("--last", lastCount, 0);
+    try (GemlogClient client =
+            clientOptions.createClientBuilder().maxResultBytes(PAGE_BYTES).build();
+        EntryPrinter printer = EntryPrinter.create(streams.output(), json)) {
+      LogState state;
+      try {
+        state = client.getState(log).join();
+      } catch (CompletionException e) {
+        if (e.getCause() instanceof IncompleteLogException incomplete) {
+          long lastNumber = incomplete.getSurvivingSlice().state().lastEntryNumber();
+          printSurviving(client, printer, Math.max(requestedNumber, lastNumber - lastCount + 1));
+        }
+        throw e;
+      }
+      long startNumber = Math.max(requestedNumber, state.lastEntryNumber() - lastCount + 1);
+      if (fromEntryNumber != null && startNumber < state.firstEntryNumber()) {
+        streams.printDiagnostic(describeTrim(startNumber, state.firstEntryNumber()));
+      }
+      startNumber = Math.max(startNumber, state.firstEntryNumber());
+      long entryCount = state.lastEntryNumber() - startNumber + 1;
+      try (var _ =
+          progress.startPrinter(
+              streams,
+              ProgressOption.OUTPUT_DESCRIPTOR,
+              () -> "read " + printedCount + " of " + entryCount + " entries")) {
+        printRange(client, printer, startNumber, state.lastEntryNumber());
+      }
+      if (follow) {
+        followLog(client, printer, Math.max(startNumber, state.lastEntryNumber() + 1));
+      }
+    }
+  }
+
+  private void printRange(GemlogClient client, EntryPrinter printer, long first, long last)
+      throws IOException {
+    long nextNumber = first;
+    CompletableFuture<LogSlice> page = requestPage(client, nextNumber, last);
+    while (page != null) {
+      LogSlice slice = page.join();
+      List<Entry> entries = slice.entries();
+      if (entries.isEmpty() || entries.getFirst().number() != nextNumber) {
+        long firstEntryNumber = slice.state().firstEntryNumber();
+        throw new TrimmedException(describeTrim(nextNumber, firstEntryNumber), firstEntryNumber);
+      }
+      nextNumber += entries.size();
+      page = requestPage(client, nextNumber, last);
+      for (Entry entry : entries) {
+        printer.printEntry(entry);
+      }
+      printedCount.addAndGet(entries.size());
+    }
+  }
+
+  private void printSurviving(GemlogClient client, EntryPrinter printer, long first)
+      throws IOException {
+    long nextNumber = first;
+    List<Entry> entries;
+    do {
+      entries =
+          IncompleteLogException.acceptSurviving(
+                  client.read(log, nextNumber, PAGE_ENTRIES), _ -> {})
+              .join()
+              .entries();
+      for (Entry entry : entries) {
+        printer.printEntry(entry);
+        nextNumber = entry.number() + 1;
+      }
+    } while (!entries.isEmpty());
+  }
+
+  /** Returns null if the range is empty. */
+  private @Nullable CompletableFuture<LogSlice> requestPage(
+      GemlogClient client, long first, long last) {
+    return first > last
+        ? null
+        : client.read(log, first, (int) Math.min(PAGE_ENTRIES, last - first + 1));
+  }
+
+  private void followLog(GemlogClient client, EntryPrinter printer, long first)
+      throws IOException, InterruptedException {
+    EntryQueue queue = new EntryQueue();
+    client.subscribe(log, first).subscribe(queue);
+    while (true) {
+      printer.flush();
+      for (Entry entry : queue.takeEntries()) {
+        printer.printEntry(entry);
+      }
+    }
+  }
+
+  private String describeTrim(long entryNumber, long firstEntryNumber) {
+    return "entries %d to %d of log=%s are trimmed"
+        .formatted(entryNumber, firstEntryNumber - 1, log);
+  }
+}

@@ -1,0 +1,232 @@
+package io.gemlog.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gemlog.client.BackupClient;
+import io.gemlog.client.ConflictException;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.LogSlice;
+import io.gemlog.client.RejectedException;
+import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalCluster;
+import io.gemlog.cluster.TemporaryCluster;
+import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupCommandTest {
+  private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));
+  private static final int SMALL_LOG_COUNT = 5_000;
+
+  @TempDir private Path directory;
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private Path backup;
+  private LocalCluster source;
+  private BackupClient client;
+
+  @BeforeEach
+  void startSource() throws IOException {
+    backup = directory.resolve("backup");
+    source = startCluster(1, 2);
+    client = connect(source);
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void restoresIncrementalExportsToAnotherLayout() throws IOException {
+    IntStream.range(0, SMALL_LOG_COUNT)
+        .mapToObj(index -> client.append("small/" + index, encode("s" + index)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    for (String log : List.of("grown", "trimmed", "emptied", "deleted", "recreated", "closed")) {
+      client.appendBatch(log, List.of(encode("a"), encode(""), encode("c"))).join();
+    }
+    client.appendBatch("large", Collections.nCopies(6, new byte[1 << 20])).join();
+    client.append("large", new byte[Limits.MAX_ENTRY_BYTES]).join();
+    assertThat(runBackup(source, "export").assertSuccess())
+        .contains("snapshot=1 ", "entries=5025 ");
+
+    client.append("grown", encode("d")).join();
+    client.trim("trimmed", 3).join();
+    client.trim("large", 4).join();
+    client.trim("emptied", 4).join();
+    client.delete("deleted").join();
+    client.delete("recreated").join();
+    client.append("recreated", encode("new")).join();
+    // Together, these properties exceed the limit of one write.
+    for (String key : List.of("a", "m", "z")) {
+      LogProperties large = LogProperties.of(Map.of(key, key.repeat(200_000)));
+      client.appendBatchIf("closed", WriteCondition.NONE, List.of(), large).join();
+    }
+    client.appendBatchIf("closed", WriteCondition.NONE, List.of(), CLOSED).join();
+    client.appendBatchIf("no-entries", WriteCondition.NONE, List.of(), CLOSED).join();
+    runBackup(source, "verify", "--compare").assertSuccess();
+    // What an interrupted export leaves behind.
+    Files.write(backup.resolve("data/shard-0"), new byte[100], StandardOpenOption.APPEND);
+    Files.write(Files.createDirectory(backup.resolve("pending")).resolve("index-0"), new byte[9]);
+    assertThat(runBackup(source, "export").assertSuccess()).contains("snapshot=2 ", "entries=2 ");
+    assertThat(runBackup(source, "verify", "--snapshot=1").assertSuccess())
+        .contains("entries=5025 ");
+
+    LocalCluster target = startCluster(3, 5);
+    runBackup(target, "verify", "--compare").assertFailure(1, "in the backup");
+    runBackup(target, "restore").assertSuccess();
+    runBackup(target, "verify", "--compare").assertSuccess();
+    target.kill();
+    target.start();
+    BackupClient restored = connect(target);
+    assertThat(restored.list("").join()).isEqualTo(client.list("").join());
+    for (String log :
+        List.of(
+            "grown",
+            "trimmed",
+            "emptied",
+            "deleted",
+            "recreated",
+            "closed",
+            "no-entries",
+            "large")) {
+      assertThat(describeLog(restored, log)).isEqualTo(describeLog(client, log));
+    }
+    assertThat(restored.append("deleted", encode("x")).join().lastEntryNumber()).isEqualTo(4);
+
+    runBackup(target, "verify", "--compare").assertFailure(1, "log=deleted");
+    runBackup(target, "restore").assertFailure(1, "is not empty");
+    runBackup(target, "export").assertFailure(1, "holds a backup of clusterId=");
+    runBackup(source, "restore").assertFailure(1, "new cluster-id");
+    try (GemlogClient pinned =
+        target.createClientBuilder().clusterId(source.getClusterId()).build()) {
+      assertThatThrownBy(() -> pinned.read("grown", 1, 1).join())
+          .hasCauseInstanceOf(RejectedException.class)
+          .hasMessageContaining(source.getClusterId());
+    }
+  }
+
+  @Test
+  void exportsWhileLogIsAppendedAndTrimmed() {
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<byte[]> batch = Collections.nCopies(8, new byte[32 << 10]);
+    client.appendBatch("busy", batch).join();
+    CompletableFuture<?> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!stopped.get()) {
+                long last = client.appendBatch("busy", batch).join().lastEntryNumber();
+                client.trim("busy", last - 10).join();
+              }
+            });
+    try {
+      for (int count = 0; count < 10; count++) {
+        runBackup(source, "export").assertSuccess();
+        runBackup(source, "verify", "--compare").assertSuccess();
+      }
+    } finally {
+      stopped.set(true);
+      writer.join();
+    }
+  }
+
+  @Test
+  void reportsDamageToAnyFile() throws IOException {
+    IntStream.range(0, 20).forEach(index -> client.append("log/" + index, encode("data")).join());
+    runBackup(source, "export").assertSuccess();
+    for (String name : List.of("data/shard-1", "snapshot-1/index-0", "snapshot-1/manifest")) {
+      Path file = backup.resolve(name);
+      byte[] original = Files.readAllBytes(file);
+      byte[] flipped = original.clone();
+      flipped[flipped.length - 1] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, original.length - 1))) {
+        Files.write(file, damaged);
+        runBackup(source, "verify").assertFailure(1, name, "is damaged");
+      }
+      Files.write(file, original);
+    }
+    runBackup(source, "verify").assertSuccess();
+    assertThat(
+            runBackup(source, "verify", "--bootstrap=" + source.getServer(1).getAddress()).error())
+        .contains("without --compare");
+  }
+
+  @Test
+  void importNeitherOverwritesNorSkipsEntries() {
+    List<byte[]> batch = List.of(encode("a"));
+    assertThat(client.importEntries("log", 7, 1234, batch).join().lastEntryNumber()).isEqualTo(7);
+    for (long number : List.of(1L, 7L, 9L)) {
+      assertThatThrownBy(() -> client.importEntries("log", number, 0, batch).join())
+          .hasCauseInstanceOf(ConflictException.class);
+    }
+    assertThatThrownBy(() -> client.importEntries("other", Long.MAX_VALUE, 0, batch).join())
+        .hasMessageContaining("exceeds the limit");
+    assertThatThrownBy(() -> client.listNames(2, null).join()).hasMessageContaining("shard=2");
+  }
+
+  private LocalCluster startCluster(int serverCount, int shardCount) throws IOException {
+    ClusterLayout layout = ClusterLayout.onFreePorts(serverCount, 1).withShardCount(shardCount);
+    TemporaryCluster temporary = TemporaryCluster.start(directory, layout, new LaunchOptions());
+    resources.add(temporary);
+    return temporary.getCluster();
+  }
+
+  private BackupClient connect(LocalCluster cluster) throws IOException {
+    BackupClient connected =
+        cluster.createClientBuilder().timeout(ClusterExtension.TIMEOUT).buildBackupClient();
+    resources.add(connected);
+    return connected;
+  }
+
+  private CommandResult runBackup(LocalCluster cluster, String command, String... options) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "backup",
+                command,
+                backup.toString(),
+                "--timeout=60",
+                "--directory=" + cluster.getDirectory()));
+    arguments.addAll(List.of(options));
+    return CommandResult.runCommand(arguments.toArray(String[]::new));
+  }
+
+  private static String describeLog(GemlogClient reader, String log) {
+    LogSlice slice = reader.readWithProperties(log, 1, 100, Integer.MAX_VALUE).join();
+    return slice.state()
+        + " "
+        + slice.entries().stream()
+            .map(
+                entry ->
+                    List.of(
+                        entry.number(),
+                        entry.timestampMillis(),
+                        (long) Arrays.hashCode(entry.data())))
+            .toList();
+  }
+
+  private static byte[] encode(String text) {
+    return text.getBytes(UTF_8);
+  }
+}

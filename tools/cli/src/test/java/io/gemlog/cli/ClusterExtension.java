@@ -1,0 +1,132 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.ClientBuilder;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalCluster;
+import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.TemporaryCluster;
+import io.gemlog.protocol.LogName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.TestWatcher;
+
+/**
+ * A cluster of real processes for one test class. Each test begins with every shard on its targets.
+ */
+public final class ClusterExtension
+    implements BeforeAllCallback, BeforeEachCallback, TestWatcher, AfterAllCallback {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int PRINTED_LOG_LINES = 30;
+
+  private final int serverCount;
+  private final int controllerCount;
+  private final LaunchOptions options;
+  private TemporaryCluster temporary;
+
+  ClusterExtension(int serverCount, int controllerCount) {
+    this(serverCount, controllerCount, new LaunchOptions());
+  }
+
+  ClusterExtension(int serverCount, int controllerCount, LaunchOptions options) {
+    this.options = options;
+    this.serverCount = serverCount;
+    this.controllerCount = controllerCount;
+  }
+
+  LocalCluster getCluster() {
+    return temporary.getCluster();
+  }
+
+  ClientBuilder createClientBuilder() {
+    return GemlogClient.builder(getCluster().getBootstrapAddresses()).timeout(TIMEOUT);
+  }
+
+  /** Returns the members of the log's shard, primary first. */
+  List<LocalNode> getMembers(String log) throws IOException {
+    try (AdminClient admin = getCluster().connectAdmin(TIMEOUT)) {
+      return AdminDescribeCommand.getConfiguration(admin, LogName.of(log)).members().stream()
+          .map(member -> getCluster().getServer(member.serverId()))
+          .toList();
+    }
+  }
+
+  /** Returns {@code arguments} with the option that selects this cluster. */
+  String[] addDirectoryOption(String... arguments) {
+    return Stream.concat(
+            Stream.of(arguments), Stream.of("--directory=" + getCluster().getDirectory()))
+        .toArray(String[]::new);
+  }
+
+  CommandResult runCommand(String... arguments) {
+    return runCommand(new byte[0], arguments);
+  }
+
+  CommandResult runCommand(byte[] input, String... arguments) {
+    return CommandResult.runCommand(input, addDirectoryOption(arguments));
+  }
+
+  /** Polls {@code admin status} until its output contains a match of {@code regex}. */
+  void waitForStatus(String regex) throws InterruptedException {
+    Pattern pattern = Pattern.compile(regex);
+    while (!pattern.matcher(runCommand("admin", "status").assertSuccess()).find()) {
+      Thread.sleep(Duration.ofMillis(200));
+    }
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    temporary =
+        TemporaryCluster.start(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            ClusterLayout.onFreePorts(serverCount, controllerCount),
+            options);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws IOException {
+    for (LocalNode node : getCluster().getNodes()) {
+      node.resume();
+    }
+    getCluster().start();
+    getCluster().waitUntilSettled(LocalCluster.DEFAULT_HEALTH_TIMEOUT);
+  }
+
+  @Override
+  public void testFailed(ExtensionContext context, Throwable cause) {
+    printLogs(getCluster());
+  }
+
+  /** Prints the last lines of each node's log. */
+  public static void printLogs(LocalCluster cluster) {
+    for (LocalNode node : cluster.getNodes()) {
+      try {
+        List<String> lines = Files.readAllLines(node.getLogFile());
+        lines.stream()
+            .skip(Math.max(0, lines.size() - PRINTED_LOG_LINES))
+            .forEach(line -> System.err.println(node + ": " + line));
+      } catch (IOException e) {
+        System.err.println(node + ": cannot read the log: " + e);
+      }
+    }
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    if (temporary != null) {
+      temporary.close();
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.gemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Sends requests to one server. {@code headers} alternate between names and values. */
+record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
+  HttpApi(HttpClient client, String baseUrl) {
+    this(client, baseUrl, HttpClient.Version.HTTP_1_1);
+  }
+
+  HttpResponse<String> send(String method, String path, String body, String... headers) {
+    return sendAsync(method, path, body, headers).join();
+  }
+
+  CompletableFuture<HttpResponse<String>> sendAsync(
+      String method, String path, String body, String... headers) {
+    return client.sendAsync(createRequest(method, path, body, headers), BodyHandlers.ofString());
+  }
+
+  /** Appends plain text, and returns the status. */
+  int appendAsProducer(
+      String path, String text, String producerId, int epoch, int sequence, String... headers) {
+    List<String> allHeaders = new ArrayList<>(List.of(headers));
+    allHeaders.addAll(List.of("Content-Type", "text/plain", "Producer-Id", producerId));
+    allHeaders.addAll(List.of("Producer-Epoch", "" + epoch, "Producer-Seq", "" + sequence));
+    return send("POST", path, text, allHeaders.toArray(String[]::new)).statusCode();
+  }
+
+  /** Returns once the response has started, with its lines as they arrive. */
+  HttpResponse<Stream<String>> openStream(String path, String... headers) {
+    return client.sendAsync(createRequest("GET", path, "", headers), BodyHandlers.ofLines()).join();
+  }
+
+  private HttpRequest createRequest(String method, String path, String body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(baseUrl + path))
+            .version(version)
+            .timeout(ClusterExtension.TIMEOUT)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    return (headers.length == 0 ? request : request.headers(headers)).build();
+  }
+
+  static String getHeader(HttpResponse<?> response, String name) {
+    return response.headers().firstValue(name).orElse("");
+  }
+
+  static void assertError(HttpResponse<String> response, int status, String... messageParts) {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    assertThat(getHeader(response, "Gemlog-Outcome")).isEqualTo("rejected");
+    assertThat(response.body()).contains(messageParts);
+  }
+}

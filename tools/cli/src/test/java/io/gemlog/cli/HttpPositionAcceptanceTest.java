@@ -1,0 +1,207 @@
+package io.gemlog.cli;
+
+import static io.gemlog.cli.HttpApi.assertError;
+import static io.gemlog.cli.HttpApi.getHeader;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.GemlogClient;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What HTTP responses claim about the end of a log and the position of a producer. */
+@Timeout(120)
+final class HttpPositionAcceptanceTest {
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
+  private static final String[] JSON = {"Content-Type", "application/json"};
+
+  private final String log = UUID.randomUUID() + "/docs/a";
+  private final String path = "/v1/stream/" + log;
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+
+  private HttpApi api;
+
+  @BeforeEach
+  void createLog() throws IOException {
+    api = new HttpApi(httpClient, CLUSTER.getMembers(log).getLast().getHttpUrl());
+    api.send("PUT", path, "", JSON);
+  }
+
+  @AfterEach
+  void closeClient() {
+    httpClient.shutdownNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 3000})
+  void liveReadIsUpToDateOnlyAtTheEndOfALargeBatch(int entryCount) {
+    var poll = api.sendAsync("GET", path + "?offset=0&live=long-poll", "");
+    Iterator<String> upToDateEvents =
+        api.openStream(path + "?offset=0&live=sse")
+            .body()
+            .filter(line -> line.contains("\"upToDate\":true"))
+            .iterator();
+    upToDateEvents.next();
+    String entry = "\"" + "x".repeat(1000) + "\"";
+
+    var append = api.send("POST", path, Collections.nCopies(entryCount, entry).toString(), JSON);
+
+    String endOffset = getHeader(append, "Stream-Next-Offset");
+    assertThat(upToDateEvents.next()).contains(endOffset);
+    assertThat(poll.join().headers().firstValue("Stream-Up-To-Date").isPresent())
+        .isEqualTo(getHeader(poll.join(), "Stream-Next-Offset").equals(endOffset));
+  }
+
+  @Test
+  void liveReadIsNeverUpToDateWithinASmallBatch() {
+    int batchEntries = 10;
+    int batchCount = 2000;
+    var lines = api.openStream(path + "?offset=0&live=sse").body();
+    List<byte[]> batch = Collections.nCopies(batchEntries, "7".repeat(700).getBytes(UTF_8));
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      for (int index = 0; index < batchCount; index++) {
+        var _ = client.appendBatch(log, batch);
+      }
+
+      assertThat(
+              lines
+                  .filter(line -> line.contains("\"upToDate\":true"))
+                  .map(line -> Long.parseLong(line.replaceAll(".*_([0-9]+)\".*", "$1")))
+                  .takeWhile(entryNumber -> entryNumber < batchEntries * (long) batchCount))
+          .allMatch(entryNumber -> entryNumber % batchEntries == 0);
+    }
+  }
+
+  @Test
+  void duplicateReportsClosedOnlyWithTheFinalOffset() {
+    appendAsProducer("1", 0, "If-Match", "0");
+    api.send("POST", path, "2", "Content-Type", "application/json", "Stream-Closed", "true");
+
+    var conditionalDuplicate = appendAsProducer("1", 0, "If-Match", "0");
+    var plainDuplicate = appendAsProducer("1", 0);
+
+    assertThat(getHeader(conditionalDuplicate, "Stream-Next-Offset")).endsWith("00001");
+    assertThat(conditionalDuplicate.headers().firstValue("Stream-Closed")).isEmpty();
+    assertThat(getHeader(plainDuplicate, "Stream-Next-Offset")).endsWith("00002");
+    assertThat(getHeader(plainDuplicate, "Stream-Closed")).isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&live=long-poll", "&live=sse"})
+  void offsetBeyondTheEndIsRefused(String mode) {
+    api.send("POST", path, "[1,2,3]", JSON);
+
+    var response = api.send("GET", path + "?offset=4" + mode, "");
+
+    assertError(response, 400, "offset-beyond-end", "lastEntryNumber=3");
+    assertThat(getHeader(response, "Stream-Next-Offset")).endsWith("00003");
+  }
+
+  @Test
+  void entityTagOfAReadIsAConditionForAnAppend() {
+    api.send("POST", path, "1", JSON);
+    String tag = getHeader(api.send("GET", path, ""), "ETag");
+
+    assertThat(appendAsProducer("2", 0, "If-Match", tag).statusCode()).isEqualTo(200);
+    assertError(appendAsProducer("3", 1, "If-Match", tag), 412, "lastEntryNumber=2");
+  }
+
+  @Test
+  void delayedYjsUpdateDoesNotHideTheFirstAfterAReconnection() {
+    String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
+    api.send("PUT", documentPath, "");
+    // Each update follows its length.
+    String delayed = "\2ab";
+    String reconnected = "\2cd";
+
+    sendAsYjsProvider(documentPath, "", 1);
+    sendAsYjsProvider(documentPath, delayed, 0);
+    sendAsYjsProvider(documentPath, reconnected, 0);
+    sendAsYjsProvider(documentPath, reconnected, 0);
+
+    assertThat(api.send("GET", documentPath, "").body()).isEqualTo(delayed + reconnected);
+  }
+
+  @Test
+  void restrictionIsNeverIgnored() {
+    api.send("POST", path, "[1,2,3]", JSON);
+
+    assertError(api.send("GET", path + "?limit=1", ""), 400, "parameter=limit");
+    assertError(api.send("GET", path + "?until=2", ""), 400, "parameter=until");
+    assertError(api.send("DELETE", path + "?offset=2", ""), 400, "parameter=offset");
+    assertError(
+        api.send("POST", "/v1/trim/" + log + "?before=3&from=2", ""), 400, "parameter=from");
+    assertError(api.send("PUT", path, "", "If-None-Match", "*"), 412, "exists");
+    assertThat(api.send("GET", path + "?unrelated=1", "").body()).isEqualTo("[1,2,3]");
+  }
+
+  @Test
+  void liveReaderKeepsALogFromExpiring() throws InterruptedException {
+    String expiringPath = path + "/expiring";
+    api.send("PUT", expiringPath, "", "Stream-TTL", "3");
+
+    try (var _ = api.openStream(expiringPath + "?offset=now&live=sse").body()) {
+      Thread.sleep(Duration.ofSeconds(5));
+      assertThat(api.send("HEAD", expiringPath, "").statusCode()).isEqualTo(200);
+    }
+    while (api.send("HEAD", expiringPath, "").statusCode() != 404) {
+      Thread.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  @Test
+  void eventStreamResumesWithinACharacter() {
+    api.send("PUT", path + "/text", "", "Content-Type", "text/plain");
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      for (byte value : "🎨".getBytes(UTF_8)) {
+        client.append(log + "/text", new byte[] {value}).join();
+      }
+    }
+
+    var events =
+        api.openStream(
+            path + "/text?offset=-1&live=sse", "Accept", "text/event-stream", "Last-Event-ID", "3");
+
+    assertThat(events.body().limit(2)).containsExactly("event: data", "data:🎨");
+  }
+
+  /** An empty {@code update} is the provider's disconnect request. */
+  private void sendAsYjsProvider(String documentPath, String update, int sequence) {
+    String[] headers = {
+      "Content-Type", "application/octet-stream",
+      "Producer-Id", "a-1",
+      "Producer-Epoch", "0",
+      "Producer-Seq", Integer.toString(sequence),
+      "Stream-Closed", Boolean.toString(update.isEmpty())
+    };
+    assertThat(api.send("POST", documentPath, update, headers).statusCode()).isIn(200, 204);
+  }
+
+  private HttpResponse<String> appendAsProducer(String body, int sequence, String... headers) {
+    Stream<String> producerHeaders =
+        Stream.of(
+            "Content-Type", "application/json",
+            "Producer-Id", "a-1",
+            "Producer-Epoch", "0",
+            "Producer-Seq", Integer.toString(sequence));
+    return api.send(
+        "POST",
+        path,
+        body,
+        Stream.concat(producerHeaders, Stream.of(headers)).toArray(String[]::new));
+  }
+}

@@ -1,0 +1,213 @@
+package io.gemlog.cli;
+
+import static io.gemlog.cli.HttpApi.assertError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.runtime.security.AccessToken;
+import io.gemlog.runtime.security.Operation;
+import io.gemlog.runtime.security.TokenKeys;
+import io.netty.handler.codec.http2.Http2Exception;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A secure cluster serves HTTPS, and each request gets what its token permits and no more. */
+@Timeout(120)
+@ParameterizedClass
+@EnumSource(HttpClient.Version.class)
+final class HttpSecurityAcceptanceTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
+
+  private final HttpClient.Version version;
+  private HttpApi api;
+
+  HttpSecurityAcceptanceTest(HttpClient.Version version) {
+    this.version = version;
+  }
+
+  @BeforeEach
+  void connectClient() throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream file =
+        Files.newInputStream(CLUSTER.getCluster().getCredentials().getCaFile())) {
+      authorities.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(file));
+    }
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    api =
+        new HttpApi(
+            HttpClient.newBuilder().sslContext(context).build(),
+            CLUSTER.getCluster().getServer(1).getHttpUrl(),
+            version);
+  }
+
+  @AfterEach
+  void closeClient() {
+    api.client().shutdownNow();
+  }
+
+  @Test
+  void handshakeSelectsTheVersionThatTheClientPrefers() {
+    assertThat(api.send("GET", "/v1/streams", "").version()).isEqualTo(version);
+  }
+
+  @Test
+  void plaintextIsRefusedEvenWithValidToken() throws IOException, Http2Exception {
+    String url = api.baseUrl().replace("https:", "http:");
+    String path = "/v1/streams?prefix=doc/";
+    String token = issueToken(Duration.ofHours(1), Operation.READ);
+    if (version == HttpClient.Version.HTTP_1_1) {
+      assertError(
+          new HttpApi(api.client(), url).send("GET", path, "", "Authorization", token), 400, "TLS");
+    } else {
+      try (RawHttp2Connection connection = new RawHttp2Connection(url)) {
+        int streamId = connection.sendHeaders("GET", path, true, "authorization", token);
+        assertThat(connection.readResponse(streamId).body).contains("TLS");
+      }
+    }
+  }
+
+  @Test
+  void requestWithoutValidTokenIsUnauthorized() {
+    String expired = issueToken(Duration.ofMinutes(-1), Operation.READ);
+    for (String path :
+        List.of(
+            "/v1/stream/doc/1", "/v1/stream/doc/1?offset=snapshot", "/v1/streams?prefix=doc/")) {
+      assertError(api.send("GET", path, ""), 401, "token");
+      assertError(api.send("GET", path, "", "Authorization", "Bearer nonsense"), 401, "token");
+      assertError(api.send("GET", path, "", "Authorization", expired), 401, "expired");
+    }
+  }
+
+  @Test
+  void producerBelongsToItsSubject() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    String[] ann = {"Authorization", issueToken("ann", Duration.ofHours(1), Operation.APPEND)};
+    String[] bob = {"Authorization", issueToken("bob", Duration.ofHours(1), Operation.APPEND)};
+    api.send("PUT", path, "", ann[0], ann[1], "Content-Type", "text/plain");
+
+    assertThat(api.appendAsProducer(path, "a", "editor", 0, 0, ann)).isEqualTo(200);
+    assertThat(api.appendAsProducer(path, "b", "editor", 0, 0, bob)).isEqualTo(200);
+    assertThat(api.appendAsProducer(path, "c", "editor", 9, 0, bob)).isEqualTo(200);
+    assertThat(api.appendAsProducer(path, "d", "editor", 0, 1, ann)).isEqualTo(200);
+    assertThat(api.appendAsProducer(path, "d", "editor", 0, 1, ann)).isEqualTo(204);
+    assertThat(api.appendAsProducer(path, "x", "editor", 0, 1, bob)).isEqualTo(403);
+
+    String reader = issueToken(Duration.ofHours(1), Operation.READ);
+    assertThat(api.send("GET", path, "", "Authorization", reader).body()).isEqualTo("abcd");
+    api.send(
+        "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+  }
+
+  @Test
+  void tokenIsLimitedToItsOperationsAndPrefix() {
+    String path = "/v1/stream/doc/2";
+    String reader = issueToken(Duration.ofHours(1), Operation.READ);
+    String writer = issueToken(Duration.ofHours(1), Operation.APPEND);
+    String manager = issueToken(Duration.ofHours(1), Operation.MANAGE);
+
+    assertError(api.send("PUT", path, "a", "Authorization", reader), 403, "append");
+    assertError(api.send("PUT", "/v1/stream/other", "a", "Authorization", writer), 403, "other");
+    assertError(
+        api.send("PUT", path, "a", "Authorization", writer, "Stream-TTL", "1"), 403, "manage");
+    assertThat(api.send("PUT", path, "a", "Authorization", writer).statusCode()).isEqualTo(201);
+    assertError(api.send("GET", path, "", "Authorization", writer), 403, "read");
+    assertError(
+        api.send("POST", path, "", "Authorization", writer, "Stream-Closed", "true"),
+        403,
+        "manage");
+    assertError(
+        api.send("POST", "/v1/trim/doc/2?before=2", "", "Authorization", writer), 403, "manage");
+    assertError(api.send("DELETE", path, "", "Authorization", writer), 403, "manage");
+    assertError(
+        api.send("GET", "/v1/streams?prefix=do", "", "Authorization", reader), 403, "prefix=do");
+    assertThat(api.send("GET", "/v1/streams?prefix=doc/2", "", "Authorization", reader).body())
+        .isEqualTo("[\"doc/2\"]");
+    assertThat(api.send("GET", path, "", "Authorization", reader).body()).isEqualTo("a");
+    assertThat(api.send("DELETE", path, "", "Authorization", manager).statusCode()).isEqualTo(204);
+  }
+
+  @Test
+  void eventStreamEndsWhenItsTokenExpires() {
+    api.send(
+        "PUT",
+        "/v1/stream/doc/3",
+        "",
+        "Authorization",
+        issueToken(Duration.ofHours(1), Operation.APPEND));
+    String token = issueToken(Duration.ofSeconds(5), Operation.READ);
+
+    var events =
+        api.sendAsync("GET", "/v1/stream/doc/3?offset=now&live=sse", "", "Authorization", token);
+
+    // Without the expiry, the response would last at least three quarters of sse-lifetime.
+    assertThat(events.orTimeout(40, TimeUnit.SECONDS).join().body()).startsWith("event: control");
+  }
+
+  @Test
+  void eventStreamEndsWhenItsKeyIsRemoved() throws Exception {
+    String path = "/v1/stream/doc/revoked";
+    api.send("PUT", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.APPEND));
+    Path keyFile = CLUSTER.getCluster().getCredentials().getTokenKeyFile();
+    TokenKeys lastingKeys = TokenKeys.readFrom(keyFile);
+    lastingKeys.withNewKey().writeTo(keyFile);
+    String token = issueToken(Duration.ofHours(1), Operation.READ);
+    while (api.send("GET", path, "", "Authorization", token).statusCode() == 401) {
+      Thread.sleep(100);
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(api.baseUrl() + path + "?offset=now&live=sse"))
+            .version(version)
+            .header("Authorization", token)
+            .build();
+    var events = api.client().send(request, HttpResponse.BodyHandlers.ofLines());
+
+    lastingKeys.writeTo(keyFile);
+
+    // Without the revocation, the response would last at least three quarters of sse-lifetime.
+    assertThat(CompletableFuture.supplyAsync(events.body()::toList).get(30, TimeUnit.SECONDS))
+        .contains("event: control");
+    assertThat(api.send("GET", path, "", "Authorization", token).statusCode()).isEqualTo(401);
+  }
+
+  private static String issueToken(Duration lifetime, Operation operation) {
+    return issueToken("test", lifetime, operation);
+  }
+
+  private static String issueToken(String subject, Duration lifetime, Operation operation) {
+    AccessToken token =
+        new AccessToken(subject, List.of(operation), List.of("doc/"), Instant.now().plus(lifetime));
+    return "Bearer " + CLUSTER.getCluster().getCredentials().issueToken(token);
+  }
+}

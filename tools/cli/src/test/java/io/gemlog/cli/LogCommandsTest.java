@@ -1,0 +1,220 @@
+package io.gemlog.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.NodeId.Role;
+import io.gemlog.protocol.Limits;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.Writer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The commands that write and read logs, against a real cluster. */
+@Timeout(120)
+final class LogCommandsTest {
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
+
+  @Test
+  void readSelectsRanges() {
+    assertThat(appendInput("ranges", "a\nb\nc\nd\n").assertSuccess()).isEqualTo("4\n");
+
+    assertThat(runCommand("read", "ranges")).isEqualTo("a\nb\nc\nd\n");
+    assertThat(runCommand("read", "ranges", "--from=3")).isEqualTo("c\nd\n");
+    assertThat(runCommand("read", "ranges", "--from=5")).isEmpty();
+    assertThat(runCommand("read", "ranges", "--last=1")).isEqualTo("d\n");
+    assertThat(runCommand("read", "ranges", "--last=0")).isEmpty();
+    assertThat(runCommand("read", "ranges", "--last=9", "--from=2")).isEqualTo("b\nc\nd\n");
+    assertThat(runCommand("read", "never-written")).isEmpty();
+  }
+
+  @Test
+  void slowImportPrintsItsProgress() {
+    @SuppressWarnings("InputStreamSlowMultibyteRead")
+    InputStream pause =
+        new InputStream() {
+          @Override
+          public int read() {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+            return -1;
+          }
+        };
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(new byte[] {'a', '\n'}), pause);
+
+    CommandResult result =
+        CommandResult.runCommand(
+            input,
+            "append",
+            "slow",
+            "--progress",
+            "--directory=" + CLUSTER.getCluster().getDirectory());
+
+    assertThat(result.assertSuccess()).isEqualTo("1\n");
+    assertThat(result.error()).containsPattern("appended [01] lines");
+  }
+
+  @Test
+  void dataArgumentIsStoredLiterally() throws IOException {
+    assertThat(runCommand("append", "literal/é", "@pom.xml \"é\"\n")).isEqualTo("1\n");
+
+    JsonNode entry = CLUSTER.runCommand("read", "literal/é", "--json").parseJson();
+    assertThat(entry.get("number").asLong()).isEqualTo(1);
+    assertThat(entry.get("timestampMillis").asLong()).isPositive();
+    assertThat(entry.get("data").asText()).isEqualTo("@pom.xml \"é\"\n");
+  }
+
+  @Test
+  void binaryLinesKeepTheirBytes() throws IOException {
+    byte[] input = "\n\0\r.\nÿþ\n".getBytes(ISO_8859_1);
+    assertThat(CLUSTER.runCommand(input, "append", "binary").assertSuccess()).isEqualTo("3\n");
+
+    assertThat(CLUSTER.runCommand("read", "binary").output()).isEqualTo(input);
+    JsonNode entry = CLUSTER.runCommand("read", "binary", "--last=1", "--json").parseJson();
+    assertThat(entry.get("dataBase64").binaryValue()).containsExactly(0xff, 0xfe);
+  }
+
+  @Test
+  void largeInputKeepsItsOrderAcrossBatchesAndPages() {
+    String input = createLines(120_000) + ("x".repeat(Limits.MAX_ENTRY_BYTES) + "\n").repeat(2);
+
+    CommandResult result =
+        CLUSTER.runCommand(input.getBytes(UTF_8), "append", "large", "--if-last=0");
+
+    assertThat(result.assertSuccess()).isEqualTo("120002\n");
+    assertThat(runCommand("read", "large").equals(input)).as("output equals input").isTrue();
+  }
+
+  @Test
+  void falseConditionExitsWithStatus3() {
+    assertThat(runCommand("append", "conditional", "a", "--if-last=0")).isEqualTo("1\n");
+
+    CLUSTER.runCommand("append", "conditional", "b", "--if-last=0").assertFailure(3, "Number=1");
+    CLUSTER.runCommand("append", "conditional", "--if-last=2").assertFailure(3, "Number=1");
+    CLUSTER.runCommand("trim", "conditional", "2", "--if-last=7").assertFailure(3, "Number=1");
+    CLUSTER.runCommand("delete", "conditional", "--if-last=7").assertFailure(3, "Number=1");
+    assertThat(runCommand("read", "conditional")).isEqualTo("a\n");
+  }
+
+  @Test
+  void emptyInputCreatesNoLog() {
+    assertThat(runCommand("append", "empty")).isEqualTo("0\n");
+    assertThat(runCommand("list", "empty")).isEmpty();
+  }
+
+  @Test
+  void oversizedLineEndsTheAppendAfterThePrecedingLines() {
+    String input = "a\nb\n" + "x".repeat(Limits.MAX_ENTRY_BYTES + 1) + "\nc\n";
+
+    appendInput("oversized", input).assertFailure(1, "line 3", "10485761", "10485760", "1 to 2");
+
+    assertThat(runCommand("read", "oversized")).isEqualTo("a\nb\n");
+  }
+
+  @Test
+  void trimDeleteAndListKeepEntryNumbers() {
+    appendInput("life/b", "1\n2\n3\n").assertSuccess();
+    appendInput("life/a", "1\n").assertSuccess();
+    assertThat(runCommand("list", "life/")).isEqualTo("life/a\nlife/b\n");
+
+    runCommand("trim", "life/b", "3");
+    CommandResult trimmed = CLUSTER.runCommand("read", "life/b", "--from=1");
+    assertThat(trimmed.assertSuccess()).isEqualTo("3\n");
+    assertThat(trimmed.error()).contains("entries 1 to 2", "trimmed");
+
+    runCommand("delete", "life/b");
+    assertThat(runCommand("list", "life/")).isEqualTo("life/a\n");
+    assertThat(runCommand("append", "life/b", "4")).isEqualTo("4\n");
+    assertThat(runCommand("read", "life/b")).isEqualTo("4\n");
+  }
+
+  @Test
+  void followerSeesEachLineWhileTheInputIsStillOpen() throws Exception {
+    appendInput("live", "old\n").assertSuccess();
+    Process follower = startProcess("read", "live", "--follow");
+    Process writer = startProcess("append", "live");
+    try (BufferedReader output = follower.inputReader(UTF_8)) {
+      assertThat(output.readLine()).isEqualTo("old");
+      try (Writer input = writer.outputWriter(UTF_8)) {
+        input.append("first\n").flush();
+        assertThat(output.readLine()).isEqualTo("first");
+        input.append(createLines(500));
+      }
+      assertThat(output.lines().limit(500)).isEqualTo(createLines(500).lines().toList());
+      assertThat(writer.waitFor()).isZero();
+    } finally {
+      follower.destroyForcibly();
+      writer.destroyForcibly();
+    }
+  }
+
+  @Test
+  void readEndsQuietlyWhenItsOutputCloses() throws Exception {
+    appendInput("closed-pipe", createLines(50_000)).assertSuccess();
+    Process reader = startProcess("read", "closed-pipe");
+
+    reader.getInputStream().close();
+
+    assertThat(reader.getErrorStream().readAllBytes()).isEmpty();
+    assertThat(reader.waitFor()).isZero();
+  }
+
+  @Test
+  void unansweredBatchExitsWithStatus4() throws Exception {
+    Process writer = startProcess("append", "unknown", "--timeout=5");
+    Process follower = startProcess("read", "unknown", "--follow");
+    try (Writer input = writer.outputWriter(UTF_8)) {
+      input.append("first\n").flush();
+      assertThat(follower.inputReader(UTF_8).readLine()).isEqualTo("first");
+      for (LocalNode server : CLUSTER.getCluster().getNodes(Role.SERVER)) {
+        server.pause();
+      }
+      input.append("second\n").flush();
+
+      assertThat(writer.waitFor()).isEqualTo(4);
+      assertThat(new String(writer.getErrorStream().readAllBytes(), UTF_8))
+          .contains("all appended or all absent");
+    } finally {
+      follower.destroyForcibly();
+      writer.destroyForcibly();
+    }
+  }
+
+  @Test
+  void bootstrapVariableLocatesTheCluster() throws Exception {
+    ProcessBuilder builder = CommandResult.createProcess("append", "variable", "a");
+    builder
+        .environment()
+        .put("GEMLOG_BOOTSTRAP", CLUSTER.getCluster().getServer(2).getAddress() + "");
+
+    assertThat(CommandResult.runProcess(builder).assertSuccess()).isEqualTo("1\n");
+  }
+
+  private static String runCommand(String... arguments) {
+    return CLUSTER.runCommand(arguments).assertSuccess();
+  }
+
+  private static CommandResult appendInput(String log, String input) {
+    return CLUSTER.runCommand(input.getBytes(UTF_8), "append", log);
+  }
+
+  private static Process startProcess(String... arguments) throws IOException {
+    return CommandResult.createProcess(CLUSTER.addDirectoryOption(arguments)).start();
+  }
+
+  private static String createLines(int count) {
+    return IntStream.range(0, count).mapToObj("line %d\n"::formatted).collect(Collectors.joining());
+  }
+}
