@@ -24,7 +24,7 @@ A smaller race remains in any implicit rule: the future can fail between the app
 
 ## Only a pipeline names a predecessor
 
-The implicit rule above was later removed. With two editors on one client, `appendIf(k)` was chained to the other editor's stale `appendIf(k - 1)`, and reported a conflict at entry `k`. The calls are identical to those of one writer whose first append lost to a rival, so no rule can tell them apart. We considered chaining by thread, which fails for callbacks because all run on the loop, and not chaining after the client has reported `k`, which fails when the number arrives by another path. Either would keep neither guarantee fully. Plain conditional appends still apply in call order.
+The implicit rule above was later removed. With two editors on one client, `appendIf(k)` was chained to the other editor's stale `appendIf(k - 1)`, and reported a conflict at entry `k`. The calls are identical to those of one writer whose first append lost to a rival, so no rule can tell them apart. We considered chaining by thread, which fails for callbacks because all run on the loop, and not chaining after the client has reported `k`, which fails when the number arrives by another path. Either would keep neither guarantee fully. Plain conditional appends still apply in call order. The rule was [restored](N12-chained-appends.md) before any release, because programs rely on it.
 
 ## Successors of a write that timed out
 

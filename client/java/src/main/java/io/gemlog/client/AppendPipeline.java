@@ -56,6 +56,7 @@ public final class AppendPipeline {
                   name,
                   WriteCondition.ofLastEntryNumber(expectedLastEntryNumber),
                   new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates));
+          write.inPipeline = true;
           write.predecessor = lastWrite;
           broken = !client.submitRequest(write);
           lastWrite = write;

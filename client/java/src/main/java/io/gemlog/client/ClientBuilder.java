@@ -26,6 +26,7 @@ public final class ClientBuilder {
   private int maxResultBytes = 128 << 20;
   private int maxSubscriptions = 250_000;
   private int subscriptionBufferBytes = 256 << 10;
+  private boolean chainConditionalWrites = true;
 
   ClientBuilder(List<Address> bootstrapAddresses) {
     checkArgument(!bootstrapAddresses.isEmpty(), "bootstrapAddresses is empty");
@@ -105,6 +106,16 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Sets whether a conditional write depends on the incomplete append that it continues, as {@link
+   * GemlogClient#appendIf} describes. The default is true. With false, each is tested on its own
+   * condition, which suits independent editors that share the client and a log.
+   */
+  public ClientBuilder chainConditionalWrites(boolean chainConditionalWrites) {
+    this.chainConditionalWrites = chainConditionalWrites;
+    return this;
+  }
+
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
     return buildBackupClient();
@@ -139,7 +150,8 @@ public final class ClientBuilder {
         maxPendingBytes,
         maxResultBytes,
         maxSubscriptions,
-        subscriptionBufferBytes);
+        subscriptionBufferBytes,
+        chainConditionalWrites);
   }
 
   private static void checkPositive(String parameter, long value) {

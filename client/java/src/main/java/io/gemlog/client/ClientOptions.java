@@ -16,4 +16,5 @@ record ClientOptions(
     long maxPendingBytes,
     int maxResultBytes,
     int maxSubscriptions,
-    int subscriptionBufferBytes) {}
+    int subscriptionBufferBytes,
+    boolean chainConditionalWrites) {}

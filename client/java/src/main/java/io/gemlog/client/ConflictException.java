@@ -1,6 +1,6 @@
 package io.gemlog.client;
 
-/** The write had no effect: its condition was false, or its {@link AppendPipeline} had failed. */
+/** The write had no effect: its condition was false, or an append that it continues failed. */
 public final class ConflictException extends GemlogException {
   private static final long serialVersionUID = 1;
 

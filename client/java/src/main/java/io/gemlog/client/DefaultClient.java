@@ -136,6 +136,7 @@ final class DefaultClient implements BackupClient {
       String log, long fromEntryNumber, WriteCondition condition) {
     try {
       checkMinimum("fromEntryNumber", fromEntryNumber, 1);
+      condition.validate();
       LogName name = LogName.of(log);
       return subscriber ->
           submitRequest(

@@ -63,8 +63,10 @@ public interface GemlogClient extends AutoCloseable {
    * Appends one entry if the log's last entry number is {@code expectedLastEntryNumber}, which is 0
    * for a log that was never written.
    *
-   * <p>The number is the only condition, so callers that share a client do not affect each other's
-   * outcomes. Use {@link #createPipeline} for appends that must fail if an earlier one does.
+   * <p>If this append continues incomplete conditional appends of this client, it takes effect only
+   * if they do, even if a rival's entry makes the condition true. So does every other write with an
+   * expected last entry number. That protection ends when the earlier future completes; {@link
+   * #createPipeline} has no such limit. See {@link ClientBuilder#chainConditionalWrites}.
    */
   default CompletableFuture<Acknowledgment> appendIf(
       String log, long expectedLastEntryNumber, byte[] data) {

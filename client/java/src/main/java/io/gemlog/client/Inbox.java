@@ -27,6 +27,7 @@ final class Inbox {
 
   private final Object lock = new Object();
 
+  private final WriteChains chains = new WriteChains();
   private List<Request> queued = new ArrayList<>();
   private @Nullable String closeMessage;
 
@@ -46,7 +47,11 @@ final class Inbox {
       first = queued.isEmpty();
       if (rejection == null) {
         addUsage(request, 1);
-
+        if (options.chainConditionalWrites()
+            && request instanceof WriteRequest write
+            && write.expectedEnd != null) {
+          chains.addWrite(write);
+        }
         queued.add(request);
       }
     }
@@ -81,6 +86,15 @@ final class Inbox {
         : new RejectedException(
             Reason.BUFFER_FULL,
             "the client's buffer is full: " + value + " exceeds " + setting + "=" + limit);
+  }
+
+  /** Stops offering {@code write}, whose future has completed, as a predecessor. */
+  void forgetWrite(WriteRequest write) {
+    if (write.resultingEnd != null) {
+      synchronized (lock) {
+        chains.removeWrite(write);
+      }
+    }
   }
 
   /** Frees an admitted request's share of the limits. It precedes callbacks, which may submit. */

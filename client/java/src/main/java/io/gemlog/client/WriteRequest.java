@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
-import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -21,6 +20,21 @@ final class WriteRequest extends Request {
   private static final int OVERHEAD_BYTES = 256;
 
   final CompletableFuture<Acknowledgment> future;
+
+  /** Null unless the condition has a last entry number. */
+  final WriteChains.@Nullable LogEnd expectedEnd;
+
+  /** Null unless this also appends at least one entry. */
+  final WriteChains.@Nullable LogEnd resultingEnd;
+
+  /** Whether an {@link AppendPipeline} names the predecessor, if there is one. */
+  boolean inPipeline;
+
+  /**
+   * Whether this continues several incomplete appends. At most one of them is applied, and the
+   * caller's may be another, so this write must conflict.
+   */
+  boolean continuesRivals;
 
   /** The write that must have been applied for this one to apply; null after completion. */
   @Nullable WriteRequest predecessor;
@@ -68,10 +82,12 @@ final class WriteRequest extends Request {
     this.condition = condition;
     this.operation = operation;
     int bytes = OVERHEAD_BYTES + name.getBytes().length;
-    bytes += measureProperties("expected properties bytes", condition.expectedProperties());
+    condition.validate();
+    bytes += condition.expectedProperties().estimateBytes();
     if (operation instanceof WriteOperation.Append append) {
-      bytes += measureProperties("property updates bytes", append.propertyUpdates());
-      bytes += append.entries().encoded().length;
+      int updateBytes = append.propertyUpdates().estimateBytes();
+      Limits.checkLimit("property updates bytes", updateBytes, Limits.MAX_PROPERTIES_BYTES);
+      bytes += updateBytes + append.entries().encoded().length;
       entryCount = append.entries().count();
     } else if (operation instanceof WriteOperation.Import imported) {
       bytes += imported.entries().encoded().length;
@@ -81,16 +97,11 @@ final class WriteRequest extends Request {
     }
     sizeBytes = bytes;
     long expected = condition.expectedLastEntryNumber();
-    if (expected < WriteCondition.ANY_ENTRY_NUMBER || expected == Long.MAX_VALUE) {
-      throw new IllegalArgumentException(
-          "expectedLastEntryNumber=" + expected + " is out of range");
-    }
-  }
-
-  private static int measureProperties(String parameter, LogProperties properties) {
-    int bytes = properties.estimateBytes();
-    Limits.checkLimit(parameter, bytes, Limits.MAX_PROPERTIES_BYTES);
-    return bytes;
+    expectedEnd = expected >= 0 ? new WriteChains.LogEnd(name, expected) : null;
+    resultingEnd =
+        expected >= 0 && entryCount > 0
+            ? new WriteChains.LogEnd(name, expected + entryCount)
+            : null;
   }
 
   @Override
@@ -139,12 +150,20 @@ final class WriteRequest extends Request {
     return new Write(
         id,
         previous == null ? 0 : previous.id,
-        predecessor == null || predecessor.applied ? 0 : predecessor.id,
+        getRequiredId(),
         oldestRetainedId,
         createdMillis,
         name,
         condition,
         requireNonNull(operation));
+  }
+
+  /** Returns the id of the write that must have been applied, or 0. No write precedes itself. */
+  private long getRequiredId() {
+    if (continuesRivals) {
+      return id;
+    }
+    return predecessor == null || predecessor.applied ? 0 : predecessor.id;
   }
 
   void complete(WriteResult result) {
@@ -154,6 +173,7 @@ final class WriteRequest extends Request {
     release();
     if (applied) {
       future.complete(new Acknowledgment(last - entryCount + 1, last, result.copyCount()));
+      inbox.forgetWrite(this);
     } else {
       reportFailure(new ConflictException(describeConflict(last), last));
     }
@@ -164,7 +184,7 @@ final class WriteRequest extends Request {
     String cause =
         expected >= 0 && expected != last
             ? "expectedLastEntryNumber=" + expected + " does not match"
-            : "the condition is false, the log is closed, or an earlier append of the pipeline failed, at";
+            : "the condition is false, the log is closed, or an append that this write continues failed, at";
     return cause + " lastEntryNumber=" + last + " for log=" + name;
   }
 
@@ -185,6 +205,7 @@ final class WriteRequest extends Request {
   @Override
   void reportFailure(GemlogException failure) {
     future.completeExceptionally(failure);
+    inbox.forgetWrite(this);
   }
 
   private void release() {

@@ -2,8 +2,11 @@ package io.gemlog.client;
 
 import static io.gemlog.client.ScriptedCluster.createTexts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
@@ -103,5 +106,23 @@ class SubscriptionTest {
         RecordingSubscriber.subscribe(client, "log", 0).termination,
         IllegalArgumentException.class);
     assertThat(cluster.awaitResult(client.getLastEntryNumber("log"))).isEqualTo(2);
+  }
+
+  @Test
+  void invalidConditionAffectsNoOtherRequest() {
+    var other = RecordingSubscriber.subscribe(client, "log", 1);
+    var invalid = new RecordingSubscriber(1);
+    client.subscribeWhile("log", 1, WriteCondition.ofLastEntryNumber(-2)).subscribe(invalid);
+
+    assertThat(invalid.termination).isCompletedExceptionally();
+    assertThat(invalid.termination.exceptionNow())
+        .isInstanceOf(RejectedException.class)
+        .hasMessage("expectedLastEntryNumber=-2 is out of range");
+    assertThatNullPointerException().isThrownBy(() -> client.subscribeWhile("log", 1, null));
+    assertThatNullPointerException()
+        .isThrownBy(() -> new WriteCondition(0, null, LogProperties.EMPTY));
+    cluster.appendEntries("log", List.of("a"));
+    cluster.runForMillis(100);
+    assertThat(other.texts).containsExactly("a");
   }
 }

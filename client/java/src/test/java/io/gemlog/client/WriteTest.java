@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -16,6 +18,8 @@ import io.gemlog.protocol.message.RefusalCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -24,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteTest {
   private static final byte[] DATA = encodeText("data");
@@ -136,7 +142,8 @@ class WriteTest {
   }
 
   @Test
-  void conflictOfOneCallerDoesNotFailAnother() {
+  void conflictOfOneCallerDoesNotFailAnotherWithoutChaining() {
+    GemlogClient client = cluster.createClient(builder -> builder.chainConditionalWrites(false));
     cluster.appendEntries("log", List.of("first"));
     var stale = client.appendIf("log", 0, encodeText("stale"));
     client.appendIf("log", 1, encodeText("second"));
@@ -146,6 +153,73 @@ class WriteTest {
         .isEqualTo(1);
     cluster.awaitResult(third);
     assertThat(cluster.store.getTexts("log")).containsExactly("first", "second", "third");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the calls equal those of one writer whose second append must fail with its first",
+      withExceptions = AssertionError.class)
+  void conflictOfOneCallerDoesNotFailAnother() {
+    cluster.appendEntries("log", List.of("first"));
+    client.appendIf("log", 0, encodeText("stale"));
+    var current = client.appendIf("log", 1, encodeText("second"));
+    cluster.runForMillis(100);
+
+    assertThat(current).isCompleted();
+  }
+
+  @Test
+  void pipelineDoesNotContinueTheAppendOfAnotherCaller() {
+    cluster.appendEntries("log", List.of("first"));
+    client.appendIf("log", 0, encodeText("stale"));
+    cluster.awaitResult(client.createPipeline("log", 1).append(encodeText("second")));
+    assertThat(cluster.store.getTexts("log")).containsExactly("first", "second");
+  }
+
+  @Test
+  void conditionalWritesFailWithTheAppendThatTheyContinue() {
+    cluster.appendEntries("log", List.of("rival"));
+    WriteCondition afterFirst = WriteCondition.ofLastEntryNumber(1);
+    client.appendIf("log", 0, DATA);
+    var successors =
+        List.of(
+            client.trimIf("log", afterFirst, 2),
+            client.deleteIf("log", afterFirst),
+            client.appendIf("log", 1, DATA));
+
+    successors.forEach(write -> cluster.awaitFailure(write, ConflictException.class));
+    assertThat(cluster.awaitResult(client.read("log", 1, 10)).entries()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeFailsIfEitherOfTwoPossiblePredecessorsDoes(boolean staleIsFirst) {
+    cluster.appendEntries("log", List.of("B1"));
+    Runnable stale = () -> client.appendBatchIf("log", 0, List.of(DATA, DATA));
+    Runnable current = () -> client.appendIf("log", 1, encodeText("B2"));
+    (staleIsFirst ? List.of(stale, current) : List.of(current, stale)).forEach(Runnable::run);
+    WriteCondition afterSecond = WriteCondition.ofLastEntryNumber(2);
+    var successors =
+        List.of(
+            client.trimIf("log", afterSecond, 3),
+            client.deleteIf("log", afterSecond),
+            client.appendIf("log", 2, DATA));
+
+    successors.forEach(write -> cluster.awaitFailure(write, ConflictException.class));
+    assertThat(cluster.store.getTexts("log")).containsExactly("B1", "B2");
+    assertThat(cluster.awaitResult(client.appendIf("log", 2, DATA)).lastEntryNumber()).isEqualTo(3);
+  }
+
+  @Test
+  void propertiesDoNotFollowLaterChangesOfTheirMap() {
+    var values = new TreeMap<>(Map.of("owner", "a"));
+    var append =
+        client.appendBatchIf("log", WriteCondition.NONE, List.of(DATA), new LogProperties(values));
+    values.put("owner", "b");
+
+    cluster.awaitResult(append);
+    assertThat(cluster.awaitResult(client.getState("log")).properties().values())
+        .isEqualTo(Map.of("owner", "a"));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.gemlog.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 
@@ -22,12 +24,21 @@ public record WriteCondition(
 
   private static final Existence[] EXISTENCES = Existence.values();
 
+  public WriteCondition {
+    requireNonNull(existence, "existence");
+    requireNonNull(expectedProperties, "expectedProperties");
+  }
+
   public static WriteCondition ofLastEntryNumber(long expectedLastEntryNumber) {
     return new WriteCondition(expectedLastEntryNumber, Existence.ANY, LogProperties.EMPTY);
   }
 
   /** Throws {@link IllegalArgumentException} if a limit is exceeded. */
   public void validate() {
+    if (expectedLastEntryNumber < ANY_ENTRY_NUMBER || expectedLastEntryNumber == Long.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "expectedLastEntryNumber=" + expectedLastEntryNumber + " is out of range");
+    }
     Limits.checkLimit(
         "condition bytes", expectedProperties.estimateBytes(), Limits.MAX_PROPERTIES_BYTES);
   }

@@ -94,6 +94,7 @@ public final class HttpGateway {
         .clusterId(settings.get(NodeSettings.CLUSTER_ID))
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
+        .chainConditionalWrites(false)
         .maxResultBytes(MAX_LISTING_BYTES)
         .build(runtime, runtime);
   }

@@ -128,6 +128,7 @@ final class ClientSession implements ConnectionHandler {
 
     try {
       write.name().validate();
+      write.condition().validate();
       write.operation().validate();
       if (view.getShardCount() > 0 && view.getFeatureLevel() < 2) {
         write.operation().entries().checkLevel1Limits();

@@ -108,16 +108,35 @@ final class LogUser {
     subscriber = client.openSubscription(log, pickEntryNumber(maxBacklog));
   }
 
+  /**
+   * Only a call that continues an incomplete append is chained to it. The calls are therefore made
+   * in one callback on the client's event loop, during which no answer can arrive.
+   */
   private void appendIfWithoutWaiting(RecordingClient client) {
-    runRequest(client, new Request.ReadLast(0));
-    long expected = lastEntryNumber;
+    Thread userThread = Thread.currentThread();
     List<CompletableFuture<Operation>> calls = new ArrayList<>();
-    for (int remaining = pickPipelineDepth(); remaining > 0; remaining--) {
-      Request.Append append = createAppend(expected, false);
-      calls.add(client.sendRequest(log, append));
-      expected += append.entryCount();
-    }
+    client
+        .sendRequest(log, new Request.ReadLast(0))
+        .thenAccept(
+            read -> {
+              if (!Thread.currentThread().equals(userThread)
+                  && read.outcome() instanceof Outcome.Slice(_, _, long last, _)) {
+                sendChain(client, last, calls);
+              }
+            })
+        .join();
     calls.forEach(this::awaitOutcome);
+  }
+
+  private void sendChain(
+      RecordingClient client, long expected, List<CompletableFuture<Operation>> calls) {
+    int depth = pickPipelineDepth();
+    long nextExpected = expected;
+    do {
+      Request.Append append = createAppend(nextExpected, !calls.isEmpty());
+      calls.add(client.sendRequest(log, append));
+      nextExpected += append.entryCount();
+    } while (calls.size() < depth && !calls.getLast().isDone());
   }
 
   private void appendWithoutWaiting(RecordingClient client) {
