@@ -17,8 +17,6 @@ import java.util.function.Consumer;
  * durable checkpoint makes obsolete. Owned by the loop.
  */
 final class Compactor {
-  private static final int MIN_INDEX_MERGE_FILES = 8;
-  private static final int MAX_INDEX_FILES = 64;
 
   /** Reads the runs of a checkpoint on a worker. */
   interface Search<T> {
@@ -37,6 +35,7 @@ final class Compactor {
   }
 
   final PropertyCompactor properties;
+  final IndexCompactor indexes;
   private final Store store;
   private final SpaceMonitor space;
   private final Workers workers;
@@ -46,7 +45,6 @@ final class Compactor {
   private final Map<String, Rewrite> rewritesByName = new LinkedHashMap<>();
   private final Deque<Runnable> waitingSearches = new ArrayDeque<>();
   private boolean compacting;
-  private boolean mergingIndex;
 
   /** Merges and rewrites take turns, so that neither waits for a backlog of the other. */
   private boolean rewriteIsNext;
@@ -56,6 +54,7 @@ final class Compactor {
     this.space = space;
     workers = store.workers;
     properties = new PropertyCompactor(store, space, this);
+    indexes = new IndexCompactor(store, space);
     policy = new MergePolicy(Math.max(2, settings.get(StorageSettings.COMPACTION_FAN_IN)));
     maxRunBytes = settings.get(StorageSettings.MAX_RUN_SIZE);
     blockBytes = settings.get(StorageSettings.BLOCK_SIZE);
@@ -97,9 +96,7 @@ final class Compactor {
             checkpoint.runs().stream().filter(run -> !store.damage.isDamaged(run)).toList(),
             Math.min(maxRunBytes, space.getMaxMergeBytes()));
     workers.pacer.setMergeUrgency(merge.urgency());
-    if (!mergingIndex && isIndexMergeDue(checkpoint.indexFiles())) {
-      mergeIndexFiles(checkpoint);
-    }
+    indexes.startDueMerge();
     properties.startDueMerge();
     if (compacting) {
       return;
@@ -169,26 +166,5 @@ final class Compactor {
   private void finishCompaction() {
     compacting = false;
     startDueWork();
-  }
-
-  /** Keeps the updates that a restart reads below about twice the size of the index. */
-  private boolean isIndexMergeDue(List<IndexFile> files) {
-    long totalBytes = files.stream().mapToLong(IndexFile::getSizeBytes).sum();
-    return files.size() >= MIN_INDEX_MERGE_FILES
-        && (files.size() >= MAX_INDEX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes())
-        && space.hasRoomFor(totalBytes);
-  }
-
-  private void mergeIndexFiles(Checkpoint checkpoint) {
-    mergingIndex = true;
-    List<IndexFile> inputs = checkpoint.indexFiles();
-    workers.submitTask(
-        workers.maintenance,
-        "merging index files",
-        () -> IndexFile.mergeFiles(store.directory, inputs, checkpoint.image().getReplicaIds()),
-        output ->
-            store.updateCheckpoint(
-                latest -> latest.replaceIndexFiles(inputs.size(), output),
-                () -> mergingIndex = false));
   }
 }

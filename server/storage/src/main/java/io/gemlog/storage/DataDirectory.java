@@ -151,18 +151,42 @@ final class DataDirectory {
 
   /** Returns the verified contents of a file that {@link #replaceFile} wrote. */
   ByteReader readFile(String name) throws IOException {
+    try (DiskFile file = openExistingFile(name)) {
+      return readTrailer(name, file).read(name, file);
+    }
+  }
+
+  /** Returns whether a file that {@link #replaceFile} wrote is readable and valid on the device. */
+  boolean isIntact(String name) {
+    try (DiskFile file = openExistingFile(name)) {
+      return readTrailer(name, file).isIntact(file);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private DiskFile openExistingFile(String name) throws IOException {
     if (!hasFile(name)) {
       throw new CorruptFileException("file=" + name + " is missing");
     }
-    try (DiskFile file = disk.openFile(name)) {
-      long length = file.getSize() - Integer.BYTES;
-      if (length < 0 || length > Integer.MAX_VALUE) {
-        throw new CorruptFileException("file=" + name + " has invalid size=" + file.getSize());
-      }
-      ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      file.read(length, trailer);
-      return new Extent(0, (int) length, trailer.getInt(0)).read(name, file);
+    return disk.openFile(name);
+  }
+
+  private static Extent readTrailer(String name, DiskFile file) throws IOException {
+    long length = file.getSize() - Integer.BYTES;
+    if (length < 0 || length > Integer.MAX_VALUE) {
+      throw new CorruptFileException("file=" + name + " has invalid size=" + file.getSize());
     }
+    ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    file.readUncached(length, trailer);
+    return new Extent(0, (int) length, trailer.getInt(0));
+  }
+
+  /** Takes one file out of use, and keeps its contents. */
+  void quarantineFile(String name) throws IOException {
+    closeFile(name);
+    disk.renameFile(name, QUARANTINE_PREFIX + name);
+    disk.syncDirectory();
   }
 
   /**

@@ -106,7 +106,9 @@ public final class DiskStorage implements Storage {
     reclaimer.scheduleIntervals(context.loop(), settings.get(StorageSettings.RECLAIM_INTERVAL));
     eraser = new Eraser(context.loop(), store, segments, groupCommit, compactor);
     eraser.schedulePasses(settings.get(StorageSettings.ERASURE_TIME));
-    new Scrubber(context.loop(), store, settings).scheduleFirstPass();
+    MetadataScrubber metadata =
+        new MetadataScrubber(store, state.identity, compactor.indexes, groupCommit);
+    new Scrubber(context.loop(), store, metadata, settings).scheduleFirstPass();
     compactor.properties.startDueMerge();
   }
 

@@ -40,6 +40,22 @@ record Extent(long offset, int length, int checksum) {
     return bytes;
   }
 
+  /** Returns whether the range is readable and valid on the device. It needs little memory. */
+  boolean isIntact(DiskFile file) {
+    CRC32C crc = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(Math.min(length, BackgroundPacer.STEP_BYTES));
+    try {
+      for (long start = offset; start < getEndOffset(); start += buffer.limit()) {
+        buffer.clear().limit((int) Math.min(buffer.capacity(), getEndOffset() - start));
+        file.readUncached(start, buffer);
+        crc.update(buffer.array(), 0, buffer.limit());
+      }
+    } catch (IOException _) {
+      return false;
+    }
+    return (int) crc.getValue() == checksum;
+  }
+
   /** Verifies the copy of the range that starts at {@code start} of {@code array}. */
   void verify(String fileName, byte[] array, int start) throws CorruptFileException {
     if (computeChecksum(array, start, length) != checksum) {

@@ -44,11 +44,15 @@ final class Flusher {
    */
   Runnable freezeState(long logPosition, long walNonce, Runnable onFlushed) {
     List<ChunkId> repairedChunks = List.copyOf(store.damage.getRepairedChunks());
+    Runnable repairIndexes = compactor.indexes.captureDamagedIndexes(state);
     FrozenState frozen =
         new FrozenState(
             memtables.freezeActive(),
             state.captureImage(logPosition, walNonce, repairedChunks),
-            onFlushed);
+            () -> {
+              repairIndexes.run();
+              onFlushed.run();
+            });
     return () -> {
       durableStates.addLast(frozen);
       if (durableStates.size() == 1) {

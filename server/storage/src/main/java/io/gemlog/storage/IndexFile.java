@@ -6,7 +6,6 @@ import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -29,6 +28,10 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
       output = new ExtentWriter(directory, DataDirectory.INDEX_PREFIX, _ -> {});
     }
 
+    String getName() {
+      return output.name;
+    }
+
     /** Returns the writer that receives the updates of the next section. */
     ByteWriter getSectionWriter() {
       return output.buffer;
@@ -39,12 +42,7 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     }
 
     IndexFile finishFile() throws IOException {
-      output.buffer.writeList(
-          sections.entrySet(),
-          (section, writer) -> {
-            writer.writeVarLong(section.getKey()).writeVarLong(section.getValue().logCount);
-            section.getValue().updates.writeTo(writer);
-          });
+      writeSections(sections, output.buffer);
       return new IndexFile(output.name, output.file, output.finishFile(), sections);
     }
   }
@@ -55,8 +53,8 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     return index;
   }
 
-  private static void applyUpdates(
-      List<IndexFile> files, long replicaId, LogIndex index, boolean cached) throws IOException {
+  static void applyUpdates(List<IndexFile> files, long replicaId, LogIndex index, boolean cached)
+      throws IOException {
     List<IndexFile> sources =
         files.stream().filter(source -> source.sections.containsKey(replicaId)).toList();
     if (!sources.isEmpty()) {
@@ -69,19 +67,17 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     }
   }
 
-  /** Writes one file that has the effect of all {@code files} on the given replicas. */
-  static IndexFile mergeFiles(DataDirectory directory, List<IndexFile> files, Set<Long> replicaIds)
-      throws IOException {
-    Builder builder = new Builder(directory);
-    // A table for each replica, or the page cache, would touch new pages for the whole index.
-    LogIndex index = new LogIndex();
-    for (long replicaId : replicaIds) {
-      index.clear();
-      applyUpdates(files, replicaId, index, /* cached= */ false);
-      index.writeAllUpdates(builder.getSectionWriter());
-      builder.finishSection(replicaId, index.getLogCount());
-    }
-    return builder.finishFile();
+  byte[] encodeFooter() {
+    return ByteWriter.encode(writer -> writeSections(sections, writer));
+  }
+
+  private static void writeSections(SortedMap<Long, Section> sections, ByteWriter output) {
+    output.writeList(
+        sections.entrySet(),
+        (section, writer) -> {
+          writer.writeVarLong(section.getKey()).writeVarLong(section.getValue().logCount);
+          section.getValue().updates.writeTo(writer);
+        });
   }
 
   long getSizeBytes() {

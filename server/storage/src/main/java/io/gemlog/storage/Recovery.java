@@ -79,13 +79,17 @@ record Recovery(
     }
     RunWriter.Options options = new RunWriter.Options(settings.get(StorageSettings.BLOCK_SIZE));
     ReplayFlusher flusher = new ReplayFlusher(directory, options, state, memtables, previous);
-    long position =
+    WalReplay.Result replay =
         WalReplay.replayBatches(segments, previous.image(), state, flusher::flushIfFull);
 
     // The nonce is never 0, which a segment's initial contents would match.
     long nonce = random.nextLong() | 1;
-    Checkpoint checkpoint = flusher.flushMemtable(position, nonce);
+    Checkpoint checkpoint = flusher.flushMemtable(replay.position(), nonce);
     checkpoint.save(directory);
+    for (WalSegments.Segment segment : replay.unreadableSegments()) {
+      segments.remove(segment);
+      directory.quarantineFile(segment.name());
+    }
     if (segments.isEmpty()) {
       segments.add(WalSegments.createFirstSegment(directory, settings));
     }

@@ -86,6 +86,11 @@ final class RunFooter {
         });
   }
 
+  /** The caller must not change the result. */
+  byte[] getEncoding() {
+    return encoded;
+  }
+
   List<Long> getReplicaIds() {
     return Arrays.stream(replicaIds).boxed().toList();
   }

@@ -11,7 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Verifies every run at a limited rate, to find damage that no query reads. Owned by the loop.
+ * Verifies the metadata, and every run at a limited rate, to find damage that no query reads. Owned
+ * by the loop.
  *
  * <p>It stores no progress. The first pass starts at a random time within the interval, and each
  * pass at a random chunk, so a server that restarts often still verifies every chunk eventually.
@@ -19,6 +20,7 @@ import java.util.Set;
 final class Scrubber {
   private final EventLoop loop;
   private final Store store;
+  private final MetadataScrubber metadata;
   private final long intervalNanos;
   private final double nanosPerByte;
   private final Deque<Chunk> remainingChunks = new ArrayDeque<>();
@@ -26,9 +28,10 @@ final class Scrubber {
   /** Owned by the task in progress. */
   private final BlockBuffers buffers = new BlockBuffers(RunCursor.MAX_READ_AHEAD_BYTES);
 
-  Scrubber(EventLoop loop, Store store, Settings settings) {
+  Scrubber(EventLoop loop, Store store, MetadataScrubber metadata, Settings settings) {
     this.loop = loop;
     this.store = store;
+    this.metadata = metadata;
     intervalNanos = settings.get(StorageSettings.SCRUB_INTERVAL);
     nanosPerByte = 1e9 / settings.get(StorageSettings.SCRUB_RATE);
   }
@@ -38,11 +41,14 @@ final class Scrubber {
   }
 
   private void startPass() {
+    if (store.workers.isStopping()) {
+      return;
+    }
     List<Chunk> chunks = new ArrayList<>();
     store.getCheckpoint().runs().forEach(run -> chunks.addAll(run.getChunks()));
     Collections.rotate(chunks, loop.getRandom().nextInt());
     remainingChunks.addAll(chunks);
-    verifyNextChunk();
+    metadata.scrubMetadata(this::verifyNextChunk);
   }
 
   private void verifyNextChunk() {

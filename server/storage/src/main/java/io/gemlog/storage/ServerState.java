@@ -3,13 +3,16 @@ package io.gemlog.storage;
 import io.gemlog.protocol.cluster.DiskState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The state that the write-ahead log changes. Owned by the loop. */
 final class ServerState {
   final LogMemory logMemory;
-  private final Identity identity;
+  final Identity identity;
   private final Memtables memtables;
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
   private long lastReplicaId;
@@ -64,6 +67,10 @@ final class ServerState {
     cleanShutdown = true;
   }
 
+  boolean isCleanShutdown() {
+    return cleanShutdown;
+  }
+
   void markDamaged() {
     damaged = true;
     cleanShutdown = false;
@@ -79,6 +86,14 @@ final class ServerState {
             repairedChunks);
     return new ImageCapture(
         image, shards.values().stream().map(shard -> shard.getSessions().beginSnapshot()).toList());
+  }
+
+  /** Returns the indexes of those of {@code replicaIds} that have not been dropped. */
+  Map<Long, IndexCompactor.Replacement> encodeIndexes(Set<Long> replicaIds) {
+    return shards.values().stream()
+        .map(shard -> shard.logs)
+        .filter(logs -> replicaIds.contains(logs.replicaId))
+        .collect(Collectors.toMap(logs -> logs.replicaId, ShardLogs::encodeIndex));
   }
 
   private ShardState createShard(ShardImage image, LogIndex index) {

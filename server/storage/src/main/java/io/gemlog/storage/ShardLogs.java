@@ -7,6 +7,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.LogChange;
@@ -75,6 +76,11 @@ final class ShardLogs {
     LogProperties properties =
         addCachedProperties(fingerprint, index.getState(index.findSlot(fingerprint))).properties();
     return PropertySummary.isPartial(properties) ? null : properties;
+  }
+
+  IndexCompactor.Replacement encodeIndex() {
+    return new IndexCompactor.Replacement(
+        index.getLogCount(), ByteWriter.encode(index::writeAllUpdates));
   }
 
   boolean hasExpiringLogs() {

@@ -78,4 +78,46 @@ class ScrubberTest {
 
     assertThat(counter.uncachedBytes.get()).isGreaterThan(fixture.getRunBytes() / 2);
   }
+
+  /** A negative offset counts from the end of the file, where its footer is. */
+  @ParameterizedTest
+  @CsvSource({"server-identity, 9", "checkpoint, 9", "run-, -2", "index-, -2", "index-, 3"})
+  void restoresMetadataBeforeARestartNeedsIt(String prefix, int offset) {
+    StorageFixture fixture =
+        new StorageFixture(
+            1,
+            StorageFixture.SMALL_SETTINGS
+                .with(StorageSettings.SCRUB_INTERVAL, "1s")
+                .with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    LogName name = LogName.of("doc/1");
+    fixture.appendEntries(0, name, 500);
+    fixture.appendEntries(1, name, 510);
+    fixture.runBackgroundWork();
+    for (String file : fixture.listFiles(prefix)) {
+      fixture.disk.flipBit(file, 8L * Math.floorMod(offset, fixture.disk.getFileSize(file)));
+    }
+
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertThat(fixture.storage.openShard(1).getLogState(name).lastEntryNumber()).isEqualTo(510);
+    fixture.assertEntries(0, name, 1, 500);
+    fixture.assertEntries(1, name, 1, 510);
+  }
+
+  @Test
+  void mergeReplacesADamagedIndexWhileAppendsContinue() {
+    StorageFixture fixture = new StorageFixture();
+    LogName name = LogName.of("doc/1");
+    fixture.appendEntries(0, name, 500);
+    fixture.runBackgroundWork();
+    fixture.disk.flipBit(fixture.listFiles(DataDirectory.INDEX_PREFIX).getFirst(), 24);
+
+    fixture.appendEntries(0, LogName.of("doc/2"), 3000);
+    fixture.runBackgroundWork();
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertThat(fixture.storage.openShard(0).getLogState(name).lastEntryNumber()).isEqualTo(500);
+    fixture.assertEntries(0, LogName.of("doc/2"), 1, 3000);
+  }
 }

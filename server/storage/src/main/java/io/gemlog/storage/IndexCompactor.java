@@ -1,0 +1,122 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.codec.ByteReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges the index files, and replaces their damaged sections by the index in memory. Owned by the
+ * loop.
+ */
+final class IndexCompactor {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexCompactor.class);
+  private static final int MIN_MERGED_FILES = 8;
+  private static final int MAX_FILES = 64;
+
+  /** The whole index of one replica. */
+  record Replacement(int logCount, byte[] updates) {}
+
+  private final Store store;
+  private final SpaceMonitor space;
+  private final Set<Long> damagedReplicaIds = new TreeSet<>();
+  private boolean merging;
+
+  IndexCompactor(Store store, SpaceMonitor space) {
+    this.store = store;
+    this.space = space;
+  }
+
+  /** Has the stored index of {@code replicaId} replaced after the next flush. */
+  void reportDamage(long replicaId) {
+    if (damagedReplicaIds.add(replicaId)) {
+      LOG.warn("Rewriting the damaged index of replicaId={} from memory", replicaId);
+    }
+  }
+
+  void startDueMerge() {
+    List<IndexFile> files = store.getCheckpoint().indexFiles();
+    if (!merging && damagedReplicaIds.isEmpty() && isMergeDue(files)) {
+      merging = true;
+      mergeFiles(Map.of());
+    }
+  }
+
+  /**
+   * Copies the damaged indexes from {@code state}, which is being frozen.
+   *
+   * @return the task to run as soon as the checkpoint of that state is the durable one
+   */
+  Runnable captureDamagedIndexes(ServerState state) {
+    if (merging
+        || damagedReplicaIds.isEmpty()
+        || !space.hasRoomFor(sumSizes(store.getCheckpoint().indexFiles()))) {
+      return () -> {};
+    }
+    merging = true;
+    Map<Long, Replacement> replacements = state.encodeIndexes(damagedReplicaIds);
+    return () -> mergeFiles(replacements);
+  }
+
+  /** Keeps the updates that a restart reads below about twice the size of the index. */
+  private boolean isMergeDue(List<IndexFile> files) {
+    long totalBytes = sumSizes(files);
+    return files.size() >= MIN_MERGED_FILES
+        && (files.size() >= MAX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes())
+        && space.hasRoomFor(totalBytes);
+  }
+
+  private static long sumSizes(List<IndexFile> files) {
+    return files.stream().mapToLong(IndexFile::getSizeBytes).sum();
+  }
+
+  private void mergeFiles(Map<Long, Replacement> replacements) {
+    Checkpoint checkpoint = store.getCheckpoint();
+    store.workers.submitTask(
+        store.workers.maintenance,
+        "merging index files",
+        () -> writeOutput(checkpoint, replacements),
+        Runnable::run);
+  }
+
+  /** Writes one file with the effect of all index files, on a worker. Returns the loop's task. */
+  private Runnable writeOutput(Checkpoint checkpoint, Map<Long, Replacement> replacements)
+      throws IOException {
+    List<IndexFile> inputs = checkpoint.indexFiles();
+    IndexFile.Builder builder = new IndexFile.Builder(store.directory);
+    // A table for each replica, or the page cache, would touch new pages for the whole index.
+    LogIndex index = new LogIndex();
+    for (long replicaId : checkpoint.image().getReplicaIds()) {
+      index.clear();
+      try {
+        Replacement replacement = replacements.get(replicaId);
+        if (replacement == null) {
+          IndexFile.applyUpdates(inputs, replicaId, index, /* cached= */ false);
+        } else {
+          index.reserveCapacity(replacement.logCount());
+          index.applyUpdates(new ByteReader(replacement.updates()));
+        }
+      } catch (IOException _) {
+        store.directory.deleteFile(builder.getName());
+        return () -> {
+          merging = false;
+          reportDamage(replicaId);
+        };
+      }
+      index.writeAllUpdates(builder.getSectionWriter());
+      builder.finishSection(replicaId, index.getLogCount());
+    }
+    IndexFile output = builder.finishFile();
+    return () ->
+        store.updateCheckpoint(
+            latest -> latest.replaceIndexFiles(inputs.size(), output),
+            () -> {
+              merging = false;
+              damagedReplicaIds.clear();
+            });
+  }
+}

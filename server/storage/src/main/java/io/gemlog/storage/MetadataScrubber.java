@@ -1,0 +1,98 @@
+package io.gemlog.storage;
+
+import io.gemlog.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies what only a start reads, and restores it from memory. Damage that a start finds there
+ * costs the whole disk. Owned by the loop.
+ */
+final class MetadataScrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataScrubber.class);
+
+  private record Damage(boolean checkpoint, List<Long> indexReplicaIds) {}
+
+  private final Store store;
+  private final Identity identity;
+  private final IndexCompactor indexCompactor;
+  private final GroupCommit groupCommit;
+
+  MetadataScrubber(
+      Store store, Identity identity, IndexCompactor indexCompactor, GroupCommit groupCommit) {
+    this.store = store;
+    this.identity = identity;
+    this.indexCompactor = indexCompactor;
+    this.groupCommit = groupCommit;
+  }
+
+  void scrubMetadata(Runnable onVerified) {
+    Checkpoint checkpoint = store.getCheckpoint();
+    ReadTracker.Generation generation = store.reads.beginRead();
+    store.workers.submitTask(
+        store.workers.maintenance,
+        "scrubbing the metadata",
+        () -> repairFiles(checkpoint),
+        damage -> {
+          store.reads.endRead(generation);
+          if (!store.workers.isStopping()) {
+            startRepairs(damage);
+          }
+          onVerified.run();
+        });
+  }
+
+  private void startRepairs(Damage damage) {
+    if (damage.checkpoint()) {
+      logRepair(DataDirectory.CHECKPOINT);
+      store.updateCheckpoint(latest -> latest, () -> {});
+    }
+    if (!damage.indexReplicaIds().isEmpty()) {
+      damage.indexReplicaIds().forEach(indexCompactor::reportDamage);
+      groupCommit.requestCheckpoint();
+    }
+  }
+
+  /** Runs on a worker, and returns the damage whose repair needs the loop. */
+  private Damage repairFiles(Checkpoint checkpoint) throws IOException {
+    if (!store.directory.isIntact(DataDirectory.IDENTITY)) {
+      logRepair(DataDirectory.IDENTITY);
+      store.directory.replaceFile(DataDirectory.IDENTITY, identity::writeTo);
+    }
+    for (Run run :
+        Stream.concat(checkpoint.runs().stream(), checkpoint.propertyRuns().runs().stream())
+            .toList()) {
+      repairFooter(run.name(), run.file(), run.footer().extent, run.footer()::getEncoding);
+    }
+    List<Long> damagedReplicaIds = new ArrayList<>();
+    for (IndexFile index : checkpoint.indexFiles()) {
+      repairFooter(index.name(), index.file(), index.footer(), index::encodeFooter);
+      for (long replicaId : checkpoint.image().getReplicaIds()) {
+        IndexFile.Section section = index.sections().get(replicaId);
+        if (section != null && !section.updates().isIntact(index.file())) {
+          damagedReplicaIds.add(replicaId);
+        }
+      }
+    }
+    return new Damage(!store.directory.isIntact(DataDirectory.CHECKPOINT), damagedReplicaIds);
+  }
+
+  private static void repairFooter(
+      String name, DiskFile file, Extent footer, Supplier<byte[]> encoding) throws IOException {
+    if (!footer.isIntact(file)) {
+      logRepair(name);
+      file.write(footer.offset(), ByteBuffer.wrap(encoding.get()));
+      file.sync();
+    }
+  }
+
+  private static void logRepair(String name) {
+    LOG.warn("Rewriting the damaged metadata in file={} from memory", name);
+  }
+}
