@@ -127,6 +127,7 @@ public final class Workload {
   public CheckedClient createClient(SimulatedProcess process, Duration timeout) {
     GemlogClient client =
         GemlogClient.builder(bootstrapAddresses)
+            .chainConditionalWrites(false) // Independent editors share each client.
             .timeout(timeout)
             .subscriptionBufferBytes(choices.drawLogUniform(64, 256 << 10))
             .build(process, process.getNetwork());
