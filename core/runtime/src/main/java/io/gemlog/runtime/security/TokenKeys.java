@@ -75,12 +75,12 @@ public final class TokenKeys {
     }
   }
 
-  /** Replaces {@code file} atomically with one that only its owner can read. */
+  /** Replaces {@code file} atomically. Only its owner can read a new file. */
   public void writeTo(Path file) throws IOException {
     StringBuilder text = new StringBuilder("# Gemlog token keys, oldest first: ID SECRET\n");
     secretsById.forEach(
         (id, secret) -> text.append("%s %s\n".formatted(id, new String(secret, US_ASCII))));
-    SecretFiles.writeSecret(file, text.toString());
+    SecretFiles.updateSecret(file, text.toString());
   }
 
   /** Returns the ids, oldest first. */
