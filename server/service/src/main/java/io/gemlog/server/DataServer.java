@@ -124,6 +124,11 @@ public final class DataServer implements Node {
     return replicator != null && replicator.isReady();
   }
 
+  /** Returns the time of the cluster's clock. Only the event loop may call this. */
+  public long getClusterClockMillis() {
+    return controllers.getClock().getMillis();
+  }
+
   /** Returns the current measurements. Only the event loop may call this. */
   public ServerStatistics getStatistics() {
     metrics.set(Metric.CLUSTER_SHARDS, views.getView().getShardCount());

@@ -56,6 +56,7 @@ final class NodeProcess {
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CLOCK_UPDATE_INTERVAL = Duration.ofMillis(100);
 
   private final Logger logger = LoggerFactory.getLogger(NodeProcess.class);
   private final AsynchronousOutput logOutput = new AsynchronousOutput(System.err);
@@ -92,6 +93,13 @@ final class NodeProcess {
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
     if (node instanceof DataServer server) {
       HeapPrefaulter.start();
+      if (credentials != null) {
+        runtime.execute(
+            () ->
+                runtime.scheduleRepeatedly(
+                    CLOCK_UPDATE_INTERVAL.toNanos(),
+                    () -> credentials.setClockMillis(server.getClusterClockMillis())));
+      }
       Supplier<Measurements> measure =
           () ->
               new Measurements(

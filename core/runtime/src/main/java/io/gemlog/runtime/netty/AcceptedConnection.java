@@ -13,6 +13,7 @@ import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
+import io.gemlog.runtime.security.PeerCertificate;
 import io.gemlog.runtime.security.RequestAuthorizer;
 import io.gemlog.runtime.security.TokenKeys;
 import java.util.concurrent.TimeUnit;
@@ -84,18 +85,22 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     NodeCredentials credentials = owner.credentials;
     SSLSession session = connection.findTlsSession();
     if (credentials == null) {
-      admit(hello, /* isClient= */ hello.role() == Role.CLIENT);
+      admit(hello);
     } else if (session == null) {
       refuse("the node accepts only TLS, which needs the CA file of the cluster");
     } else if (credentials.isNode(session)) {
-      // A node that says CLIENT is a gateway or a relay, and has authorized its own clients.
-      admit(hello, /* isClient= */ false);
+      CertificateMonitor.monitorConnection(
+          owner.loop, connection, new PeerCertificate(credentials, session));
+      if (connection.isOpen()) {
+        // A node that says CLIENT is a gateway or a relay, and has authorized its own clients.
+        admit(hello);
+      }
     } else if (hello.role() != Role.CLIENT) {
       refuse("role=" + hello.role() + " needs a node certificate with the cluster id as its OU");
     } else {
       AccessToken token = verifyToken(hello.token(), credentials, RefusalCode.FORBIDDEN);
       if (token != null) {
-        admit(RequestAuthorizer.bindClientId(hello, token), /* isClient= */ true);
+        admit(RequestAuthorizer.bindClientId(hello, token));
       }
     }
   }
@@ -105,7 +110,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
       String text, NodeCredentials credentials, RefusalCode code) {
     TokenKeys keys = credentials.getTokenKeys();
     try {
-      AccessToken token = keys.verifyToken(text, owner.loop.getClockMillis());
+      AccessToken token = keys.verifyToken(text, credentials.getClockMillis());
       authorization = new Authorization(text, token, keys);
       return token;
     } catch (InvalidTokenException e) {
@@ -114,7 +119,8 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     }
   }
 
-  private void admit(Hello hello, boolean isClient) {
+  private void admit(Hello hello) {
+    boolean isClient = hello.role() == Role.CLIENT;
     if (!isClient) {
       stopWatching();
     } else if (!owner.admitClient(this)) {
@@ -123,8 +129,6 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     client = isClient;
     if (isClient) {
       connection.setMaxListElements(Limits.MAX_SHARD_COUNT);
-    }
-    if (hello.role() == Role.CLIENT) {
       connection.markAsClient();
     }
     ConnectionHandler node = acceptor.apply(connection);
@@ -171,7 +175,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     NodeCredentials credentials = owner.credentials;
     if (authorization != null
         && credentials != null
-        && (authorization.token().isExpired(owner.loop.getClockMillis())
+        && (authorization.token().isExpired(credentials.getClockMillis())
             || !authorization.keys().equals(credentials.getTokenKeys()))) {
       verifyToken(authorization.text(), credentials, RefusalCode.INTERRUPTED);
     }

@@ -240,6 +240,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else if (tls.acceptsPeer(requireNonNull(findTlsSession()))) {
       tls.anyPeerVerified().set(true);
       startSending();
+      tls.monitorPeer(this);
     } else {
       abortPermanently("the certificate does not have the cluster id as its OU");
     }

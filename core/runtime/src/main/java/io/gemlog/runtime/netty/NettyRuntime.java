@@ -160,7 +160,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
         credentials == null
             ? null
             : new OutboundTls(
-                credentials.getConnectorContext(), address, credentials, anyPeerVerified),
+                this, credentials.getConnectorContext(), address, credentials, anyPeerVerified),
         handler);
   }
 
@@ -169,7 +169,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return tls == null
         ? connect(address, handler)
         : openConnection(
-            address, new OutboundTls(tls.getContext(), address, null, anyPeerVerified), handler);
+            address,
+            new OutboundTls(this, tls.getContext(), address, null, anyPeerVerified),
+            handler);
   }
 
   private Connection openConnection(

@@ -1,7 +1,11 @@
 package io.gemlog.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.security.NodeCredentials;
+import io.gemlog.runtime.security.PeerCertificate;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     misconfiguration, but may pass with a stale DNS answer or a rotation of certificates
  */
 record OutboundTls(
+    EventLoop loop,
     SslContext context,
     Address address,
     @Nullable NodeCredentials credentials,
@@ -29,5 +34,14 @@ record OutboundTls(
   /** A node talks only to nodes of its cluster. A client checks the cluster id in the Hello. */
   boolean acceptsPeer(SSLSession session) {
     return credentials == null || credentials.isNode(session);
+  }
+
+  /** Makes a node close {@code connection} as soon as it no longer trusts the accepted peer. */
+  void monitorPeer(NettyConnection connection) {
+    if (credentials != null) {
+      SSLSession session = requireNonNull(connection.findTlsSession());
+      CertificateMonitor.monitorConnection(
+          loop, connection, new PeerCertificate(credentials, session));
+    }
   }
 }

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +28,17 @@ public final class NodeCredentials implements AutoCloseable {
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
   private record Contexts(
-      SslContext acceptor, SslContext connector, SslContext http, Instant expiry) {}
+      SslContext acceptor,
+      SslContext connector,
+      SslContext http,
+      X509TrustManager authorities,
+      Instant expiry) {}
 
   private final String clusterId;
   private final Reloadable<Contexts> contexts;
   private final Reloadable<TokenKeys> tokenKeys;
   private final ScheduledExecutorService reloader;
+  private volatile LongSupplier clock = System::currentTimeMillis;
 
   private NodeCredentials(Settings settings) throws IOException {
     String id = settings.get(NodeSettings.CLUSTER_ID);
@@ -70,12 +77,14 @@ public final class NodeCredentials implements AutoCloseable {
           "certificate file=%s has subject=\"%s\", which lacks OU=%s, the cluster id"
               .formatted(certificateFile, certificate.getSubjectX500Principal(), clusterId));
     }
+    List<X509Certificate> authorities = TlsContexts.readCertificates(caFile);
     Contexts loaded =
         new Contexts(
             TlsContexts.createAcceptorContext(certificateFile, keyFile, caFile),
             TlsContexts.createConnectorContext(certificateFile, keyFile, caFile),
             TlsContexts.createHttpContext(certificateFile, keyFile),
-            CertificateExpiry.computeExpiry(chain, TlsContexts.readCertificates(caFile)));
+            TlsContexts.createTrustManager(authorities),
+            CertificateExpiry.computeExpiry(chain, authorities));
     Throwable failure = HandshakeCheck.findFailure(loaded.connector(), loaded.acceptor(), address);
     if (failure != null) {
       throw new IOException(
@@ -117,6 +126,25 @@ public final class NodeCredentials implements AutoCloseable {
   /** Returns the context of the HTTP listener. */
   public SslContext getHttpContext() {
     return contexts.get().http();
+  }
+
+  /** Returns the current authorities, which are a new object after each change of the files. */
+  X509TrustManager getAuthorities() {
+    return contexts.get().authorities();
+  }
+
+  /**
+   * Returns the Unix time by which tokens and other nodes' certificates expire. It is the local
+   * wall clock until the first call of {@link #setClockMillis}.
+   */
+  public long getClockMillis() {
+    return clock.getAsLong();
+  }
+
+  /** Makes {@link #getClockMillis} count on from {@code clockMillis}, on the monotonic clock. */
+  public void setClockMillis(long clockMillis) {
+    long startNanos = System.nanoTime();
+    clock = () -> clockMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   /** Returns the current keys, which are a new object after each change of the file. */

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -21,6 +23,8 @@ import java.util.function.BiFunction;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * Builds TLS 1.3 contexts from PEM files. They use BoringSSL if netty-tcnative is on the class
@@ -76,6 +80,22 @@ final class TlsContexts {
         certificateFile,
         keyFile,
         (chain, key) -> startClientBuilder().keyManager(chain, key).trustManager(authorities));
+  }
+
+  /** Returns a verifier of chains outside a handshake, which trusts only {@code authorities}. */
+  static X509TrustManager createTrustManager(List<X509Certificate> authorities) throws IOException {
+    try {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (X509Certificate authority : authorities) {
+        store.setCertificateEntry(String.valueOf(store.size()), authority);
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(store);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot create a trust manager: " + e.getMessage(), e);
+    }
   }
 
   private static SslContextBuilder startClientBuilder() {

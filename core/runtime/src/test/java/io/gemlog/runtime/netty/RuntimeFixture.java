@@ -3,6 +3,8 @@ package io.gemlog.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.NodeCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -27,6 +29,10 @@ final class RuntimeFixture implements AutoCloseable {
 
   RuntimeFixture(Transport transport) {
     runtime = new NettyRuntime("test-loop", failures::add, transport);
+  }
+
+  RuntimeFixture(NodeCredentials credentials, Settings settings) {
+    runtime = new NettyRuntime("test-loop", failures::add, credentials, settings);
   }
 
   static Address findFreeAddress() throws IOException {

@@ -93,8 +93,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
       return;
     }
     if (timer == null) {
-      long tokenNanos =
-          exchange.getAuthorization().getRemainingNanos(readers.loop.getClockMillis());
+      long tokenNanos = exchange.getAuthorization().getRemainingNanos();
       timer = exchange.schedule(Math.min(getTimeoutNanos(), tokenNanos), this::handleTimeout);
       exchange.setDrainHandler(this::endEarly);
       readers.addReader(this);

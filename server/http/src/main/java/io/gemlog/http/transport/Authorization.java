@@ -11,7 +11,6 @@ import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the bearer token of a request permits. Each check throws an {@link HttpError} with 403. */
@@ -31,14 +30,14 @@ public final class Authorization {
 
   /** Verifies the Authorization {@code header}, or throws an {@link HttpError} with 401. */
   static Authorization verifyHeader(
-      @Nullable NodeCredentials credentials, @Nullable String header, long clockMillis) {
+      @Nullable NodeCredentials credentials, @Nullable String header) {
     if (credentials == null) {
       return UNRESTRICTED;
     }
     boolean bearer = header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
     String text = bearer ? requireNonNull(header).substring(SCHEME.length()).strip() : "";
     try {
-      return new Authorization(new PresentedToken(credentials, text, clockMillis));
+      return new Authorization(new PresentedToken(credentials, text));
     } catch (InvalidTokenException e) {
       throw new HttpError(UNAUTHORIZED, "unauthorized", String.valueOf(e.getMessage()))
           .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
@@ -78,10 +77,8 @@ public final class Authorization {
   }
 
   /** Returns how long the token remains valid. */
-  public long getRemainingNanos(long clockMillis) {
-    return token == null
-        ? Long.MAX_VALUE
-        : TimeUnit.MILLISECONDS.toNanos(token.getExpiry().toEpochMilli() - clockMillis);
+  public long getRemainingNanos() {
+    return presented == null ? Long.MAX_VALUE : presented.getRemainingNanos();
   }
 
   private static HttpError createDenial(String message) {

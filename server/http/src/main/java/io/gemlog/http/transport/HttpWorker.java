@@ -260,7 +260,7 @@ final class HttpWorker {
   }
 
   Authorization authenticateRequest(@Nullable String authorizationHeader) {
-    return Authorization.verifyHeader(credentials, authorizationHeader, runtime.getClockMillis());
+    return Authorization.verifyHeader(credentials, authorizationHeader);
   }
 
   void routeRequest(Exchange exchange) {

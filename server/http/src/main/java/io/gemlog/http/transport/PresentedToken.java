@@ -4,6 +4,7 @@ import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.TokenKeys;
+import java.util.concurrent.TimeUnit;
 
 /** The verified token of one request, which may outlive the token's key. Owned by the loop. */
 final class PresentedToken {
@@ -15,17 +16,21 @@ final class PresentedToken {
   /** The latest keys that have verified the token. */
   private TokenKeys verifyingKeys;
 
-  PresentedToken(NodeCredentials credentials, String text, long requestMillis)
-      throws InvalidTokenException {
+  PresentedToken(NodeCredentials credentials, String text) throws InvalidTokenException {
     this.credentials = credentials;
     this.text = text;
-    this.requestMillis = requestMillis;
+    this.requestMillis = credentials.getClockMillis();
     this.verifyingKeys = credentials.getTokenKeys();
     this.claims = verifyingKeys.verifyToken(text, requestMillis);
   }
 
   AccessToken getClaims() {
     return claims;
+  }
+
+  long getRemainingNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        claims.getExpiry().toEpochMilli() - credentials.getClockMillis());
   }
 
   /** Verifies the token again, once after each change of the key file. */

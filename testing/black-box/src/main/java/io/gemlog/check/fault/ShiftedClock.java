@@ -42,7 +42,7 @@ public final class ShiftedClock implements EventLoop {
   }
 
   /** Sets how far the server that has {@code dataDirectory} is ahead of the machine's clock. */
-  static void setOffset(Path dataDirectory, Duration offset) throws IOException {
+  public static void setOffset(Path dataDirectory, Duration offset) throws IOException {
     LONG_HANDLE.setVolatile(mapOffset(dataDirectory), 0, offset.toMillis());
   }
 

@@ -1,0 +1,156 @@
+package io.gemlog.runtime.netty;
+
+import static io.gemlog.runtime.netty.RuntimeFixture.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.NodeCredentials;
+import io.gemlog.runtime.security.SecuritySettings;
+import io.gemlog.runtime.security.TokenKeys;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The connections between two nodes whose certificates have different CAs. */
+final class NodeTrustTest {
+  private static final String CLUSTER_ID = "production";
+
+  private final Instant expiry = Instant.now().plus(Duration.ofDays(30));
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final RecordingHandler inbound = new RecordingHandler();
+  @TempDir Path directory;
+  private Address address;
+  private TestNode acceptor;
+  private TestNode connector;
+
+  private record TestNode(
+      RuntimeFixture fixture, NodeCredentials credentials, Path caFile, X509Bundle authority) {
+    void removeOtherAuthority() throws Exception {
+      Files.writeString(caFile, authority.getCertificatePEM());
+    }
+  }
+
+  @BeforeEach
+  void startNodes() throws Exception {
+    address = RuntimeFixture.findFreeAddress();
+    X509Bundle first = createAuthority("CN=first");
+    X509Bundle second = createAuthority("CN=second");
+    String authorities = first.getCertificatePEM() + second.getCertificatePEM();
+    acceptor = startNode("acceptor", first, authorities);
+    connector = startNode("connector", second, authorities);
+    acceptor.fixture.runOnLoop(() -> acceptor.fixture.runtime.listen(address, _ -> inbound));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void removedAuthorityEndsInboundConnection() throws Exception {
+    openAdmittedConnection(Role.SERVER);
+
+    acceptor.removeOtherAuthority();
+
+    assertThat(takeNext(inbound.closeEvents).reason()).contains("does not verify", "CN=connector");
+  }
+
+  @Test
+  void removedAuthorityEndsOutboundConnection() throws Exception {
+    RecordingHandler outbound = openAdmittedConnection(Role.SERVER);
+
+    connector.removeOtherAuthority();
+
+    assertThat(takeNext(outbound.closeEvents).reason()).contains("does not verify", "CN=acceptor");
+  }
+
+  @Test
+  void expiredCertificateEndsConnectionAndOpensNoOther() throws Exception {
+    openAdmittedConnection(Role.CLIENT);
+
+    // The handshake, like a resumed one, does not see that the certificate has expired.
+    acceptor.credentials.setClockMillis(expiry.plusSeconds(60).toEpochMilli());
+
+    assertThat(takeNext(inbound.closeEvents).reason()).contains("expired at");
+    takeNext(openConnection(Role.CLIENT).closeEvents);
+    assertThat(inbound.messages).isEmpty();
+  }
+
+  @Test
+  void relayedClientsAreLimitedButNodesAreNot() throws Exception {
+    openAdmittedConnection(Role.CLIENT);
+    openAdmittedConnection(Role.SERVER);
+
+    assertThat(takeNext(openConnection(Role.CLIENT).messages))
+        .isInstanceOfSatisfying(
+            Refusal.class,
+            refusal -> assertThat(refusal.message()).contains("max-client-connections=1"));
+  }
+
+  private RecordingHandler openAdmittedConnection(Role role) throws Exception {
+    RecordingHandler outbound = openConnection(role);
+    assertThat(takeNext(inbound.messages)).isInstanceOf(Hello.class);
+    return outbound;
+  }
+
+  private RecordingHandler openConnection(Role role) throws Exception {
+    RecordingHandler outbound = new RecordingHandler();
+    Hello hello = new Hello(SessionMessage.PROTOCOL_VERSION, CLUSTER_ID, role, 1, 0, 0, "");
+    connector.fixture.runOnLoop(
+        () -> connector.fixture.runtime.connect(address, outbound).send(hello));
+    return outbound;
+  }
+
+  private X509Bundle createAuthority(String subject) throws Exception {
+    return createBuilder(subject).setIsCertificateAuthority(true).buildSelfSigned();
+  }
+
+  private CertificateBuilder createBuilder(String subject) {
+    return new CertificateBuilder().subject(subject).notAfter(expiry);
+  }
+
+  private TestNode startNode(String name, X509Bundle authority, String authorities)
+      throws Exception {
+    X509Bundle bundle =
+        createBuilder("CN=" + name + ",OU=" + CLUSTER_ID)
+            .addSanIpAddress(address.host())
+            .buildIssuedBy(authority);
+    Path caFile = Files.writeString(directory.resolve(name + ".ca"), authorities);
+    Path tokenKeyFile = directory.resolve(name + ".keys");
+    TokenKeys.generate().writeTo(tokenKeyFile);
+    Settings settings =
+        Settings.DEFAULTS
+            .with(NodeSettings.CLUSTER_ID, CLUSTER_ID)
+            .with(NodeSettings.ADDRESS, address)
+            .with(ConnectionSettings.MAX_CLIENT_CONNECTIONS, 1)
+            .with(
+                SecuritySettings.TLS_CERTIFICATE_FILE,
+                Files.writeString(directory.resolve(name + ".pem"), bundle.getCertificatePEM()))
+            .with(
+                SecuritySettings.TLS_KEY_FILE,
+                Files.writeString(directory.resolve(name + ".key"), bundle.getPrivateKeyPEM()))
+            .with(SecuritySettings.TLS_CA_FILE, caFile)
+            .with(SecuritySettings.TOKEN_KEY_FILE, tokenKeyFile);
+    NodeCredentials credentials = NodeCredentials.load(settings);
+    RuntimeFixture fixture = new RuntimeFixture(credentials, settings);
+    resources.addAll(List.of(credentials, fixture));
+    return new TestNode(fixture, credentials, caFile, authority);
+  }
+}

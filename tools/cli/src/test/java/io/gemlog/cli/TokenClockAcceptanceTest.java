@@ -1,0 +1,72 @@
+package io.gemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.check.fault.ShiftedClock;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalCredentials;
+import io.gemlog.cluster.LocalNode;
+import io.gemlog.runtime.security.AccessToken;
+import io.gemlog.runtime.security.ClientTls;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Tokens expire by the cluster's clock, and not by that of the server's machine. */
+@Timeout(120)
+final class TokenClockAcceptanceTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(
+          1, 1, new LaunchOptions().enableSecurity().setServerCommand(ShiftedClock.SERVER_COMMAND));
+
+  private final LocalCredentials credentials = CLUSTER.getCluster().getCredentials();
+  private final LocalNode server = CLUSTER.getCluster().getServer(1);
+
+  @Test
+  void machineClockAheadRefusesNoValidToken() throws Exception {
+    // Of two clocks, the earlier one is the cluster's. The machine's is now 2 hours ahead of it.
+    ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(-2));
+    String validToken = issueToken(Duration.ofHours(-1));
+    JdkSslContext tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .trustManager(credentials.getCaFile().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    try (HttpClient http = HttpClient.newBuilder().sslContext(tls.context()).build();
+        GemlogClient client =
+            CLUSTER
+                .createClientBuilder()
+                .tls(ClientTls.readFrom(credentials.getCaFile()))
+                .token(validToken)
+                .build()) {
+      HttpApi api = new HttpApi(http, server.getHttpUrl());
+      while (getReadStatus(api, validToken) != 404) {
+        Thread.sleep(100);
+      }
+
+      assertThat(client.getLastEntryNumber("log").join()).isZero();
+      assertThat(getReadStatus(api, issueToken(Duration.ofHours(-3)))).isEqualTo(401);
+    }
+  }
+
+  private static int getReadStatus(HttpApi api, String token) {
+    return api.send("GET", "/v1/stream/log", "", "Authorization", "Bearer " + token).statusCode();
+  }
+
+  private String issueToken(Duration lifetime) {
+    return credentials.issueToken(
+        new AccessToken(
+            "editor", List.of(Operation.READ), List.of(""), Instant.now().plus(lifetime)));
+  }
+}
