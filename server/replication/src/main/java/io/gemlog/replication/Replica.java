@@ -214,9 +214,6 @@ final class Replica {
     proposedFloor = null;
     copyCount = next.getCopyCount();
     context.proposals().markDecided(getShard());
-    if (next.lacksCopies() && next.members().size() < previous.members().size()) {
-      context.peers().recordFailover();
-    }
     if (next.epoch() != previous.epoch()) {
       follower = new Follower(context, this, storage);
       sealCheck = new SealCheck(context, this);

@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The settings of replication and failure detection, parsed once. */
 public record ReplicationSettings(
-    long minFailureTimeoutNanos,
+    long slowPeerDelayNanos,
+    long slowPeerTimeoutNanos,
     long failureTimeoutNanos,
     long soleFailureTimeoutNanos,
     long stallTimeoutNanos,
@@ -29,17 +30,24 @@ public record ReplicationSettings(
   /** The interval of each replica's periodic work. No setting changes it. */
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  public static final int TICKS_PER_HEARTBEAT = 4;
+
   public static final Setting<String> ZONE =
       Setting.ofText(
           "zone", "", "Failure domain above the host, such as a rack or an availability zone.");
   public static final Setting<String> HOST =
       Setting.ofText(
           "host", "", "Name of the machine, for placement. Empty means the host of the address.");
-  public static final Setting<Long> MIN_FAILURE_TIMEOUT =
+  public static final Setting<Long> SLOW_PEER_DELAY =
       Setting.ofPositiveNanos(
-          "min-failure-timeout",
-          "20ms",
-          "Delay after which a member is replaced while the other servers are punctual. A value of failure-timeout or more turns that off.");
+          "slow-peer-delay",
+          "40ms",
+          "Delay, beyond three times that of the other peers, from which a peer is overdue.");
+  public static final Setting<Long> SLOW_PEER_TIMEOUT =
+      Setting.ofPositiveNanos(
+          "slow-peer-timeout",
+          "3s",
+          "Time for which a peer must be overdue before it is replaced.");
   public static final Setting<Long> FAILURE_TIMEOUT =
       Setting.ofPositiveNanos(
           "failure-timeout", "400ms", "Silence after which a member is removed.");
@@ -124,7 +132,8 @@ public record ReplicationSettings(
       List.of(
           ZONE,
           HOST,
-          MIN_FAILURE_TIMEOUT,
+          SLOW_PEER_DELAY,
+          SLOW_PEER_TIMEOUT,
           FAILURE_TIMEOUT,
           SOLE_FAILURE_TIMEOUT,
           STALL_TIMEOUT,
@@ -149,7 +158,8 @@ public record ReplicationSettings(
   public static ReplicationSettings from(Settings settings) {
     checkConsistency(settings);
     return new ReplicationSettings(
-        settings.get(MIN_FAILURE_TIMEOUT),
+        settings.get(SLOW_PEER_DELAY),
+        settings.get(SLOW_PEER_TIMEOUT),
         settings.get(FAILURE_TIMEOUT),
         settings.get(SOLE_FAILURE_TIMEOUT),
         settings.get(STALL_TIMEOUT),
@@ -182,5 +192,9 @@ public record ReplicationSettings(
    */
   public long getHeartbeatIntervalNanos() {
     return Math.min(failureTimeoutNanos / 4, TICK_NANOS);
+  }
+
+  public long getDetectorTickNanos() {
+    return getHeartbeatIntervalNanos() / TICKS_PER_HEARTBEAT;
   }
 }

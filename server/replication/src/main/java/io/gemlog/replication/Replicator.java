@@ -2,10 +2,8 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
-import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
@@ -22,7 +20,6 @@ import io.gemlog.replication.control.ProposalSender;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peer;
-import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.peer.Peers;
 import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
@@ -41,7 +38,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,10 +53,6 @@ public final class Replicator {
   /** More than the calls after which the JVM first compiles a method. */
   private static final int REHEARSAL_COUNT = 400;
 
-  /** Lets the proposals leave first. */
-  private static final long ALERT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private final Runnable alertTask = this::alertControllerFollowers;
   private final Storage storage;
   private final ReplicationContext context;
   private final Int2ObjectHashMap<Replica> replicasByShard = new Int2ObjectHashMap<>();
@@ -243,12 +235,6 @@ public final class Replicator {
       watchPeers();
     }
     rehearseRemovals();
-    context
-        .peers()
-        .recordLoad(
-            replicas.size(),
-            context.metrics().get(Metric.SUBSCRIPTIONS),
-            context.listeners().isBacklogged());
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
     context.transfers().onTick(nowNanos);
@@ -261,10 +247,6 @@ public final class Replicator {
       }
     }
     context.departure().onTick(context, replicas);
-  }
-
-  private void alertControllerFollowers() {
-    context.controllers().sendToFollowers(new SlowPeers(context.self(), List.of()));
   }
 
   private void rehearseRemovals() {
@@ -351,10 +333,6 @@ public final class Replicator {
 
     @Override
     public void onStatusChanged() {
-      if (context.view().getFeatureLevel() >= 2
-          && context.peers().countPeers(PeerStatus.SLOW) > 0) {
-        context.loop().schedule(ALERT_DELAY_NANOS, alertTask);
-      }
       evaluateReplicas();
     }
 

@@ -34,7 +34,7 @@ final class Survivors {
     boolean confident =
         (anyHealthy || new WitnessSelector(context, configuration).hasCandidate())
             && !context.detector().isQuarantined()
-            && !peers.isMajoritySuspected();
+            && !peers.isLikelyAtFault();
     PeerStatus threshold = confident ? PeerStatus.SUSPECTED : PeerStatus.FAILED;
     List<Member> failed = new ArrayList<>();
     for (Member member : others) {

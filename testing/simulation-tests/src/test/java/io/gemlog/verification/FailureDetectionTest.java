@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedMachine;
@@ -20,14 +19,10 @@ import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.cluster.Topology;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 
 /** How a cluster with default settings reacts to partial failures, in simulated time. */
 class FailureDetectionTest {
-  private static final String FIXED_TIMEOUT_TAG = "fixed-timeout";
-
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
   private final SimulatedMachine clientMachine = simulation.addMachine("client");
@@ -52,12 +47,8 @@ class FailureDetectionTest {
   }
 
   @BeforeEach
-  void startCluster(TestInfo test) {
-    Settings settings =
-        test.getTags().contains(FIXED_TIMEOUT_TAG)
-            ? Settings.DEFAULTS.with(ReplicationSettings.MIN_FAILURE_TIMEOUT, "400ms")
-            : Settings.DEFAULTS;
-    cluster = new SimulatedCluster(simulation, createTopology(settings));
+  void startCluster() {
+    cluster = new SimulatedCluster(simulation, createTopology(Settings.DEFAULTS));
     cluster.start();
     SimulatedProcess process = clientMachine.startProcess();
     client =
@@ -158,13 +149,11 @@ class FailureDetectionTest {
       appendFor(ofMillis(850));
     }
 
-    // Each of at most two removals is followed by a join and by the release of the holders.
-    assertThat(getShard().version()).isLessThanOrEqualTo(initialVersion + 6);
+    assertThat(getShard().version()).isEqualTo(initialVersion);
   }
 
   @Test
-  @Tag(FIXED_TIMEOUT_TAG)
-  void fixedTimeoutRemovesNobodyForShortStallsCommonStallsOrLostHeartbeats() {
+  void removesNobodyForShortStallsCommonStallsOrLostHeartbeats() {
     network.setDatagramFaults(0.05, 0);
     for (int round = 0; round < 20; round++) {
       backup.getDisk().stall(ofMillis(150));

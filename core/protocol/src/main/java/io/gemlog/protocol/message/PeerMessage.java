@@ -74,6 +74,7 @@ public sealed interface PeerMessage extends Message {
    * @param pauseMicros how long the sender's event loop has just been held up
    * @param lateServerIds the peers whose replies to the sender are late
    * @param slowServerIds those of them that the sender has found slow
+   * @param paddingBytes the number of zero bytes that follow, to test the path with full packets
    */
   record LatencyProbe(
       long id,
@@ -81,7 +82,8 @@ public sealed interface PeerMessage extends Message {
       long stallMicros,
       long pauseMicros,
       List<Integer> lateServerIds,
-      List<Integer> slowServerIds)
+      List<Integer> slowServerIds,
+      int paddingBytes)
       implements PeerMessage {
     @Override
     public void writeTo(ByteWriter writer) {
@@ -92,6 +94,7 @@ public sealed interface PeerMessage extends Message {
           .writeVarLong(pauseMicros);
       writeIds(lateServerIds, writer);
       writeIds(slowServerIds, writer);
+      writer.writeBytes(new byte[paddingBytes]);
     }
 
     private static void writeIds(List<Integer> serverIds, ByteWriter writer) {
@@ -105,7 +108,8 @@ public sealed interface PeerMessage extends Message {
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readList(ByteReader::readVarInt),
-          reader.readList(ByteReader::readVarInt));
+          reader.readList(ByteReader::readVarInt),
+          reader.readBytes().length);
     }
   }
 

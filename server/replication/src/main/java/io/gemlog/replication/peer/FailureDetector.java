@@ -1,5 +1,7 @@
 package io.gemlog.replication.peer;
 
+import static io.gemlog.replication.ReplicationSettings.TICKS_PER_HEARTBEAT;
+
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.replication.ReplicationSettings;
@@ -16,7 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
-  private static final int TICKS_PER_HEARTBEAT = 4;
 
   private final NodeContext node;
   private final Member self;
@@ -40,7 +41,7 @@ public final class FailureDetector {
     this.fullDisks = new FullDisks(self, storage, peers, node.loop().getNanoTime());
     this.clusterIdHash =
         node.settings().get(NodeSettings.CLUSTER_ID).hashCode() & Integer.MAX_VALUE;
-    this.tickNanos = settings.getHeartbeatIntervalNanos() / TICKS_PER_HEARTBEAT;
+    this.tickNanos = settings.getDetectorTickNanos();
     this.lastTickNanos = node.loop().getNanoTime();
   }
 
@@ -88,6 +89,7 @@ public final class FailureDetector {
       }
     }
     fullDisks.onTick(nowNanos, heartbeatDue);
+    peers.latencyMonitor.onTick(nowNanos, heartbeatDue);
     peers.onTick(nowNanos);
   }
 

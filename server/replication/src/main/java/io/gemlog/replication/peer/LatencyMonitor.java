@@ -1,98 +1,57 @@
 package io.gemlog.replication.peer;
 
-import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures how long each peer delays writes. Probes travel with the records on each link that is in
- * use, so they wait for whatever those wait for. Nothing runs while no link is in use. Owned by the
- * loop. See journal/eager-removal.md.
+ * Measures how long each peer delays writes. Probes travel on the same links as the records, so
+ * they wait for whatever those wait for. Owned by the loop.
  */
 final class LatencyMonitor {
-  private static final int TICKS_PER_TIMEOUT = 6;
-  private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long MAX_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** A peer's delay may exceed this multiple of the others' mean by {@code slow-peer-delay}. */
+  private static final int MEAN_FACTOR = 3;
 
-  /** After this many ticks without a message to accompany, a probe is sent by itself. */
-  private static final int MAX_TICKS_PER_PROBE = 4;
+  /** Exceeds a jumbo frame, so that a path that drops only large packets never seems to work. */
+  private static final int FIRST_PROBE_PADDING_BYTES = 10_000;
 
-  /** A link is in use for this long after a message. Its peer may be the primary of the next. */
-  private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** Records count as flowing while they are at most this far apart. */
-  private static final long MAX_RECORD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
   private final ReplicationSettings settings;
   private final Storage storage;
   private final Peers peers;
   private final String zone;
-  private final LatencyLimits limits;
-  private final Runnable tickTask = this::onTick;
-  private final Runnable iterationTimer = this::recordIterationTime;
-  private final Verdicts verdicts;
-  private long tickNanos = MAX_TICK_NANOS;
-  private long minTimeoutNanos;
+  private final Verdicts verdicts = new Verdicts();
   private long lastTickNanos;
-  private long nextTickNanos;
   private long recentPauseNanos;
-  private long activeUntilNanos;
-  private long flowingUntilNanos;
-  private boolean ticking;
 
   LatencyMonitor(
-      EventLoop loop,
-      ReplicationSettings settings,
-      Storage storage,
-      Peers peers,
-      ClusterView view,
-      String zone) {
+      EventLoop loop, ReplicationSettings settings, Storage storage, Peers peers, String zone) {
     this.loop = loop;
     this.settings = settings;
     this.storage = storage;
     this.peers = peers;
     this.zone = zone;
-    this.limits = new LatencyLimits(settings, view);
-    this.verdicts = new Verdicts(limits);
     this.lastTickNanos = loop.getNanoTime();
   }
 
-  /** Handles the first message to {@code peer} since the last tick. */
-  void onLinkUsed(Peer peer) {
-    if (peers.getFeatureLevel() < 2
-        || settings.minFailureTimeoutNanos() >= settings.failureTimeoutNanos()) {
+  /** Tests the new link with a large probe, and repeats what an earlier link may have lost. */
+  void onConnected(Peer peer) {
+    if (peers.getFeatureLevel() < 2) {
       return;
     }
-    peer.probing.usedInTick = true;
-    long nowNanos = loop.getNanoTime();
-    peer.probing.inUseUntilNanos = nowNanos + IN_USE_NANOS;
-    keepTicking(nowNanos);
-    if (peer.getLatency().isProbeDue(nowNanos, 0)) {
-      sendProbe(peer, peer.getLatency().startProbe(nowNanos), /* reply= */ false);
+    PeerLatency latency = peer.getLatency();
+    if (!latency.isAwaitingReply()) {
+      latency.startProbe(loop.getNanoTime());
     }
-  }
-
-  void recordLoad(int replicaCount, long subscriptionCount, boolean backlogged) {
-    limits.recordLoad(replicaCount, subscriptionCount, backlogged);
-  }
-
-  void recordFailover() {
-    limits.recordFailover(minTimeoutNanos);
-  }
-
-  /** Repeats a probe that an earlier link may have lost. */
-  void onConnected(Peer peer) {
-    long probeId = peer.getLatency().getUnansweredProbeId();
-    if (probeId != 0) {
-      sendProbe(peer, probeId, /* reply= */ false);
-    }
+    sendProbe(peer, latency.getUnansweredProbeId(), /* reply= */ false, FIRST_PROBE_PADDING_BYTES);
     if (peer.probing.answeredId != 0) {
-      sendProbe(peer, peer.probing.answeredId, /* reply= */ true);
+      sendReply(peer, peer.probing.answeredId);
     }
   }
 
@@ -101,39 +60,35 @@ final class LatencyMonitor {
     PeerLatency latency = sender.getLatency();
     sender.probing.lastReceived = probe;
     sender.probing.receivedNanos = nowNanos;
-    keepTicking(nowNanos);
     if (!probe.reply()) {
       sender.probing.answeredId = probe.id();
-      sendProbe(sender, probe.id(), /* reply= */ true);
-      if (nowNanos < sender.probing.inUseUntilNanos
-          && latency.isProbeDue(nowNanos, 2 * tickNanos)) {
-        sendProbe(sender, latency.startProbe(nowNanos), /* reply= */ false);
-      }
+      sendReply(sender, probe.id());
     } else if (probe.id() == 0) {
-      updateVerdicts();
+      updateVerdicts(nowNanos);
+      peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
-      recordReply(latency, probe, nowNanos);
+      // A disk is at fault only for the time by which it lags behind this server's.
+      long ownDiskNanos = Math.max(storage.getStallNanos(), 2 * storage.getSyncLatencyNanos());
+      latency.discountPause(getPauseNanos(nowNanos), nowNanos);
+      latency.recordReply(
+          nowNanos,
+          Math.max(0, TimeUnit.MICROSECONDS.toNanos(probe.stallMicros()) - ownDiskNanos),
+          TimeUnit.MICROSECONDS.toNanos(probe.pauseMicros()));
     }
   }
 
-  private void recordReply(PeerLatency latency, LatencyProbe reply, long nowNanos) {
-    long previousDelayNanos = latency.getLastDelayNanos();
-    // A disk is at fault only for the time by which it lags behind this server's.
-    long ownDiskNanos = Math.max(storage.getStallNanos(), 2 * storage.getSyncLatencyNanos());
-    latency.discountPause(getPauseNanos(nowNanos), nowNanos);
-    latency.recordReply(
-        nowNanos,
-        Math.max(0, TimeUnit.MICROSECONDS.toNanos(reply.stallMicros()) - ownDiskNanos),
-        TimeUnit.MICROSECONDS.toNanos(reply.pauseMicros()));
-    if (latency.getLastDelayNanos() < previousDelayNanos / 2) {
-      limits.recordStall(previousDelayNanos);
-    }
+  int countLateReports(int serverId) {
+    return verdicts.countLateReports(serverId);
   }
 
-  private void sendProbe(Peer peer, long id, boolean reply) {
-    long pauseNanos = Math.max(recentPauseNanos, loop.getNanoTime() - nextTickNanos);
+  private void sendReply(Peer peer, long id) {
+    sendProbe(peer, id, /* reply= */ true, /* paddingBytes= */ 0);
+  }
+
+  private void sendProbe(Peer peer, long id, boolean reply, int paddingBytes) {
+    long pauseNanos = Math.max(recentPauseNanos, getPauseNanos(loop.getNanoTime()));
     long stallNanos = storage.getStallNanos();
-    peer.sendProbe(
+    peer.send(
         new LatencyProbe(
             id,
             reply,
@@ -141,76 +96,68 @@ final class LatencyMonitor {
                 Math.clamp(storage.getSyncLatencyNanos(), stallNanos, 2 * stallNanos)),
             TimeUnit.NANOSECONDS.toMicros(pauseNanos),
             verdicts.getLateServerIds(),
-            verdicts.getSlowServerIds()));
-  }
-
-  private void keepTicking(long nowNanos) {
-    activeUntilNanos = nowNanos + IN_USE_NANOS;
-    if (!ticking) {
-      scheduleTick(nowNanos);
-    }
-  }
-
-  private void scheduleTick(long nowNanos) {
-    ticking = true;
-    nextTickNanos = nowNanos + tickNanos;
-    loop.schedule(tickNanos, tickTask);
+            verdicts.getSlowServerIds(),
+            paddingBytes));
   }
 
   /** Returns for how long this server has been paused, judging by its overdue tick. */
   private long getPauseNanos(long nowNanos) {
-    return Math.max(0, nowNanos - nextTickNanos - tickNanos);
+    return Math.max(0, nowNanos - lastTickNanos - settings.getDetectorTickNanos());
   }
 
-  private void onTick() {
-    long nowNanos = loop.getNanoTime();
-    evaluatePeers(nowNanos);
-    recentPauseNanos = Math.max(recentPauseNanos - recentPauseNanos / 8, nowNanos - nextTickNanos);
+  /** Probes each peer with its heartbeat, and on every tick while it has recently been overdue. */
+  void onTick(long nowNanos, boolean heartbeatDue) {
+    long pauseNanos = getPauseNanos(nowNanos);
+    long elapsedNanos = nowNanos - lastTickNanos - pauseNanos;
+    recentPauseNanos = Math.max(recentPauseNanos - recentPauseNanos / 8, pauseNanos);
     lastTickNanos = nowNanos;
-    loop.schedule(0, iterationTimer);
-    updateVerdicts();
-    probeQuietLinks(nowNanos);
-    ticking = false;
-    if (nowNanos < activeUntilNanos) {
-      scheduleTick(nowNanos);
+    if (peers.getFeatureLevel() < 2) {
+      return;
     }
-  }
-
-  private void recordIterationTime() {
-    recentPauseNanos = Math.max(recentPauseNanos, loop.getNanoTime() - lastTickNanos);
-  }
-
-  /** Peers hear of a verdict at once, so that all proposals reach the controllers together. */
-  private void updateVerdicts() {
-    if (verdicts.update(peers.getWatchedPeers(), loop.getNanoTime())) {
-      for (Peer peer : peers.getWatchedPeers()) {
-        sendProbe(peer, /* id= */ 0, /* reply= */ true);
-      }
-    }
-    peers.applyVerdicts();
-  }
-
-  private void evaluatePeers(long nowNanos) {
-    long elapsedNanos = nowNanos - lastTickNanos;
-    minTimeoutNanos = settings.failureTimeoutNanos();
-    limits.update(peers.getWatchedPeers(), elapsedNanos, nowNanos < flowingUntilNanos);
+    long[] sortedMeans = getSortedMeans();
     for (Peer peer : peers.getWatchedPeers()) {
-      if (peer.probing.carriedRecordInTick) {
-        peer.probing.carriedRecordInTick = false;
-        flowingUntilNanos = nowNanos + MAX_RECORD_INTERVAL_NANOS;
-      }
       PeerLatency latency = peer.getLatency();
-      long timeoutNanos = limits.getTimeoutNanos(latency);
-      minTimeoutNanos = Math.min(minTimeoutNanos, timeoutNanos);
-      latency.discountPause(getPauseNanos(nowNanos), nowNanos);
+      latency.discountPause(pauseNanos, nowNanos);
+      if (peer.getHealth().getStatus(nowNanos).isAtLeast(PeerStatus.SUSPECTED)) {
+        latency.resetDelay(nowNanos);
+      }
       latency.setDistanceNanos(getDistanceNanos(peer.getZone()));
-      latency.evaluateDelay(
-          nowNanos, elapsedNanos, timeoutNanos, limits.getMeanLimitNanos(latency));
-      if (nowNanos - peer.probing.receivedNanos > IN_USE_NANOS / 2) {
+      long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
+      latency.evaluateDelay(nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
+      if (nowNanos - peer.probing.receivedNanos > REPORT_LIFETIME_NANOS) {
         peer.probing.lastReceived = null;
       }
+      // Without a link, the probe waits for one, which counts as delay.
+      if (!latency.isAwaitingReply() && (heartbeatDue || latency.hasRecentHarm())) {
+        latency.startProbe(nowNanos);
+        sendProbe(peer, latency.getUnansweredProbeId(), /* reply= */ false, /* paddingBytes= */ 0);
+      }
     }
-    tickNanos = Math.clamp(minTimeoutNanos / TICKS_PER_TIMEOUT, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    updateVerdicts(nowNanos);
+  }
+
+  /** Peers hear of a verdict at once, so that the new primaries spread evenly. */
+  private void updateVerdicts(long nowNanos) {
+    if (verdicts.update(peers.getWatchedPeers(), nowNanos)) {
+      peers.getWatchedPeers().forEach(peer -> sendReply(peer, /* id= */ 0));
+    }
+  }
+
+  private long[] getSortedMeans() {
+    long[] means = new long[peers.getWatchedPeers().size()];
+    int index = 0;
+    for (Peer peer : peers.getWatchedPeers()) {
+      means[index++] = peer.getLatency().getMeanNanos();
+    }
+    Arrays.sort(means);
+    return means;
+  }
+
+  /** Returns the upper quartile of {@code sorted} without one element that is {@code excluded}. */
+  private static long getUpperQuartile(long[] sorted, long excluded) {
+    int index = sorted.length - 1 - (sorted.length + 1) / 4;
+    index -= excluded >= sorted[index] ? 1 : 0;
+    return index < 0 ? 0 : sorted[index];
   }
 
   /** Placement asks for other zones, so the round trip to their nearest server is no fault. */
@@ -228,33 +175,9 @@ final class LatencyMonitor {
     return distanceNanos == Long.MAX_VALUE ? 0 : distanceNanos;
   }
 
-  /** While one peer is late, all are probed: that compares them, and asks for their opinion. */
-  private void probeQuietLinks(long nowNanos) {
-    boolean anyLate = false;
-    for (Peer peer : peers.getWatchedPeers()) {
-      anyLate |= peer.getLatency().isLate() && !peer.getStatus().isAtLeast(PeerStatus.SUSPECTED);
-    }
-    for (Peer peer : peers.getWatchedPeers()) {
-      PeerLatency latency = peer.getLatency();
-      peer.probing.usedInTick = false;
-      if (peer.isConnected()
-          && latency.isProbeDue(nowNanos, (anyLate ? 1 : MAX_TICKS_PER_PROBE) * tickNanos)
-          && (anyLate
-              || latency.isLate()
-              || nowNanos < peer.probing.inUseUntilNanos
-              || verdicts.isReportedLate(peer))) {
-        sendProbe(peer, latency.startProbe(nowNanos), /* reply= */ false);
-      }
-    }
-  }
-
   /** What this class keeps for each peer, besides its {@link PeerLatency}. */
   static final class ProbingState {
-    boolean usedInTick;
-    boolean carriedRecordInTick;
-    long provisionalUntilNanos;
     @Nullable LatencyProbe lastReceived;
-    private long inUseUntilNanos;
     private long answeredId;
     private long receivedNanos;
   }

@@ -4,12 +4,10 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.Message;
-import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.Confirmation;
 import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.protocol.message.PeerMessage.Leaving;
-import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.SpaceReport;
 import io.gemlog.replication.ReplicationSettings;
 import java.util.ArrayList;
@@ -40,7 +38,7 @@ public final class Peer {
   private final Address address;
   private final String zone;
   private final PeerHealth health;
-  private final PeerLatency latency = new PeerLatency();
+  private final PeerLatency latency;
   private final ReadmissionBackoff backoff;
   private final ReadmissionBackoff handoffBackoff =
       new ReadmissionBackoff(TimeUnit.SECONDS.toNanos(1), TimeUnit.SECONDS.toNanos(8));
@@ -65,13 +63,15 @@ public final class Peer {
   private long confirmedRequestNanos;
   private long answeredRound;
   private long lastStreamId;
+  private long connectedNanos;
 
-  Peer(Peers peers, ServerInfo info, PeerHealth health, ReadmissionBackoff backoff) {
+  Peer(Peers peers, ServerInfo info, ReplicationSettings settings, ReadmissionBackoff backoff) {
     this.peers = peers;
     this.member = info.toMember();
     this.address = info.location().address();
     this.zone = info.location().zone();
-    this.health = health;
+    this.health = new PeerHealth(settings);
+    this.latency = new PeerLatency(settings);
     this.backoff = backoff;
   }
 
@@ -110,16 +110,6 @@ public final class Peer {
   public void send(Message message) {
     if (isConnected()) {
       links.getFirst().send(message);
-      probing.carriedRecordInTick |= message instanceof Replicate || message instanceof Acknowledge;
-      if (!probing.usedInTick) {
-        peers.latencyMonitor.onLinkUsed(this);
-      }
-    }
-  }
-
-  void sendProbe(LatencyProbe probe) {
-    if (isConnected()) {
-      links.getFirst().send(probe);
     }
   }
 
@@ -218,9 +208,15 @@ public final class Peer {
 
   /** Recomputes the status, and returns whether it changed. */
   boolean updateStatus(long nowNanos, ReplicationSettings settings) {
+    long confirmationWaitNanos =
+        confirmedRound < requestedRound ? nowNanos - Math.max(requestNanos, watchedNanos) : 0;
+    long timeoutNanos = settings.soleStallTimeoutNanos();
     boolean linkStalled =
-        confirmedRound < requestedRound
-            && nowNanos - Math.max(requestNanos, watchedNanos) >= settings.soleStallTimeoutNanos();
+        Math.max(confirmationWaitNanos, latency.getWaitNanos(nowNanos)) >= timeoutNanos;
+    if (linkStalled && isConnected() && nowNanos - connectedNanos >= timeoutNanos) {
+      // TCP's retransmission backoff would delay the recovery of a link that stays stalled.
+      disconnect();
+    }
     heartbeatStatus = linkStalled ? PeerStatus.FAILED : health.getStatus(nowNanos);
     if (heartbeatStatus.isAtLeast(PeerStatus.SUSPECTED)) {
       backoff.recordFailing(nowNanos);
@@ -292,6 +288,7 @@ public final class Peer {
     }
     links.add(link);
     if (links.size() == 1) {
+      connectedNanos = peers.getNanoTime();
       resumeSending();
     }
   }

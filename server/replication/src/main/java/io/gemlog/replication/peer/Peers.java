@@ -75,6 +75,7 @@ public final class Peers {
   private Set<Integer> sharingServerIds = Set.of();
   private @Nullable PeerLink fetchingLink;
   private long fetchDeadlineNanos;
+  private long majorityLateUntilNanos = Long.MIN_VALUE;
   private boolean closed;
 
   public Peers(
@@ -94,12 +95,7 @@ public final class Peers {
     this.listener = listener;
     this.latencyMonitor =
         new LatencyMonitor(
-            node.loop(),
-            settings,
-            storage,
-            this,
-            views.getView(),
-            node.settings().get(ReplicationSettings.ZONE));
+            node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
     node.loop()
         .scheduleRepeatedly(
             ClusterClock.READING_INTERVAL_NANOS,
@@ -132,7 +128,7 @@ public final class Peers {
             _ ->
                 new ReadmissionBackoff(
                     FIRST_READMISSION_DELAY_NANOS, SECOND_READMISSION_DELAY_NANOS));
-    return new Peer(this, info, new PeerHealth(settings), backoff);
+    return new Peer(this, info, settings, backoff);
   }
 
   public PeerStatus getStatus(Member member) {
@@ -143,24 +139,15 @@ public final class Peers {
   /** Describes the evidence against {@code member}, for the reason of a reconfiguration. */
   public String describeFailure(Member member) {
     Peer peer = findPeer(member);
-    if (peer != null && peer.getStatus() == PeerStatus.SLOW) {
-      return member + " " + peer.getLatency().getCause().getDescription();
+    if (peer == null) {
+      return member + " has restarted or lost its disk";
     }
+    PeerHealth health = peer.getHealth();
     return member
         + " "
-        + (peer == null
-            ? "has restarted or lost its disk"
-            : peer.getHealth().describeFailure(node.loop().getNanoTime()));
-  }
-
-  /** Notes that a shard of this server has lost a member, which delays the others for a moment. */
-  public void recordFailover() {
-    latencyMonitor.recordFailover();
-  }
-
-  /** Notes the load of this server, on which the cost of removing a peer depends. */
-  public void recordLoad(int replicaCount, long subscriptionCount, boolean backlogged) {
-    latencyMonitor.recordLoad(replicaCount, subscriptionCount, backlogged);
+        + (health.getStatus(getNanoTime()).isAtLeast(PeerStatus.SUSPECTED)
+            ? health.describeFailure(getNanoTime())
+            : peer.getLatency().getCause().getDescription());
   }
 
   /** Returns the slow peers that still send heartbeats. */
@@ -176,10 +163,17 @@ public final class Peers {
   }
 
   /**
-   * Returns whether most peers are suspected, which suggests that this server is the one cut off.
+   * Returns whether this server seems to be the one that is slow or cut off: most peers are late or
+   * just were, or several find it late.
    */
-  public boolean isMajoritySuspected() {
-    return 2 * countPeers(PeerStatus.SUSPECTED) > watchedPeers.size();
+  public boolean isLikelyAtFault() {
+    return isMajorityLate()
+        || getNanoTime() < majorityLateUntilNanos
+        || latencyMonitor.countLateReports(self.serverId()) >= 2;
+  }
+
+  private boolean isMajorityLate() {
+    return 2 * countPeers(PeerStatus.LATE) > watchedPeers.size();
   }
 
   public int countPeers(PeerStatus minStatus) {
@@ -313,6 +307,9 @@ public final class Peers {
     for (Peer peer : watchedPeers) {
       changed |= peer.updateStatus(nowNanos, settings);
       peer.maintainLinks(nowNanos);
+    }
+    if (isMajorityLate()) {
+      majorityLateUntilNanos = nowNanos + settings.failureTimeoutNanos();
     }
     if (changed) {
       onStatusChanged();

@@ -3,8 +3,8 @@ package io.gemlog.replication.peer;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which peers are slow. That takes a second observer, and a majority of punctual peers, so
@@ -12,23 +12,13 @@ import java.util.concurrent.TimeUnit;
  * loop.
  */
 final class Verdicts {
-
-  /** A verdict that ends sooner counts against the budget, unless the peer was suspected too. */
-  private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  private final LatencyLimits limits;
-
   private List<Integer> lateServerIds = new ArrayList<>();
   private List<Integer> slowServerIds = new ArrayList<>();
 
-  /** What the peers that are not overdue have reported. */
+  /** What the peers that are not late have reported. */
   private final List<Integer> reportedLateIds = new ArrayList<>();
 
   private final List<Integer> reportedSlowIds = new ArrayList<>();
-
-  Verdicts(LatencyLimits limits) {
-    this.limits = limits;
-  }
 
   List<Integer> getLateServerIds() {
     return lateServerIds;
@@ -39,8 +29,8 @@ final class Verdicts {
     return slowServerIds;
   }
 
-  boolean isReportedLate(Peer peer) {
-    return reportedLateIds.contains(peer.getMember().serverId());
+  int countLateReports(int serverId) {
+    return Collections.frequency(reportedLateIds, serverId);
   }
 
   /**
@@ -60,33 +50,15 @@ final class Verdicts {
     slowServerIds = new ArrayList<>();
     for (Peer peer : peers) {
       int serverId = peer.getMember().serverId();
-      PeerLatency latency = peer.getLatency();
-      boolean evident = latency.isHarmful() || latency.isOverdue();
-      boolean confirmed =
-          evident
-              && confident
-              && isReportedLate(peer)
-              && (peer.isSlow() || limits.justifyRemoval(latency));
+      boolean harmful = peer.getLatency().isHarmful();
+      boolean confirmed = harmful && confident && reportedLateIds.contains(serverId);
       if (confirmed) {
         slowServerIds.add(serverId);
       }
-      setVerdict(
-          peer,
-          confirmed || (evident && peer.isSlow()) || reportedSlowIds.contains(serverId),
-          nowNanos);
+      peer.setSlow(
+          confirmed || (harmful && peer.isSlow()) || reportedSlowIds.contains(serverId), nowNanos);
     }
     return !slowServerIds.equals(previousIds);
-  }
-
-  private void setVerdict(Peer peer, boolean slow, long nowNanos) {
-    if (peer.getStatus().isAtLeast(PeerStatus.SUSPECTED)) {
-      peer.probing.provisionalUntilNanos = 0;
-    } else if (slow && !peer.isSlow()) {
-      peer.probing.provisionalUntilNanos = nowNanos + LASTING_NANOS;
-    } else if (!slow && peer.isSlow() && nowNanos < peer.probing.provisionalUntilNanos) {
-      limits.recordUndoneVerdict();
-    }
-    peer.setSlow(slow, nowNanos);
   }
 
   private void collectReports(Collection<Peer> peers) {
@@ -94,10 +66,9 @@ final class Verdicts {
     reportedSlowIds.clear();
     for (Peer peer : peers) {
       LatencyProbe report = peer.probing.lastReceived;
-      PeerLatency latency = peer.getLatency();
       // Only this server's own evidence discredits a peer. If an adopted verdict did, two peers
       // that report each other would change their status on every update.
-      if (report != null && !latency.isOverdue() && !(peer.isSlow() && latency.isHarmful())) {
+      if (report != null && !peer.getLatency().isLate()) {
         reportedLateIds.addAll(report.lateServerIds());
         reportedSlowIds.addAll(report.slowServerIds());
       }

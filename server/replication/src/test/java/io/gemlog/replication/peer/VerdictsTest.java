@@ -3,7 +3,6 @@ package io.gemlog.replication.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
@@ -17,7 +16,7 @@ class VerdictsTest {
 
   @Test
   void mutualReportsDoNotOscillate() {
-    Verdicts verdicts = new Verdicts(new LatencyLimits(settings, new ClusterView()));
+    Verdicts verdicts = new Verdicts();
     List<Peer> peers =
         List.of(createReporter(1, /* slowId= */ 2), createReporter(2, /* slowId= */ 1));
 
@@ -34,9 +33,10 @@ class VerdictsTest {
         new Peer(
             null,
             new ServerInfo(serverId, location, 1, 0, true, 1),
-            new PeerHealth(settings),
+            settings,
             new ReadmissionBackoff(1, 1));
-    peer.probing.lastReceived = new LatencyProbe(0, true, 0, 0, List.of(slowId), List.of(slowId));
+    peer.probing.lastReceived =
+        new LatencyProbe(0, true, 0, 0, List.of(slowId), List.of(slowId), 0);
     return peer;
   }
 }

@@ -63,8 +63,11 @@ public record Topology(
   }
 
   private static Settings drawReplicationSettings(Choices choices, Settings base) {
-    return base.with(ReplicationSettings.FAILURE_TIMEOUT, drawMillis(choices, 250, 800))
-        .with(ReplicationSettings.MIN_FAILURE_TIMEOUT, choices.drawLogUniform(500, 25_000) + "us")
+    String failureTimeout = drawMillis(choices, 250, 800);
+    String slowPeerLimit = choices.drawLogUniform(500, 25_000) + "us";
+    return base.with(ReplicationSettings.FAILURE_TIMEOUT, failureTimeout)
+        .with(ReplicationSettings.SLOW_PEER_DELAY, slowPeerLimit)
+        .with(ReplicationSettings.SLOW_PEER_TIMEOUT, slowPeerLimit)
         .with(ReplicationSettings.SOLE_FAILURE_TIMEOUT, drawMillis(choices, 800, 2_000))
         .with(ReplicationSettings.SOLE_STALL_TIMEOUT, drawMillis(choices, 1_500, 5_000))
         .with(ReplicationSettings.QUARANTINE_TIME, drawMillis(choices, 300, 5_000))

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
   private static final Settings WITHOUT_PROBES =
-      Settings.DEFAULTS.with(ReplicationSettings.MIN_FAILURE_TIMEOUT, "400ms");
+      Settings.DEFAULTS.with(ReplicationSettings.SLOW_PEER_TIMEOUT, "1h");
 
   @Test
   void noisyHostsAreNoWorseThanWithTheFixedTimeout() {
@@ -80,18 +80,32 @@ class NoisyClusterScenarioTest {
     TimedLoadScenario scenario = new TimedLoadScenario(3, 1, Settings.DEFAULTS);
     List<Member> members = scenario.cluster.getMonitor().getView().getShard(0).members();
     scenario.powerOff(scenario.cluster.getServer(members.getFirst().serverId()));
-    assertThat(scenario.measureAppends(ofSeconds(3)).getLatency(100)).isLessThan(ofMillis(50));
+    assertThat(scenario.measureAppends(ofSeconds(3)).getLatency(100)).isLessThan(ofMillis(700));
 
     scenario.cluster.getServer(members.getLast().serverId()).getMachine().stallCpu(ofMillis(300));
     assertThat(scenario.measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(2);
+  }
+
+  /** Without a spare server, each removal would cost a copy. */
+  @Test
+  void brieflyLateServerCostsNoCopy() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 6, Settings.DEFAULTS);
+    for (int pauseMillis : List.of(60, 250, 100, 150, 250, 60)) {
+      scenario.cluster.getServer(1).getMachine().stallCpu(ofMillis(pauseMillis));
+      assertThat(scenario.measureAppends(ofSeconds(2)).getMinCopyCount()).isEqualTo(3);
+    }
+
+    assertThat(scenario.removedServerIds).isEmpty();
   }
 
   @Test
   void keepsASlowMemberThatMinReplicasNeeds() {
     TimedLoadScenario scenario =
         new TimedLoadScenario(3, 6, Settings.DEFAULTS.with(ReplicationSettings.MIN_REPLICAS, 3));
-    scenario.cluster.getServer(1).getMachine().stallCpu(ofMillis(150));
-    scenario.runFor(ofSeconds(1));
+    scenario.forEachLink(
+        scenario.cluster.getServer(1).getMachine(),
+        (source, target) -> scenario.network.setExtraDelay(source, target, ofMillis(40)));
+    scenario.runFor(ofSeconds(10));
 
     assertThat(scenario.removedServerIds).isEmpty();
   }

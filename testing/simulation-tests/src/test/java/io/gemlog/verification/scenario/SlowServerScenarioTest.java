@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One of six servers with default settings dies silently or becomes slow. Times are simulated. */
 class SlowServerScenarioTest extends TimedLoadScenario {
   private static final int FAULTY_ID = 2;
-  private static final Duration MAX_WAIT = ofMillis(50);
+  private static final Duration MAX_WAIT = ofMillis(700);
+  private static final Duration MAX_REMOVAL_TIME = ofSeconds(10);
 
   private final SimulatedMachine faulty = cluster.getServer(FAULTY_ID).getMachine();
   private final Duration baselineP99 = measureAppends(ofSeconds(3)).getLatency(99);
@@ -40,7 +41,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     Measurement second = measureAppends(ofSeconds(2));
 
     assertThat(first.getLatency(100)).isLessThan(MAX_WAIT);
-    assertThat(second.getLatency(100)).isLessThan(MAX_WAIT.multipliedBy(2));
+    assertThat(second.getLatency(100)).isLessThan(MAX_WAIT);
     assertThat(first.getMinCopyCount()).isEqualTo(3);
     assertThat(second.getMinCopyCount()).isEqualTo(3);
   }
@@ -49,15 +50,17 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   void silentDeathTogetherWithTheControllerLeader() {
     powerOff(cluster.getServer(FAULTY_ID), findController(ControllerRole.LEADER));
 
-    assertThat(measureAppends(ofSeconds(1)).getLatency(100)).isLessThan(ofMillis(300));
+    assertThat(measureAppends(ofSeconds(1)).getLatency(100)).isLessThan(ofSeconds(2));
   }
 
   @Test
-  void pausedServerRejoinsAtOnceWithoutACopy() {
+  void recoveredServerRejoinsWithoutACopy() {
     List<Message> fetches = recordMessages(FetchChanges.class);
-    faulty.stallCpu(ofMillis(150));
+    setExtraDelay(faulty, ofMillis(50));
+    waitUntil(() -> removedServerIds.contains(FAULTY_ID));
+    setExtraDelay(faulty, Duration.ZERO);
+    runFor(ofSeconds(25));
 
-    assertThat(measureAppends(ofMillis(250)).getLatency(100)).isLessThan(MAX_WAIT);
     assertThat(removedServerIds).containsExactly(FAULTY_ID);
     assertThat(cluster.getUnconvergedShards()).isEmpty();
     assertThat(fetches).isEmpty();
@@ -65,9 +68,10 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   @Test
   void leavesNoShardWithOneMember() {
-    faulty.stallCpu(ofMillis(250));
-    cluster.getServer(FAULTY_ID + 1).getMachine().stallCpu(ofMillis(250));
-    runFor(ofMillis(200));
+    setExtraDelay(faulty, ofMillis(50));
+    waitUntil(() -> removedServerIds.contains(FAULTY_ID));
+    setExtraDelay(cluster.getServer(FAULTY_ID + 1).getMachine(), ofMillis(250));
+    runFor(MAX_REMOVAL_TIME);
 
     assertThat(removedServerIds).containsExactly(FAULTY_ID, FAULTY_ID + 1);
     assertThat(cluster.getMonitor().getShards()).allMatch(shard -> shard.members().size() > 1);
@@ -76,21 +80,18 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   @Test
   void removesSlowDisk() {
     faulty.getDisk().setLatency(Delay.ofMillis(80, 81));
-    assertExcludedFor(Cause.DISK);
-  }
+    assertExcluded();
 
-  @Test
-  void removesDiskThatIsSlowBelowTheTimeout() {
-    faulty.getDisk().setLatency(Delay.ofMillis(15, 19));
-    assertExcludedFor(Cause.DISK);
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).servers())
+        .filteredOn(ServerStatus::quarantined)
+        .extracting(server -> server.info().id())
+        .containsExactly(FAULTY_ID);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {50, 200})
   void removesDelayedServer(int delayMillis) {
-    simulation
-        .getMachines()
-        .forEach(other -> network.setExtraDelay(faulty, other, ofMillis(delayMillis)));
+    setExtraDelay(faulty, ofMillis(delayMillis));
     assertExcludedFor(Cause.NETWORK);
   }
 
@@ -108,7 +109,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   @Test
   void movesPrimariesOffServerThatLacksBandwidth() {
     network.limitBandwidth(faulty, /* bytesPerSecond= */ 60_000);
-    runFor(ofSeconds(1));
+    runFor(MAX_REMOVAL_TIME);
 
     assertThat(measureAppends(ofSeconds(10)).getLatency(99)).isLessThan(ofMillis(10));
     assertThat(removedServerIds).containsExactly(FAULTY_ID);
@@ -116,7 +117,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   @Test
   void removesServerUnderACpuQuota() {
-    for (int period = 0; period < 100; period++) {
+    for (int period = 0; period < 150; period++) {
       simulation.schedule(ofMillis(200L * period), () -> faulty.stallCpu(ofMillis(120)));
     }
     assertExcludedFor(Cause.CPU);
@@ -124,20 +125,28 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   @Test
   void removesStarvedServerUntilItRecovers() {
-    faulty.setMessageCost(Duration.ofNanos(500_000));
+    faulty.setMessageCost(ofMillis(1));
     assertExcludedFor(Cause.CPU);
 
     faulty.setMessageCost(Duration.ZERO);
     waitUntil(() -> cluster.getUnconvergedShards().isEmpty());
   }
 
-  private void assertExcludedFor(Cause cause) {
-    assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
+  private void setExtraDelay(SimulatedMachine source, Duration delay) {
+    simulation.getMachines().forEach(other -> network.setExtraDelay(source, other, delay));
+  }
+
+  private void assertExcluded() {
+    assertThat(measureAppends(MAX_REMOVAL_TIME).getMinCopyCount()).isEqualTo(3);
     Measurement later = measureAppends(ofSeconds(10));
 
     assertThat(later.getLatency(99)).isLessThan(baselineP99.multipliedBy(5).dividedBy(4));
     assertThat(later.getMinCopyCount()).isEqualTo(3);
     assertThat(removedServerIds).containsExactly(FAULTY_ID);
+  }
+
+  private void assertExcludedFor(Cause cause) {
+    assertExcluded();
     assertThat(awaitResult(cluster.getAdmin().getStatus()).servers())
         .filteredOn(server -> server.slowCause() != null)
         .extracting(server -> server.info().id(), ServerStatus::slowCause)
