@@ -44,6 +44,7 @@ final class Subscription extends Query implements Flow.Subscription {
   private final Queue<Entry> buffer = new ArrayDeque<>(1);
   private volatile boolean cancelled;
   private long nextEntryNumber;
+  private Subscribe.Observation observation = Subscribe.Observation.NONE;
   private long unreportedLastEntryNumber;
   private long bufferedBytes;
   private int windowBytes;
@@ -140,7 +141,8 @@ final class Subscription extends Query implements Flow.Subscription {
   @Override
   Message createAttempt() {
     creditBytes = Math.max(0, windowBytes - bufferedBytes);
-    return new Subscribe(id, name, nextEntryNumber, (int) creditBytes, condition, source);
+    return new Subscribe(
+        id, name, nextEntryNumber, (int) creditBytes, condition, source, observation);
   }
 
   @Override
@@ -149,6 +151,9 @@ final class Subscription extends Query implements Flow.Subscription {
       return;
     }
     unreportedLastEntryNumber = delivery.lastEntryNumber();
+    if (source == Subscribe.Source.PRIMARY && delivery.mark().sequence() > 0) {
+      observation = Subscribe.Observation.of(delivery);
+    }
     for (Entry entry : delivery.entries()) {
       if (entry.number() != nextEntryNumber) {
         abort(

@@ -23,6 +23,11 @@ public record LogState(
     return properties.isEmpty() ? this : withProperties(LogProperties.EMPTY);
   }
 
+  /** Returns the state after a delete. */
+  public LogState toDeleted() {
+    return new LogState(false, lastEntryNumber + 1, lastEntryNumber, LogProperties.EMPTY);
+  }
+
   /** Keeps only the properties with one of {@code keys}, or all if there is no key. */
   public LogState selectProperties(List<String> keys) {
     return keys.isEmpty() ? this : withProperties(properties.selectKeys(keys));

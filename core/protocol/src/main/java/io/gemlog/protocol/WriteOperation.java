@@ -121,10 +121,7 @@ public sealed interface WriteOperation {
 
     @Override
     public Change toChange(LogName name, LogState state, long timestampMillis) {
-      long last = state.lastEntryNumber();
-      return state.exists()
-          ? new LogChange.Reset(name, new LogState(false, last + 1, last, LogProperties.EMPTY))
-          : Change.NONE;
+      return state.exists() ? new LogChange.Reset(name, state.toDeleted()) : Change.NONE;
     }
 
     @Override

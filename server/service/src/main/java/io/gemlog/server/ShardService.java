@@ -34,6 +34,9 @@ final class ShardService implements PrimaryListener {
   /** Beyond this many subscriptions to one log, the backups take their share of the clients. */
   private static final int MAX_UNSHARED_SUBSCRIPTIONS = 256;
 
+  /** What a subscription that awaits its confirmation retains, even if it has been cancelled. */
+  private static final int CONFIRMATION_BYTES = 1024;
+
   private final ShardServices services;
   private final Primary primary;
   private final SealedLogs sealedLogs;
@@ -114,9 +117,39 @@ final class ShardService implements PrimaryListener {
     Subscription subscription = session.getSubscriptions().addSubscription(feeds, request);
     LogName name = request.name();
     boolean acceptsBackup = request.source() == Subscribe.Source.ANY;
-    if (subscription != null) {
-      deferRequest(() -> startSubscription(subscription, name, acceptsBackup));
+    if (subscription == null) {
+      return;
     }
+    Runnable start = () -> deferRequest(() -> startSubscription(subscription, name, acceptsBackup));
+    if (subscription.isConditional()) {
+      confirmSubscription(subscription, start);
+    } else {
+      start.run();
+    }
+  }
+
+  /** The test of a condition is a read, which a deposed primary must not answer. */
+  private void confirmSubscription(Subscription subscription, Runnable start) {
+    QueryScheduler queries = subscription.getSession().getQueries();
+    if (!queries.admitQuery(CONFIRMATION_BYTES)) {
+      subscription.endWithRefusal(
+          RefusalCode.UNAVAILABLE, 0, queries.describeRefusal(CONFIRMATION_BYTES));
+      return;
+    }
+    confirmRead(
+        new ReadCallback() {
+          @Override
+          public void onConfirmed() {
+            queries.releaseQuery(CONFIRMATION_BYTES);
+            start.run();
+          }
+
+          @Override
+          public void onAborted() {
+            queries.releaseQuery(CONFIRMATION_BYTES);
+            subscription.endWithRedirect();
+          }
+        });
   }
 
   private void startSubscription(Subscription subscription, LogName name, boolean acceptsBackup) {

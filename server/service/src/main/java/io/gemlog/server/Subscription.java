@@ -1,5 +1,7 @@
 package io.gemlog.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
@@ -46,6 +48,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private Phase phase = Phase.NEW;
   private WriteCondition condition;
 
+  /** Null unless a resumed subscription is starting. */
+  private @Nullable MissedDeleteSearch deleteSearch;
+
   private long nextEntryNumber;
   private long creditBytes;
   private boolean waitingForCredit;
@@ -61,6 +66,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     this.requestId = request.requestId();
     this.name = request.name();
     this.condition = request.condition();
+    this.deleteSearch =
+        request.observation().equals(Subscribe.Observation.NONE)
+            ? null
+            : new MissedDeleteSearch(storage, name, request.observation());
     this.nextEntryNumber = request.fromEntryNumber();
     this.creditBytes = request.creditBytes();
   }
@@ -99,12 +108,39 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
             : storage.findProperties(name);
     if (properties == null) {
       startRead(this::loadProperties);
-    } else if (condition.isSatisfiedBy(state.withProperties(properties))) {
-      phase = Phase.DELIVERING;
-      readIfBehind();
-    } else {
+    } else if (!condition.isSatisfiedBy(state.withProperties(properties))) {
       endWithConflict();
+    } else if (condition.isSatisfiedBy(state.toDeleted()) || logs.isSealed(name)) {
+      startDeliveries();
+    } else if (deleteSearch != null && deleteSearch.isNeeded()) {
+      startRead(this::searchForDelete);
+    } else {
+      if (session.getProtocolVersion() >= 2) {
+        sendDelivery(List.of(requestId), List.of(), state.lastEntryNumber());
+      }
+      startDeliveries();
     }
+  }
+
+  private void startDeliveries() {
+    deleteSearch = null;
+    phase = Phase.DELIVERING;
+    readIfBehind();
+  }
+
+  private void searchForDelete() {
+    if (phase == Phase.ENDED) {
+      finishRead(0);
+      return;
+    }
+    requireNonNull(deleteSearch)
+        .readPage(
+            withResultHandler(
+                deleted -> {
+                  deleted.ifPresent(state -> endWithConflict(state.lastEntryNumber()));
+                  finishRead(0);
+                  testCondition();
+                }));
   }
 
   private void loadProperties() {
@@ -143,7 +179,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   void endWithConflict() {
-    long lastEntryNumber = logs.getLogState(name).lastEntryNumber();
+    endWithConflict(logs.getLogState(name).lastEntryNumber());
+  }
+
+  private void endWithConflict(long lastEntryNumber) {
     String message = "log=" + name + " does not satisfy the condition of the subscription";
     endWithRefusal(
         logs.isSealed(name)

@@ -294,6 +294,7 @@ public sealed interface ClientMessage extends Message {
    * subscription.
    *
    * @param condition tested at the start, and after each trim, delete or update of properties
+   * @param observation from the deliveries of an earlier attempt. Version 1 omits it
    */
   record Subscribe(
       long requestId,
@@ -301,8 +302,30 @@ public sealed interface ClientMessage extends Message {
       long fromEntryNumber,
       int creditBytes,
       WriteCondition condition,
-      Source source)
+      Source source,
+      Observation observation)
       implements ClientMessage {
+    /**
+     * The subscription was active after the shard's record {@code sequence}, when the log had at
+     * least {@code lastEntryNumber}. A later delete is tested against the condition.
+     */
+    public record Observation(long sequence, long lastEntryNumber) {
+      public static final Observation NONE = new Observation(0, -1);
+
+      /** The record at the delivery's mark may be the delete that ended the subscription. */
+      public static Observation of(Delivery delivery) {
+        return new Observation(delivery.mark().sequence() - 1, delivery.lastEntryNumber());
+      }
+
+      void writeTo(ByteWriter writer) {
+        writer.writeVarLong(sequence).writeVarLong(lastEntryNumber + 1);
+      }
+
+      static Observation readFrom(ByteReader reader) {
+        return new Observation(reader.readVarLong(), reader.readVarLong() - 1);
+      }
+    }
+
     /** Which member serves the subscription. */
     public enum Source {
       /** The only source of version 1, and of a subscription with a condition. */
@@ -319,7 +342,14 @@ public sealed interface ClientMessage extends Message {
         long fromEntryNumber,
         int creditBytes,
         WriteCondition condition) {
-      this(requestId, name, fromEntryNumber, creditBytes, condition, Source.PRIMARY);
+      this(
+          requestId,
+          name,
+          fromEntryNumber,
+          creditBytes,
+          condition,
+          Source.PRIMARY,
+          Observation.NONE);
     }
 
     @Override
@@ -329,7 +359,7 @@ public sealed interface ClientMessage extends Message {
       writer.writeVarLong(fromEntryNumber).writeVarLong(creditBytes);
       condition.writeTo(writer);
       if (writer.getVersion() >= 2) {
-        writer.writeEnum(source);
+        observation.writeTo(writer.writeEnum(source));
       }
     }
 
@@ -340,7 +370,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           reader.readVarInt(),
           WriteCondition.readFrom(reader),
-          reader.getVersion() >= 2 ? reader.readEnum(Source.values()) : Source.PRIMARY);
+          reader.getVersion() >= 2 ? reader.readEnum(Source.values()) : Source.PRIMARY,
+          reader.getVersion() >= 2 ? Observation.readFrom(reader) : Observation.NONE);
     }
   }
 
@@ -371,7 +402,8 @@ public sealed interface ClientMessage extends Message {
   }
 
   /**
-   * The next entries of a subscription.
+   * The next entries of a subscription. In version 2, one that a delete would end starts with a
+   * delivery of no entries, for its first {@link Subscribe.Observation}.
    *
    * @param lastEntryNumber the end of the log when they were committed or later, or 0 in version 1
    */
