@@ -6,4 +6,4 @@
 
 **Fix.** `WriteCondition` refuses null fields, and its `validate` has the range and the size limit. The client and the server call it for writes and subscriptions.
 
-**Tests.** `SubscriptionTest.invalidConditionAffectsNoOtherRequest`, and `SubscriptionConditionScenarioTest` for the server.
+**Tests.** `SubscriptionTest.invalidConditionAffectsNoOtherRequest`, and `BadInputAcceptanceTest` for the server.

@@ -31,7 +31,8 @@ public final class GemlogDriver implements FullDriver {
   private record ClientSlot(NettyRuntime runtime, AtomicReference<GemlogClient> client) {}
 
   public GemlogDriver(ClientBuilder builder, int clientCount, int eventLoopCount) {
-    this.builder = builder;
+    // Independent editors share each client.
+    this.builder = builder.chainConditionalWrites(false);
     addClients(clientCount, eventLoopCount);
   }
 
