@@ -95,6 +95,9 @@ final class ServerConnection implements ConnectionHandler {
   private int requestCount;
   private int subscriptionCount;
 
+  /** The socket's count at the latest input. */
+  private long receivedBytes;
+
   private int silentTicks;
   private int idleTicks;
 
@@ -252,8 +255,7 @@ final class ServerConnection implements ConnectionHandler {
 
   @Override
   public void onMessage(Message message) {
-    silentTicks = 0;
-    unansweredTicks = -1;
+    recordInput();
     if (message instanceof Hello hello) {
       handleHello(hello);
     } else if (message instanceof Goodbye goodbye) {
@@ -271,6 +273,12 @@ final class ServerConnection implements ConnectionHandler {
       }
       pool.listener.onMessage(this, message);
     }
+  }
+
+  private void recordInput() {
+    receivedBytes = socket == null ? 0 : socket.getReceivedBytes();
+    silentTicks = 0;
+    unansweredTicks = -1;
   }
 
   private void handleHello(Hello hello) {
@@ -319,6 +327,9 @@ final class ServerConnection implements ConnectionHandler {
   void handleTick() {
     if (socket == null) {
       return;
+    }
+    if (ready && socket.getReceivedBytes() != receivedBytes) {
+      recordInput(); // A large message is arriving.
     }
     silentTicks++;
     boolean used = followed || requestCount > 0 || subscriptionCount > 0;

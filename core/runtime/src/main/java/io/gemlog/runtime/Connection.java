@@ -24,6 +24,11 @@ public interface Connection {
   /** Returns the number of bytes that the socket has not yet accepted. */
   long getQueuedBytes();
 
+  /** Returns the number of bytes that have arrived, those of an incomplete message included. */
+  default long getReceivedBytes() {
+    return 0;
+  }
+
   /**
    * Returns whether the buffers that all clients of a node share can take {@code bytes} of output.
    * A client that is sent more may be disconnected. Other connections always have capacity.

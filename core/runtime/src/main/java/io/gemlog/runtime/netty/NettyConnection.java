@@ -105,7 +105,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   // Calls of countStalledTick since the last whole frame in each direction.
   private int inputStalledTicks;
   private int outputStalledTicks;
-  private long transferredBytes;
+  private long sentBytes;
+  private long receivedBytes;
 
   private LargeFrameGate.@Nullable Ticket frameTicket;
   private long ticketFrameCount;
@@ -163,7 +164,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Returns the bytes received, plus those that the socket has accepted. */
   long getTransferredBytes() {
     ChannelOutboundBuffer output = requireNonNull(channel).unsafe().outboundBuffer();
-    return transferredBytes
+    return receivedBytes
+        + sentBytes
         + (output == null
             ? 0
             : channelBytes - output.totalPendingWriteBytes() + output.currentProgress());
@@ -428,7 +430,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void completeWrite(int frameBytes, @Nullable Throwable cause) {
     channelBytes -= frameBytes;
-    transferredBytes += frameBytes;
+    sentBytes += frameBytes;
     outputStalledTicks = 0;
     if (cause != null) {
       // Deferred, since Netty may call this from within writeFrames.
@@ -452,6 +454,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public long getQueuedBytes() {
     return channelBytes + finishedBytes + (openFrame == null ? 0 : openFrame.getSize());
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    return receivedBytes;
   }
 
   @Override
@@ -554,7 +561,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelRead(ChannelHandlerContext context, Object data) {
     ByteBuf input = (ByteBuf) data;
-    transferredBytes += input.readableBytes();
+    receivedBytes += input.readableBytes();
     if (fromClient) {
       loop.fairScheduler.startInput();
       if (frameTicket != null) {
