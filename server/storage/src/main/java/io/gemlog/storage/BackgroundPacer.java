@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
@@ -23,6 +24,7 @@ final class BackgroundPacer {
   private volatile long logPosition;
   private volatile long logPositionAtPause;
   private volatile double mergeUrgency;
+  private final AtomicLong flushStepCount = new AtomicLong();
 
   BackgroundPacer(LongConsumer pauseWorker, BooleanSupplier isStopping) {
     this.pauseWorker = pauseWorker;
@@ -43,10 +45,15 @@ final class BackgroundPacer {
 
   /** Pauses a flush that is well ahead of what the log has gained since {@code frozenPosition}. */
   void paceFlush(long frozenPosition, long writtenBytes) {
+    flushStepCount.incrementAndGet();
     long loggedBytes = logPosition - frozenPosition;
     if (writtenBytes > loggedBytes + loggedBytes / 4) {
       pauseIfLogIsActive(FLUSH_PAUSE_NANOS);
     }
+  }
+
+  long getFlushStepCount() {
+    return flushStepCount.get();
   }
 
   /** Pauses a merge, or the deletion of its inputs. */

@@ -185,7 +185,7 @@ public final class DiskStorage implements Storage {
 
   @Override
   public long getStallNanos() {
-    return wal.getStallNanos();
+    return Math.max(wal.getStallNanos(), store.workers.getStallNanos());
   }
 
   @Override

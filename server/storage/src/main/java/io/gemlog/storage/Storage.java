@@ -74,7 +74,10 @@ public interface Storage {
    */
   long getDurableLogPosition();
 
-  /** Returns how long the write and sync in progress have taken so far, or 0 if there is none. */
+  /**
+   * Returns how long the write and sync of the log in progress have taken so far, or for how long
+   * flushes or reads have stalled, or 0.
+   */
   long getStallNanos();
 
   /** Returns a moving average of the time that recent syncs took. */

@@ -5,7 +5,11 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,9 @@ final class Workers {
   private static final int TRANSFER_THREADS = 2;
   private static final int PROPERTY_THREADS = 2;
 
+  /** A shorter time without progress can be normal, such as the sync of a large file. */
+  private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   final Executor wal;
   final Executor flush;
   final Executor maintenance;
@@ -46,6 +53,11 @@ final class Workers {
 
   private final EventLoop loop;
 
+  /** For the workers that requests wait for, apart from that of the log, which times itself. */
+  private final Map<Executor, StallTimer> stallTimers = new IdentityHashMap<>();
+
+  private final StallTimer flushTimer = new StallTimer();
+  private long flushStepCount;
   private int pendingCount;
   private volatile boolean stopping;
   private @Nullable Runnable onStopped;
@@ -63,6 +75,24 @@ final class Workers {
     listing = disk.createWorker(Storage.LISTING_WORKER_NAME, 1);
     transfer = disk.createWorker(Storage.TRANSFER_WORKER_NAME, TRANSFER_THREADS);
     properties = disk.createWorker(Storage.PROPERTY_WORKER_NAME, PROPERTY_THREADS);
+    stallTimers.put(flush, flushTimer);
+    for (Executor executor : List.of(read, transfer, properties)) {
+      stallTimers.put(executor, new StallTimer());
+    }
+  }
+
+  /** Returns for how long flushes or reads have made no progress, or 0 if that is still normal. */
+  long getStallNanos() {
+    long nowNanos = loop.getNanoTime();
+    if (flushStepCount != pacer.getFlushStepCount()) {
+      flushStepCount = pacer.getFlushStepCount();
+      flushTimer.recordProgress(nowNanos);
+    }
+    long stallNanos = 0;
+    for (StallTimer timer : stallTimers.values()) {
+      stallNanos = Math.max(stallNanos, timer.getStallNanos(nowNanos));
+    }
+    return stallNanos < MIN_STALL_NANOS ? 0 : stallNanos;
   }
 
   /**
@@ -70,11 +100,18 @@ final class Workers {
    */
   <T> void submitTask(Executor executor, String operation, IoTask<T> task, Consumer<T> onResult) {
     pendingCount++;
+    StallTimer timer = stallTimers.get(executor);
+    if (timer != null) {
+      timer.recordSubmission(loop.getNanoTime());
+    }
     executor.execute(
         () -> {
           Runnable completion = runTask(operation, task, onResult);
           loop.execute(
               () -> {
+                if (timer != null) {
+                  timer.recordCompletion(loop.getNanoTime());
+                }
                 completion.run();
                 pendingCount--;
                 reportIfStopped();

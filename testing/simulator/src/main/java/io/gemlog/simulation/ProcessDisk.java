@@ -64,7 +64,7 @@ final class ProcessDisk implements Disk {
 
   @Override
   public Executor createWorker(String name, int threadCount) {
-    return new Worker(threadCount);
+    return new Worker(name, threadCount);
   }
 
   private void beginChange() {
@@ -79,9 +79,11 @@ final class ProcessDisk implements Disk {
   /** Runs each task atomically at the end of its simulated latency. */
   private final class Worker implements Executor {
     private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+    private final String name;
     private int idleThreadCount;
 
-    Worker(int threadCount) {
+    Worker(String name, int threadCount) {
+      this.name = name;
       idleThreadCount = threadCount;
     }
 
@@ -100,7 +102,7 @@ final class ProcessDisk implements Disk {
     }
 
     private void finishTask(Runnable task) {
-      long stallNanos = disk.getRemainingStallNanos();
+      long stallNanos = disk.getRemainingStallNanos(name);
       if (stallNanos > 0) {
         simulation.schedule(stallNanos, () -> finishTask(task));
         return;

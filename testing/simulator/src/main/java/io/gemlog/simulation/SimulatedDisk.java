@@ -56,6 +56,7 @@ public final class SimulatedDisk {
   private final SortedMap<String, SimulatedFile> files = new TreeMap<>();
   private final SortedMap<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedOperations = new ArrayList<>();
+  private final Map<String, Long> stallEndsByWorker = new TreeMap<>();
   private Delay latency = Delay.ofMicros(100, 1_000);
   private Consumer<byte[]> syncObserver = _ -> {};
   private long stalledUntilNanos;
@@ -82,6 +83,11 @@ public final class SimulatedDisk {
   /** Lets no task of a worker run for {@code duration}. */
   public void stall(Duration duration) {
     stalledUntilNanos = simulation.getNowNanos() + duration.toNanos();
+  }
+
+  /** Lets no task of the worker {@code workerName} run for {@code duration}. */
+  public void stallWorker(String workerName, Duration duration) {
+    stallEndsByWorker.put(workerName, simulation.getNowNanos() + duration.toNanos());
   }
 
   /** Makes writes fail that would grow the files beyond {@code bytes} in total. */
@@ -115,6 +121,7 @@ public final class SimulatedDisk {
   /** Cancels a stall, a pending sync failure and a pending {@link #injectAfterOperations}. */
   public void cancelFaults() {
     stalledUntilNanos = 0;
+    stallEndsByWorker.clear();
     nextSyncFailure = null;
     scheduledFault = null;
   }
@@ -178,8 +185,9 @@ public final class SimulatedDisk {
     return latency.drawNanos(random);
   }
 
-  long getRemainingStallNanos() {
-    return stalledUntilNanos - simulation.getNowNanos();
+  long getRemainingStallNanos(String workerName) {
+    return Math.max(stalledUntilNanos, stallEndsByWorker.getOrDefault(workerName, 0L))
+        - simulation.getNowNanos();
   }
 
   long getFreeBytes() {
