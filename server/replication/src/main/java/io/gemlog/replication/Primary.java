@@ -139,14 +139,19 @@ public final class Primary implements ReplicaRole {
     return replica.getConfiguration();
   }
 
-  /** Returns the number of members and witnesses that hold a record which commits now. */
+  /** Returns the number of members and witnesses that keep a record which commits now. */
   public int getCopyCount() {
-    return replica.getCopyCount();
+    return excludeSurplusCopies(replica.getCopyCount());
   }
 
   /** Returns a number of copies that every record had when it committed, or has now. */
   public int getMinCopyCount() {
-    return replica.getMinCopyCount();
+    return excludeSurplusCopies(replica.getMinCopyCount());
+  }
+
+  /** During a move, the member that is about to leave does not count. */
+  private int excludeSurplusCopies(int copyCount) {
+    return Math.min(copyCount, getConfiguration().targets().size());
   }
 
   public HistoryMark getHistoryMark() {
