@@ -7,6 +7,7 @@ import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LogName;
 import java.io.IOException;
@@ -44,6 +45,24 @@ public final class ClusterExtension
     this.options = options;
     this.serverCount = serverCount;
     this.controllerCount = controllerCount;
+  }
+
+  /**
+   * Returns options under which no stall of a busy machine removes a member, for tests that assert
+   * a copy count. A killed server is still removed at once.
+   */
+  static LaunchOptions createStallTolerantOptions() {
+    LaunchOptions options = new LaunchOptions();
+    for (String name :
+        List.of(
+            "failure-timeout",
+            "sole-failure-timeout",
+            "stall-timeout",
+            "sole-stall-timeout",
+            "slow-peer-timeout")) {
+      options.putSetting(NodeId.Role.SERVER, name, "30s");
+    }
+    return options;
   }
 
   LocalCluster getCluster() {

@@ -24,7 +24,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class DescriptorLimitAcceptanceTest {
   private static final int DESCRIPTOR_LIMIT = 1024;
 
-  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
 
   @Test
   void idleConnectionsLeaveDescriptorsForNewSegments() throws IOException, InterruptedException {

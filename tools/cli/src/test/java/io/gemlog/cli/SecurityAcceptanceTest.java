@@ -12,7 +12,6 @@ import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
 import io.gemlog.client.RejectedException.Reason;
-import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCredentials;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.protocol.Address;
@@ -60,7 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class SecurityAcceptanceTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
+      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions().enableSecurity());
 
   private static final Duration HOUR = Duration.ofHours(1);
   private static final byte[] DATA = {1};
