@@ -5,7 +5,7 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import java.io.IOException;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -54,7 +54,7 @@ final class Workers {
   private final EventLoop loop;
 
   /** For the workers that requests wait for, apart from that of the log, which times itself. */
-  private final Map<Executor, StallTimer> stallTimers = new IdentityHashMap<>();
+  private final Map<Executor, StallTimer> stallTimers = new HashMap<>();
 
   private final StallTimer flushTimer = new StallTimer();
   private long flushStepCount;
