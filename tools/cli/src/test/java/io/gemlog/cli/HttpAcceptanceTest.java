@@ -84,12 +84,16 @@ final class HttpAcceptanceTest {
   }
 
   @Test
-  void invalidJsonIsDescribedWithoutTheOptionsOfTheParser() {
+  void invalidJsonIsDescribed() {
     api.send("PUT", path, "", JSON);
     assertError(api.send("POST", path, "\uFEFF{}", JSON), 400, "byte order mark");
-    assertError(api.send("POST", path, "NaN", JSON), 400, "Non-standard token 'NaN'\"");
-    assertError(api.send("POST", path, "/**/1", JSON), 400, "comment?\"");
-    assertError(api.send("POST", path, "[".repeat(2000), JSON), 400, "maximum allowed (1000)");
+    assertError(api.send("POST", path, "NaN", JSON), 400, "expected a value at byte offset=0");
+    assertError(
+        api.send("POST", path, "1/**/", JSON),
+        400,
+        "expected the end after the first value at byte offset=1");
+    assertError(
+        api.send("POST", path, "[".repeat(2000), JSON), 400, "at most 1000 levels of nesting");
   }
 
   @Test
