@@ -12,10 +12,7 @@ paths:
   /v1/stream/{name}:
     parameters:
       - $ref: "#/components/parameters/name"
-      - name: awareness
-        in: query
-        description: Address the Yjs awareness log of this name instead of the document's log.
-        schema: { type: string }
+      - $ref: "#/components/parameters/awareness"
     put:
       operationId: createLog
       summary: Create a log, or confirm that it has this media type, expiry and closure
@@ -176,6 +173,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/awareness"
         - name: before
           in: query
           required: true
@@ -225,6 +223,11 @@ components:
       scheme: bearer
       description: Required by a node with TLS credentials.
   parameters:
+    awareness:
+      name: awareness
+      in: query
+      description: Address the Yjs awareness log of this name instead of the document's log.
+      schema: { type: string }
     name:
       name: name
       in: path

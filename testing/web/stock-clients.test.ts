@@ -99,6 +99,21 @@ describe.each(["http", "https"] as const)("behind nginx with %s", (scheme) => {
     return { stream, producer, errors };
   }
 
+  test("a producer stores concurrent batches after restart()", async () => {
+    const { stream, producer, errors } =
+      await createProducer("application/json");
+    const values = Array.from({ length: 1100 }, (_, index) =>
+      String(index).padEnd(998),
+    );
+    producer.append("0");
+    await producer.restart();
+    values.forEach((value) => producer.append(JSON.stringify(value)));
+    await producer.flush();
+
+    expect(errors).toEqual([]);
+    expect(await (await stream.stream()).json()).toEqual([0, ...values]);
+  });
+
   test.each([
     [
       "12,000 small values",

@@ -198,7 +198,7 @@ final class WriteExecutor {
       }
       pendingLogs.putState(name, storage.getLastSequence() + 1, state);
     }
-    expiry.recordAccess(name, state);
+    updateExpiry(name, state, /* resetTtl= */ applied);
     Receipt receipt =
         new Receipt(
             clientId,
@@ -251,12 +251,16 @@ final class WriteExecutor {
   /** Deletes an expired log, and returns whether the log is absent at the pending tail. */
   boolean expireIfDue(LogName name, boolean resetTtl) {
     LogState state = deleteIfExpired(name);
+    updateExpiry(name, state, resetTtl);
+    return !state.exists();
+  }
+
+  private void updateExpiry(LogName name, LogState state, boolean resetTtl) {
     if (resetTtl) {
       expiry.recordAccess(name, state);
     } else {
       expiry.watchLog(name, state);
     }
-    return !state.exists();
   }
 
   void expireLogs(long nowNanos) {

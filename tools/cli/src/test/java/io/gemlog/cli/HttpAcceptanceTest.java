@@ -14,6 +14,9 @@ import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Instant;
@@ -68,6 +71,24 @@ final class HttpAcceptanceTest {
     assertError(api.send("PUT", path, "a", gzip), 400, "Content-Encoding=gzip");
     api.send("PUT", path, "", TEXT);
     assertError(api.send("POST", path, "a", gzip), 400, "Content-Encoding=gzip");
+    assertThat(client.getLastEntryNumber(log).join()).isZero();
+  }
+
+  @Test
+  void bodyWithAnUndecodedFramingIsRefused() throws IOException {
+    URI url = URI.create(api.baseUrl());
+    try (Socket socket = new Socket(InetAddress.ofLiteral(url.getHost()), url.getPort())) {
+      String request =
+          "PUT "
+              + path
+              + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+              + "Transfer-Encoding: gzip, chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 400")
+          .contains("Transfer-Encoding");
+    }
+    assertError(api.send("PUT", path + "?format=length-prefixed", "\0\0\0\1a"), 400, "on PUT");
     assertThat(client.getLastEntryNumber(log).join()).isZero();
   }
 

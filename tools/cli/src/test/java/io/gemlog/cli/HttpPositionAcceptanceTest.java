@@ -6,14 +6,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HttpPositionAcceptanceTest {
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
   private static final String[] JSON = {"Content-Type", "application/json"};
+  private static final String[] BINARY = {"Content-Type", "application/octet-stream"};
 
   private final String log = UUID.randomUUID() + "/docs/a";
   private final String path = "/v1/stream/" + log;
@@ -147,6 +153,154 @@ final class HttpPositionAcceptanceTest {
         api.send("POST", "/v1/trim/" + log + "?before=3&from=2", ""), 400, "parameter=from");
     assertError(api.send("PUT", path, "", "If-None-Match", "*"), 412, "exists");
     assertThat(api.send("GET", path + "?unrelated=1", "").body()).isEqualTo("[1,2,3]");
+  }
+
+  @Test
+  void awarenessParameterSelectsTheLogOfATrimAndOfARedirect() {
+    api.send("POST", path, "[1,2,3]", JSON);
+    for (String state : List.of("a", "b", "c")) {
+      api.send("POST", path + "?awareness=x", state, BINARY);
+    }
+
+    api.send("POST", "/v1/trim/" + log + "?awareness=x&before=3", "");
+    var redirect = api.send("GET", path + "?awareness=x&offset=snapshot", "");
+
+    assertThat(api.send("GET", path, "").body()).isEqualTo("[1,2,3]");
+    assertThat(api.send("GET", path + getHeader(redirect, "Location"), "").body()).isEqualTo("c");
+  }
+
+  @Test
+  void duplicateThatDiffersFromTheStoredAppendClaimsNoEntry() {
+    appendAsProducer("1", 0, "If-Match", "0");
+    api.send("POST", path, "[2,3]", JSON);
+
+    var otherCondition = appendAsProducer("1", 0, "If-Match", "1");
+    var otherBody = appendAsProducer("[1,4]", 0, "If-Match", "0");
+
+    assertThat(List.of(otherCondition, otherBody))
+        .allMatch(response -> response.statusCode() == 204)
+        .allMatch(response -> getHeader(response, "Gemlog-Last-Entry").isEmpty());
+    assertThat(getHeader(otherCondition, "Stream-Next-Offset")).endsWith("00001");
+    assertThat(getHeader(otherBody, "Stream-Next-Offset")).endsWith("00000");
+  }
+
+  @Test
+  void appendWaitsForTheStartOfItsEpoch() throws InterruptedException {
+    String textPath = path + "/text";
+    api.send("PUT", textPath, "", "Content-Type", "text/plain");
+    api.appendAsProducer(textPath, "a", "writer", 0, 0);
+
+    var second =
+        api.sendAsync(
+            "POST",
+            textPath,
+            "c",
+            "Content-Type",
+            "text/plain",
+            "Producer-Id",
+            "writer",
+            "Producer-Epoch",
+            "1",
+            "Producer-Seq",
+            "1");
+    Thread.sleep(Duration.ofMillis(300));
+    api.appendAsProducer(textPath, "b", "writer", 1, 0);
+
+    assertThat(second.join().statusCode()).isEqualTo(200);
+    assertThat(api.appendAsProducer(textPath, "d", "writer", 2, 5)).isEqualTo(400);
+    assertThat(api.send("GET", textPath, "").body()).isEqualTo("abc");
+  }
+
+  @Test
+  void appendsWithStreamSeqOnOneConnectionKeepTheirOrder() throws Exception {
+    List<Integer> values = IntStream.range(100, 200).boxed().toList();
+    try (var connection = new RawHttp2Connection(api.baseUrl())) {
+      List<Integer> streamIds = new ArrayList<>();
+      for (int value : values) {
+        int streamId =
+            connection.sendHeaders(
+                "POST", path, false, "content-type", "application/json", "stream-seq", "" + value);
+        connection.sendData(streamId, Integer.toString(value).getBytes(UTF_8), true);
+        streamIds.add(streamId);
+      }
+      for (int streamId : streamIds) {
+        assertThat(connection.readResponse(streamId).status).isEqualTo(204);
+      }
+    }
+    assertThat(api.send("GET", path, "").body()).isEqualTo(values.toString().replace(" ", ""));
+  }
+
+  @Test
+  void yjsUpdateOfAnUnknownProviderIsStored() {
+    String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
+    api.send("PUT", documentPath, "");
+
+    sendAsYjsProvider(documentPath, "\2ab", 20);
+    sendAsYjsProvider(documentPath, "\2ab", 20);
+    sendAsYjsProvider(documentPath, "\2cd", 21);
+
+    assertThat(api.send("GET", documentPath, "").body()).isEqualTo("\2ab\2cd");
+  }
+
+  @Test
+  void yjsUpdateIsStoredWhenThePropertiesAreFull() {
+    String document = UUID.randomUUID() + "/docs/a";
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      for (int index = 0; index < 17; index++) {
+        var properties = LogProperties.of(Map.of("filler" + index, "x".repeat(250_000)));
+        client.appendBatchIf(document, WriteCondition.NONE, List.of(), properties).join();
+      }
+    }
+    String documentPath = "/v1/stream/" + document;
+
+    sendAsYjsProvider(documentPath, "\2ab", 0);
+    sendAsYjsProvider(documentPath, "\2cd", 1);
+
+    assertThat(api.send("GET", documentPath, "").body()).isEqualTo("\2ab\2cd");
+  }
+
+  @Test
+  void eventStreamEndsWhenItsLogIsReplaced() {
+    String binaryLog = log + "/binary";
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      client.append(binaryLog, new byte[1]).join();
+      Iterator<String> events =
+          api.openStream(path + "/binary?offset=-1&live=sse")
+              .body()
+              .filter("event: data"::equals)
+              .iterator();
+      events.next();
+      client.append(binaryLog, new byte[1]).join();
+      events.next();
+
+      var _ = client.delete(binaryLog);
+      client.append(binaryLog, new byte[1]).join();
+
+      assertThat(events.hasNext()).isFalse();
+    }
+  }
+
+  @Test
+  void onlySuccessfulRequestsRestartTheTtl() throws InterruptedException {
+    String[] configuration = {"Stream-TTL", "4", "Stream-Closed", "true"};
+    List<String> names = List.of("/last", "/snapshot", "/confirmed", "/closed", "/rejected");
+    names.forEach(name -> api.send("PUT", path + name, "a", configuration));
+
+    for (int round = 0; round < 25; round++) {
+      api.send("GET", path + "/last?last=0", "");
+      api.send("GET", path + "/snapshot?offset=snapshot", "");
+      assertThat(api.send("PUT", path + "/confirmed", "", configuration).statusCode())
+          .isEqualTo(200);
+      api.send("POST", path + "/closed", "", "Stream-Closed", "true");
+      api.send("POST", path + "/rejected", "b", BINARY);
+      Thread.sleep(Duration.ofMillis(200));
+    }
+    assertThat(names.subList(0, 4))
+        .allMatch(name -> api.send("HEAD", path + name, "").statusCode() == 200);
+    // A failover restarts the TTL, so the expiry has no deadline but the test's timeout.
+    while (api.send("POST", path + "/rejected", "b", BINARY).statusCode() != 404) {
+      Thread.sleep(Duration.ofMillis(200));
+    }
   }
 
   @Test

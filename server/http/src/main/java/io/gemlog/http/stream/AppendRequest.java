@@ -7,17 +7,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** POST: appends entries, closes the log, or both. */
 final class AppendRequest extends WriteRequest {
   private static final String WRITER_SEQUENCE_PROPERTY = "stream-seq";
+  private static final int MAX_COMPARED_ENTRIES = 256;
+  private static final int MAX_COMPARED_BYTES = 64 << 10;
 
   private final boolean closing;
   private final boolean createsLog;
@@ -39,10 +44,17 @@ final class AppendRequest extends WriteRequest {
   private final List<byte[]> entries;
 
   private final @Nullable ProducerProperties producerProperties;
+  private final EpochWait epochWait;
   private @Nullable Producer producer;
 
-  AppendRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter) {
+  AppendRequest(
+      GemlogClient client,
+      Exchange exchange,
+      String log,
+      BodySplitter splitter,
+      EpochWait epochWait) {
     super(client, exchange, log);
+    this.epochWait = epochWait;
     this.closing = StreamHeaders.requestsClose(exchange);
     if (closing) {
       exchange.getAuthorization().checkLog(Operation.MANAGE, log);
@@ -120,16 +132,24 @@ final class AppendRequest extends WriteRequest {
       handleDuplicate(state, accepted);
     } else if (closed && entries.isEmpty() && producer == null) {
       StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
-      respond(NO_CONTENT, exchange.createHeaders(), state.lastEntryNumber(), true);
+      respondWithoutWrite(
+          state,
+          () -> respond(NO_CONTENT, exchange.createHeaders(), state.lastEntryNumber(), true));
     } else if (closed) {
       throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
           .withHeader(StreamHeaders.CLOSED, true)
           .withHeader(
               StreamHeaders.NEXT_OFFSET,
               exchange.getOffsets().formatOffset(state.lastEntryNumber()));
-    } else {
+    } else if (!scheduleRetryIfEarly(accepted)) {
       submitWriteIfValid(state, accepted);
     }
+  }
+
+  private boolean scheduleRetryIfEarly(@Nullable Producer accepted) {
+    return producer != null
+        && producer.skipsEpochStart(accepted)
+        && epochWait.scheduleRetry(exchange, producer, this::pollState);
   }
 
   private void submitWriteIfValid(LogState state, @Nullable Producer accepted) {
@@ -148,7 +168,10 @@ final class AppendRequest extends WriteRequest {
           state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY));
     }
     if (producer != null) {
-      producer.checkFollows(accepted);
+      // A Yjs provider that the log does not know would repeat its update for ever after a gap.
+      if (accepted != null || !isYjsUpdate()) {
+        producer.checkFollows(accepted);
+      }
       getProducerProperties().expectUnchanged(state, expected);
       if (isRegistration(producer)) {
         ProducerEviction.addRegistration(updates, getProducerProperties().getUpdatedKey(), state);
@@ -202,41 +225,83 @@ final class AppendRequest extends WriteRequest {
     respond(producer == null || entries.isEmpty() ? NO_CONTENT : OK, headers, last, closing);
   }
 
+  /** A log whose properties are full refuses a new producer, which a Yjs update does not need. */
+  @Override
+  void handleFailure(Throwable failure) {
+    if (failure instanceof RejectedException rejection
+        && rejection.getReason() == RejectedException.Reason.INVALID
+        && producer != null
+        && isYjsUpdate()) {
+      restartWithoutProducer();
+    } else {
+      super.handleFailure(failure);
+    }
+  }
+
+  private boolean isYjsUpdate() {
+    return contentType != null && YjsRequests.isUpdate(exchange, log, entries);
+  }
+
   /**
    * The Yjs provider reconnects with the same id and epoch at sequence 0, so only the content tells
    * whether its update is a duplicate. A new one is appended without a producer.
    */
   private void handleDuplicate(LogState state, Producer accepted) {
-    if (contentType == null || !YjsRequests.isUpdate(exchange, log, entries)) {
-      respondToDuplicate(state, accepted);
-      return;
+    ResponseHeaders headers = exchange.createHeaders();
+    accepted.addHeaders(headers);
+    if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
+      handleConditionalDuplicate(state, headers);
+    } else if (isYjsUpdate()) {
+      exchange.await(
+          YjsRequests.isRecentEntry(client, log, entries),
+          stored -> {
+            if (stored) {
+              respondToDuplicate(state, headers, state.lastEntryNumber());
+            } else {
+              restartWithoutProducer();
+            }
+          });
+    } else {
+      respondToDuplicate(state, headers, state.lastEntryNumber());
     }
-    exchange.await(
-        YjsRequests.isRecentEntry(client, log, entries),
-        stored -> {
-          if (stored) {
-            respondToDuplicate(state, accepted);
-          } else {
-            producer = null;
-            start();
-          }
-        });
+  }
+
+  private void restartWithoutProducer() {
+    producer = null;
+    start();
   }
 
   /**
    * A conditional writer gets the position after its own entries. With the log's current end, its
-   * next append would pass over a rival's entries unseen.
+   * next append would pass over a rival's entries unseen. If the entries after If-Match are not
+   * those of the request, it differs from the stored one, and the writer's position stays.
    */
-  private void respondToDuplicate(LogState state, Producer accepted) {
-    ResponseHeaders headers = exchange.createHeaders();
-    accepted.addHeaders(headers);
-    long last = state.lastEntryNumber();
-    if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
-      last = Math.min(last, expectedLastEntryNumber + entries.size());
-      StreamHeaders.addEntryRange(headers, expectedLastEntryNumber + 1, last);
-    }
+  private void handleConditionalDuplicate(LogState state, ResponseHeaders headers) {
+    long first = expectedLastEntryNumber + 1;
+    long last = expectedLastEntryNumber + entries.size();
+    int maxEntries = Math.min(entries.size(), MAX_COMPARED_ENTRIES);
+    exchange.await(
+        client.readWithProperties(log, first, maxEntries, MAX_COMPARED_BYTES, PropertySummary.KEYS),
+        slice -> {
+          if (last <= state.lastEntryNumber()
+              && slice.entries().stream()
+                  .takeWhile(entry -> entry.number() < first + maxEntries)
+                  .allMatch(
+                      entry ->
+                          Arrays.equals(
+                              entry.data(), entries.get((int) (entry.number() - first))))) {
+            StreamHeaders.addEntryRange(headers, first, last);
+            respondToDuplicate(state, headers, last);
+          } else {
+            respondToDuplicate(
+                state, headers, Math.min(expectedLastEntryNumber, state.lastEntryNumber()));
+          }
+        });
+  }
+
+  private void respondToDuplicate(LogState state, ResponseHeaders headers, long last) {
     boolean endsClosedLog = LifecycleProperties.isClosed(state) && last == state.lastEntryNumber();
-    respond(NO_CONTENT, headers, last, endsClosedLog);
+    respondWithoutWrite(state, () -> respond(NO_CONTENT, headers, last, endsClosedLog));
   }
 
   private void respond(

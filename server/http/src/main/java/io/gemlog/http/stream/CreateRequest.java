@@ -50,6 +50,9 @@ final class CreateRequest extends WriteRequest {
     if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null) {
       throw StreamErrors.createUnsupported("If-Match on PUT");
     }
+    if ("length-prefixed".equals(exchange.findParameter("format"))) {
+      throw StreamErrors.createUnsupported("format=length-prefixed on PUT");
+    }
     String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
     this.contentType =
         header == null || header.isEmpty() ? ContentType.DEFAULT : ContentType.parse(header);
@@ -132,7 +135,9 @@ final class CreateRequest extends WriteRequest {
         throw new HttpError(CONFLICT, "configuration-mismatch", message);
       }
     }
-    exchange.respond(OK, createHeaders(ContentType.of(state), state.lastEntryNumber()));
+    respondWithoutWrite(
+        state,
+        () -> exchange.respond(OK, createHeaders(ContentType.of(state), state.lastEntryNumber())));
   }
 
   @Override

@@ -56,10 +56,10 @@ final class EventStream extends LiveReader {
   void handlePage(Page page) {
     if (contentType == null) {
       handleFirstPage(page);
-    } else if (contentType.equals(page.contentType)) {
+    } else if (contentType.equals(page.contentType) && !cursor.isPrefixRemoved()) {
       sendPage(page);
     } else {
-      endResponse(); // The log was recreated, and its encoding may differ.
+      endResponse(); // The log may have been deleted and created again.
     }
   }
 

@@ -48,6 +48,11 @@ record Producer(String id, long epoch, long sequence) {
     return epoch == accepted.epoch && sequence <= accepted.sequence;
   }
 
+  /** Returns whether this append is of a new epoch whose sequence 0 the log lacks. */
+  boolean skipsEpochStart(@Nullable Producer accepted) {
+    return accepted != null && epoch > accepted.epoch && sequence != 0;
+  }
+
   /** Throws unless this append is the next after {@code accepted}, or starts a new epoch. */
   void checkFollows(@Nullable Producer accepted) {
     if (accepted != null && epoch < accepted.epoch) {
@@ -57,7 +62,7 @@ record Producer(String id, long epoch, long sequence) {
               "Producer-Epoch=" + epoch + " is below the current epoch=" + accepted.epoch)
           .withHeader(StreamHeaders.PRODUCER_EPOCH, accepted.epoch);
     }
-    if (accepted != null && epoch > accepted.epoch && sequence != 0) {
+    if (skipsEpochStart(accepted)) {
       throw HttpError.ofInvalid("Producer-Seq=" + sequence + " must be 0 in the new epoch=" + epoch)
           .withHeader(StreamHeaders.PRODUCER_EXPECTED_SEQUENCE, 0);
     }

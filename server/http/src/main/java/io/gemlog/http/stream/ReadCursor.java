@@ -41,6 +41,11 @@ final class ReadCursor {
   /** The number of the last entry that the client has. */
   private long position;
 
+  /** The log's first entry number at the latest read. */
+  private long firstEntryNumber = Long.MAX_VALUE;
+
+  private boolean prefixRemoved;
+
   ReadCursor(
       GemlogClient client,
       GemlogClient bulkClient,
@@ -156,6 +161,10 @@ final class ReadCursor {
   }
 
   CompletableFuture<LogSlice> restartTtl() {
+    return restartTtl(client, log);
+  }
+
+  static CompletableFuture<LogSlice> restartTtl(GemlogClient client, String log) {
     return client.read(log, Long.MAX_VALUE, 1);
   }
 
@@ -187,7 +196,17 @@ final class ReadCursor {
                   .formatted(position + 1, log, first))
           .withHeader(StreamHeaders.FIRST_ENTRY, first);
     }
+    prefixRemoved = first > firstEntryNumber && first > position;
+    firstEntryNumber = first;
     return result.page();
+  }
+
+  /**
+   * Returns whether every entry up to the position was removed between the last two reads. That is
+   * all that shows of a delete after which the log was created again.
+   */
+  boolean isPrefixRemoved() {
+    return prefixRemoved;
   }
 
   /** Returns the headers that describe the position after {@code page}. */

@@ -47,6 +47,7 @@ public final class StreamApi {
   private final ClusterDiscovery discovery;
   private final long operationTimeoutNanos;
   private final LiveReaders liveReaders;
+  private final SequencedAppends sequencedAppends;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
   private final GemlogClient bulkClient;
@@ -76,6 +77,7 @@ public final class StreamApi {
     this.loop = loop;
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
+    this.sequencedAppends = new SequencedAppends(loop);
     this.listedPages = new PageFetcher(operationTimeoutNanos);
     this.readPacer = new ReadPacer(loop::getNanoTime, operationTimeoutNanos, memory);
     this.longPollTimeoutNanos = settings.get(HttpSettings.LONG_POLL_TIMEOUT);
@@ -101,9 +103,7 @@ public final class StreamApi {
     }
     exchange.getAuthorization().checkLog(getRequiredOperation(exchange, name), name);
     checkParameters(exchange, name);
-    long timeoutNanos =
-        (hasProducer(exchange) ? PRODUCER_TIMEOUT_FACTOR : 1) * operationTimeoutNanos;
-    discovery.runOnceKnown(exchange, timeoutNanos, () -> resolveLog(exchange, name));
+    discovery.runOnceKnown(exchange, getTimeoutNanos(exchange), () -> resolveLog(exchange, name));
   }
 
   private void resolveLog(Exchange exchange, String name) {
@@ -146,12 +146,7 @@ public final class StreamApi {
 
   private void dispatchMethod(Exchange exchange, String log) {
     switch (exchange.getMethod().name()) {
-      case "POST" ->
-          BodySplitter.prepareSplitter(
-              exchange,
-              jsonWorker,
-              splitter ->
-                  new AppendRequest(selectClient(exchange), exchange, log, splitter).start());
+      case "POST" -> appendToLog(exchange, log);
       case "GET" -> readLog(exchange, log);
       case "HEAD" ->
           exchange.await(
@@ -169,6 +164,31 @@ public final class StreamApi {
     }
   }
 
+  private void appendToLog(Exchange exchange, String log) {
+    Runnable append =
+        () ->
+            BodySplitter.prepareSplitter(
+                exchange,
+                jsonWorker,
+                splitter ->
+                    new AppendRequest(
+                            selectClient(exchange),
+                            exchange,
+                            log,
+                            splitter,
+                            new EpochWait(operationTimeoutNanos))
+                        .start());
+    if (exchange.findHeader(StreamHeaders.SEQUENCE) == null) {
+      append.run();
+    } else {
+      sequencedAppends.submitAppend(exchange, log, getTimeoutNanos(exchange), append);
+    }
+  }
+
+  private long getTimeoutNanos(Exchange exchange) {
+    return (hasProducer(exchange) ? PRODUCER_TIMEOUT_FACTOR : 1) * operationTimeoutNanos;
+  }
+
   private GemlogClient selectClient(Exchange append) {
     return hasProducer(append) ? producerClient : client;
   }
@@ -178,8 +198,12 @@ public final class StreamApi {
   }
 
   private void readLog(Exchange exchange, String log) {
-    if (!exchange.isConnected() || YjsRequests.redirectSnapshotRequest(exchange)) {
+    if (!exchange.isConnected()) {
       exchange.discardBody();
+      return;
+    }
+    if (YjsRequests.isSnapshotRequest(exchange)) {
+      YjsRequests.redirectSnapshotRequest(client, exchange, log);
       return;
     }
     String live = exchange.findParameter("live");
@@ -228,8 +252,9 @@ public final class StreamApi {
   private void trimLog(Exchange exchange) {
     checkMethod(exchange, HttpMethod.POST);
     RangeParameters.checkSupported(exchange, "before");
-    String log = exchange.getPath().substring(TRIM_PREFIX.length());
-    exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    String name = exchange.getPath().substring(TRIM_PREFIX.length());
+    exchange.getAuthorization().checkLog(Operation.MANAGE, name);
+    String log = YjsRequests.getAddressedLog(exchange, name);
     long before =
         StreamHeaders.parseNumber("before", Objects.toString(exchange.findParameter("before"), ""));
     discovery.runOnceKnown(

@@ -6,6 +6,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -67,10 +68,32 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
 
   final void readState() {
     StreamErrors.checkAttemptCount(log, ++attemptCount);
+    pollState();
+  }
+
+  /** Reads the state like {@link #readState}, but not for another attempt. */
+  final void pollState() {
     exchange.await(client.getState(log, getPropertyKeys()), this::handleState);
   }
 
-  private void handleFailure(Throwable failure) {
+  /** Runs the {@code response} to a request that succeeds without a write, which restarts a TTL. */
+  final void respondWithoutWrite(LogState state, Runnable response) {
+    if (LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS) < 0) {
+      response.run();
+      return;
+    }
+    exchange.await(
+        ReadCursor.restartTtl(client, log),
+        slice -> {
+          if (slice.state().exists()) {
+            response.run();
+          } else {
+            readState();
+          }
+        });
+  }
+
+  void handleFailure(Throwable failure) {
     if (failure instanceof ConflictException) {
       readState();
     } else {

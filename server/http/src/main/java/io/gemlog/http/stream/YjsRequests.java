@@ -84,14 +84,28 @@ final class YjsRequests {
     return exchange.findParameter("awareness") != null;
   }
 
-  /** Gemlog does not compact documents, so the search for a snapshot leads to the first entry. */
-  static boolean redirectSnapshotRequest(Exchange exchange) {
-    boolean requested = "snapshot".equals(exchange.findParameter("offset"));
-    if (requested) {
-      exchange.respond(
-          TEMPORARY_REDIRECT, exchange.createHeaders().add(HttpHeaderNames.LOCATION, "?offset=-1"));
-    }
-    return requested;
+  static boolean isSnapshotRequest(Exchange exchange) {
+    return "snapshot".equals(exchange.findParameter("offset"));
+  }
+
+  /**
+   * Gemlog does not compact documents, so the search for a snapshot leads to the first entry. The
+   * read at that location reports whatever has prevented the restart of the TTL.
+   */
+  static void redirectSnapshotRequest(GemlogClient client, Exchange exchange, String log) {
+    String location = exchange.replaceParameter("offset", "-1");
+    Consumer<Object> redirection =
+        _ ->
+            exchange.respond(
+                TEMPORARY_REDIRECT,
+                exchange.createHeaders().add(HttpHeaderNames.LOCATION, location));
+    exchange.await(ReadCursor.restartTtl(client, log), redirection::accept, redirection::accept);
+  }
+
+  /** Returns {@code documentLog}, or the awareness log of it that the request names. */
+  static String getAddressedLog(Exchange exchange, String documentLog) {
+    String awareness = exchange.findParameter("awareness");
+    return awareness == null ? documentLog : documentLog + "/.awareness/" + awareness;
   }
 
   /**
@@ -100,14 +114,10 @@ final class YjsRequests {
    */
   static void resolveLog(
       GemlogClient client, Exchange exchange, String documentLog, Consumer<String> handler) {
-    String awareness = exchange.findParameter("awareness");
-    if (awareness == null) {
-      handler.accept(documentLog);
-      return;
-    }
-    String log = documentLog + "/.awareness/" + awareness;
-    if (!exchange.getMethod().equals(HttpMethod.GET)
-        && !exchange.getMethod().equals(HttpMethod.POST)) {
+    String log = getAddressedLog(exchange, documentLog);
+    if (!addressesAwareness(exchange)
+        || (!exchange.getMethod().equals(HttpMethod.GET)
+            && !exchange.getMethod().equals(HttpMethod.POST))) {
       handler.accept(log);
       return;
     }

@@ -55,6 +55,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private int chargedHeadBytes;
   private Runnable disconnectHandler = () -> {};
   private Runnable drainHandler = () -> {};
+  private Runnable responseHandler = () -> {};
 
   Exchange(HttpWorker worker, Channel channel, HttpMethod method, String uri) {
     this.worker = worker;
@@ -188,6 +189,11 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     return value != null;
   }
 
+  /** Returns the query, from its question mark, with another value of one parameter. */
+  public String replaceParameter(String name, String value) {
+    return target.replaceParameter(name, value);
+  }
+
   public Set<String> getParameterNames() {
     return target.getParameterNames();
   }
@@ -253,6 +259,11 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   /** Runs {@code handler} if the client disconnects before the response is complete. */
   public void setDisconnectHandler(Runnable handler) {
     disconnectHandler = handler;
+  }
+
+  /** Runs {@code handler} when the response starts, also if the client has disconnected. */
+  public void setResponseHandler(Runnable handler) {
+    responseHandler = handler;
   }
 
   /**
@@ -384,6 +395,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private void markResponseStarted() {
     responseStarted = true;
     body.release();
+    responseHandler.run();
   }
 
   void notifyDisconnected() {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -142,6 +143,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
       throw RequestDecoder.translateFailure(request.decoderResult().cause());
     }
     exchange.chargeHead(request.headers().iteratorCharSequence());
+    checkTransferEncoding(request);
     long contentLength =
         HttpUtil.isTransferEncodingChunked(request)
             ? Exchange.UNKNOWN_LENGTH
@@ -149,6 +151,14 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
 
     if (contentLength != 0) {
       exchange.expectBody(contentLength);
+    }
+  }
+
+  /** The decoder removes only the chunked coding, and any other would be stored with the body. */
+  private static void checkTransferEncoding(HttpRequest request) {
+    String codings = String.join(",", request.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING));
+    if (!codings.isEmpty() && !codings.equalsIgnoreCase("chunked")) {
+      throw HttpError.ofInvalid("Transfer-Encoding=\"" + codings + "\" is not \"chunked\"");
     }
   }
 

@@ -3,6 +3,7 @@ package io.gemlog.http.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +57,18 @@ final class RequestTarget {
       throw HttpError.ofInvalid("parameter " + name + " is given " + values.size() + " times");
     }
     return values == null ? null : decodeText(name, values.getFirst());
+  }
+
+  String replaceParameter(String replacedName, String value) {
+    QueryStringEncoder query = new QueryStringEncoder("");
+    getRawValuesByName()
+        .forEach(
+            (name, values) ->
+                values.forEach(
+                    raw ->
+                        query.addParam(
+                            name, name.equals(replacedName) ? value : decodeText(name, raw))));
+    return query.toString();
   }
 
   private Map<String, List<String>> getRawValuesByName() {

@@ -1,0 +1,38 @@
+package io.gemlog.http.stream;
+
+import io.gemlog.http.transport.Exchange;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Delays the refusal of an append that precedes sequence 0 of its epoch. A producer sends its first
+ * batches concurrently, possibly to several servers, and the protocol's 400 for that case is final.
+ */
+final class EpochWait {
+  /** The stock producer's default {@code maxInFlight}. */
+  private static final int USUAL_CONCURRENT_BATCHES = 5;
+
+  /** A higher sequence is more likely an error of the client, which should learn of it soon. */
+  private static final int HIGH_SEQUENCE_DIVISOR = 5;
+
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final long operationTimeoutNanos;
+  private long waitedNanos;
+
+  EpochWait(long operationTimeoutNanos) {
+    this.operationTimeoutNanos = operationTimeoutNanos;
+  }
+
+  /** Schedules {@code retry}, or returns false if the append of {@code producer} has timed out. */
+  boolean scheduleRetry(Exchange exchange, Producer producer, Runnable retry) {
+    int divisor = producer.sequence() < USUAL_CONCURRENT_BATCHES ? 1 : HIGH_SEQUENCE_DIVISOR;
+    if (waitedNanos >= operationTimeoutNanos / divisor || !exchange.isConnected()) {
+      return false;
+    }
+    long delayNanos = Math.clamp(waitedNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+    waitedNanos += delayNanos;
+    var _ = exchange.schedule(delayNanos, retry);
+    return true;
+  }
+}
