@@ -208,6 +208,24 @@ test("an edit after the deletion of the log is saved with the content that it de
   expect(await readStoredText("deleted")).toBe("before after");
 });
 
+test("an edit is saved after the log was deleted, written again and compacted", async () => {
+  const first = await loadEditor(openClient(url), "recreated");
+  await first.saveText("old ");
+  const observer = await loadEditor(openClient(url), "recreated");
+  await fetch(`${url}/v1/stream/recreated`, { method: "DELETE" });
+  const second = await loadEditor(openClient(url), "recreated");
+  await second.saveText("new ");
+  await pollValue(observer.getText).toContain("new ");
+  await second.provider.compact();
+  await second.saveText("!");
+  await pollValue(observer.getText).toContain("!");
+
+  observer.text.insert(observer.getText().indexOf("old") + 1, "edit");
+  await observer.provider.flush();
+
+  expect(await readStoredText("recreated")).toBe(observer.getText());
+});
+
 test("concurrent editors and compactions lose nothing", async () => {
   const editors = await Promise.all(
     [..."abcd"].map(async (letter) => ({

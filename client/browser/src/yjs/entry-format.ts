@@ -3,8 +3,17 @@
 import * as decoding from "lib0/decoding";
 import * as encoding from "lib0/encoding";
 
-/** An update without content, which other providers apply without effect. */
-const SNAPSHOT_MARKER = new Uint8Array([0, 0]);
+/** Other providers apply this without effect, and ignore the bytes that follow it. */
+const EMPTY_UPDATE = new Uint8Array([0, 0]);
+
+/** A size below this takes one byte. */
+const MIN_LONG_SIZE = 0x80;
+
+/** The entries that a snapshot was made from. */
+export interface SnapshotRange {
+  firstEntryNumber: number;
+  nextEntryNumber: number;
+}
 
 export function encodeEntry(updates: Uint8Array[]): Uint8Array {
   return encoding.encode((encoder) =>
@@ -21,11 +30,33 @@ export function decodeEntry(data: Uint8Array): Uint8Array[] {
   return updates;
 }
 
-export function encodeSnapshotEntry(state: Uint8Array): Uint8Array {
-  return encodeEntry([SNAPSHOT_MARKER, state]);
+export function encodeSnapshotEntry(
+  state: Uint8Array,
+  range: SnapshotRange,
+): Uint8Array {
+  const marker = encoding.encode((encoder) => {
+    encoding.writeUint8Array(encoder, EMPTY_UPDATE);
+    encoding.writeVarUint(encoder, range.firstEntryNumber);
+    encoding.writeVarUint(encoder, range.nextEntryNumber);
+  });
+  return encodeEntry([marker, state]);
 }
 
-/** The marker is the only update of its size. */
+/** The marker is the only empty update that has further bytes. */
 export function isSnapshotEntry(data: Uint8Array): boolean {
-  return data[0] === SNAPSHOT_MARKER.length;
+  return (
+    data[0] > EMPTY_UPDATE.length &&
+    data[0] < MIN_LONG_SIZE &&
+    EMPTY_UPDATE.every((value, index) => data[1 + index] === value)
+  );
+}
+
+export function decodeSnapshotRange(data: Uint8Array): SnapshotRange {
+  const decoder = decoding.createDecoder(
+    data.subarray(1 + EMPTY_UPDATE.length),
+  );
+  return {
+    firstEntryNumber: decoding.readVarUint(decoder),
+    nextEntryNumber: decoding.readVarUint(decoder),
+  };
 }

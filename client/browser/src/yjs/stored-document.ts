@@ -3,6 +3,7 @@ import { toError } from "../errors.js";
 import type { Page } from "../types.js";
 import {
   decodeEntry,
+  decodeSnapshotRange,
   encodeSnapshotEntry,
   isSnapshotEntry,
 } from "./entry-format.js";
@@ -10,8 +11,9 @@ import {
 /** The content of a log's entries below `nextEntryNumber`, without any local edit. */
 export class StoredDocument {
   nextEntryNumber = 1;
-  /** The latest snapshot, or else the first entry. A trim may remove only the entries below it. */
+  /** The entries from this one on have all of the content. A trim may remove only those below it. */
   baseEntryNumber?: number;
+  private firstEntryNumber?: number;
   /** Describes the first entry that is not a sequence of Yjs updates. */
   formatError?: Error;
   private readonly doc: Y.Doc;
@@ -25,12 +27,14 @@ export class StoredDocument {
     this.nextEntryNumber = page.nextEntryNumber;
     return this.doc.transact(() =>
       page.entries.flatMap(({ number, data }) => {
-        if (this.baseEntryNumber === undefined || isSnapshotEntry(data)) {
-          this.baseEntryNumber = number;
-        }
+        this.firstEntryNumber ??= number;
+        this.baseEntryNumber ??= number;
         try {
           const updates = decodeEntry(data);
           updates.forEach((update) => Y.applyUpdate(this.doc, update));
+          if (isSnapshotEntry(data)) {
+            this.baseEntryNumber = advanceBase(this.baseEntryNumber, data);
+          }
           return updates;
         } catch (cause) {
           const error = new Error(
@@ -75,6 +79,17 @@ export class StoredDocument {
 
   /** The entry includes the updates that still wait for a predecessor. */
   encodeSnapshot(): Uint8Array {
-    return encodeSnapshotEntry(Y.encodeStateAsUpdate(this.doc));
+    return encodeSnapshotEntry(Y.encodeStateAsUpdate(this.doc), {
+      firstEntryNumber: this.firstEntryNumber ?? this.nextEntryNumber,
+      nextEntryNumber: this.nextEntryNumber,
+    });
   }
+}
+
+/** A snapshot does not replace entries that were deleted before its author read the log. */
+function advanceBase(baseEntryNumber: number, snapshot: Uint8Array): number {
+  const { firstEntryNumber, nextEntryNumber } = decodeSnapshotRange(snapshot);
+  return firstEntryNumber <= baseEntryNumber
+    ? Math.max(baseEntryNumber, nextEntryNumber)
+    : baseEntryNumber;
 }
