@@ -22,6 +22,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
 import io.gemlog.protocol.cluster.ClusterView;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,8 +111,25 @@ final class RollingUpgradeTest {
       }
       cluster.startNode(node.getId());
       cluster.waitUntilHealthy(TIMEOUT);
+      if (node.equals(nodes.getFirst()) && firstRole == Role.SERVER) {
+        reconnectYjsProvider(node, nodes.get(1));
+      }
     }
     waitForStatus(cluster, status -> status.featureLevel() == 2 && hasAllControllers(status));
+  }
+
+  /** The stock provider disconnects with a close, and then starts at sequence 0 again. */
+  private static void reconnectYjsProvider(LocalNode upgradedServer, LocalNode releaseServer) {
+    String path = "/v1/stream/app/docs/a";
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpApi upgraded = new HttpApi(client, upgradedServer.getHttpUrl());
+      HttpApi release = new HttpApi(client, releaseServer.getHttpUrl());
+      upgraded.send("PUT", path, "", "Content-Type", "text/plain");
+      upgraded.appendAsProducer(path, "one ", "a-1", 0, 0);
+      upgraded.appendAsProducer(path, "", "a-1", 0, 1, "Stream-Closed", "true");
+      release.appendAsProducer(path, "two", "a-1", 0, 0);
+      assertThat(upgraded.send("GET", path, "").body()).isEqualTo("one two");
+    }
   }
 
   private static void failOverAndRefuseDowngrade(

@@ -59,6 +59,11 @@ final class ProducerProperties {
     return producer.parsePosition(state.properties().getValue(key));
   }
 
+  boolean isCurrentEpoch(LogState state) {
+    Producer accepted = findAccepted(state);
+    return accepted != null && accepted.epoch() == producer.epoch();
+  }
+
   /** Requires that the log's last append of the producer is the previous one of this epoch. */
   void expectPrevious(Map<String, String> expected) {
     expected.put(keys.getFirst(), "");
@@ -86,7 +91,7 @@ final class ProducerProperties {
     }
   }
 
-  private boolean hasOldServers() {
+  boolean hasOldServers() {
     return featureLevel.getAsInt() < 2;
   }
 

@@ -2,7 +2,9 @@ package io.gemlog.http.stream;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.TEMPORARY_REDIRECT;
+import static java.util.Objects.requireNonNull;
 
+import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
@@ -10,6 +12,8 @@ import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Arrays;
@@ -41,17 +45,37 @@ final class YjsRequests {
         && hasProviderId(exchange, log);
   }
 
-  /** Acknowledges a disconnect, which changes nothing. A viewer sends one too. */
+  /** Acknowledges a disconnect, which leaves the log open. A viewer sends one too. */
   static void respondToDisconnect(GemlogClient client, Exchange exchange, String log) {
+    Producer producer = requireNonNull(Producer.parseHeaders(exchange));
+    var properties = new ProducerProperties(producer, /* subject= */ null, client::getFeatureLevel);
     exchange.await(
-        client.getState(log, PropertySummary.KEYS),
+        client.getState(log, properties.getKeys()),
         state -> {
           StreamErrors.checkExists(log, state);
           ResponseHeaders headers = exchange.createHeaders();
           StreamHeaders.addPosition(
               exchange, headers, state.lastEntryNumber(), /* closed= */ false);
-          exchange.respond(NO_CONTENT, headers);
+          Consumer<Object> response = _ -> exchange.respond(NO_CONTENT, headers);
+          if (properties.hasOldServers()
+              && properties.isCurrentEpoch(state)
+              && exchange.getAuthorization().permitsLog(Operation.APPEND, log)) {
+            exchange.await(
+                forgetProducer(client, log, properties), response::accept, response::accept);
+          } else {
+            response.accept(state);
+          }
         });
+  }
+
+  /** A server of version 1 would take the first updates after a reconnection for duplicates. */
+  private static CompletableFuture<Acknowledgment> forgetProducer(
+      GemlogClient client, String log, ProducerProperties properties) {
+    var condition =
+        new WriteCondition(
+            WriteCondition.ANY_ENTRY_NUMBER, WriteCondition.Existence.PRESENT, LogProperties.EMPTY);
+    return client.appendBatchIf(
+        log, condition, List.of(), LogProperties.of(Map.of(properties.getUpdatedKey(), "")));
   }
 
   static boolean isUpdate(Exchange exchange, String log, List<byte[]> entries) {
