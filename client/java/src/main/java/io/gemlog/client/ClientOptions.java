@@ -17,4 +17,5 @@ record ClientOptions(
     int maxResultBytes,
     int maxSubscriptions,
     int subscriptionBufferBytes,
-    boolean chainConditionalWrites) {}
+    boolean chainConditionalWrites,
+    boolean forgetOldHistory) {}

@@ -24,6 +24,7 @@ final class ConnectionPool {
   final @Nullable ClientTls tls;
   final ServerConnection.Listener listener;
   final ClusterView view;
+  final boolean forgetOldHistory;
   final AtomicInteger sheddingCount = new AtomicInteger();
   final MutableInteger queuedRequestCount = new MutableInteger();
 
@@ -48,6 +49,7 @@ final class ConnectionPool {
     this.listener = listener;
     this.view = view;
     this.tls = options.tls();
+    this.forgetOldHistory = options.forgetOldHistory();
     this.tokens = new TokenSource(options.tokenSupplier());
     this.clusterId = options.clusterId();
     long queryCount = (long) options.maxPendingRequests() + options.maxSubscriptions();

@@ -95,6 +95,7 @@ public final class HttpGateway {
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
         .chainConditionalWrites(false)
+        .forgetOldHistory(true)
         .maxResultBytes(MAX_LISTING_BYTES)
         .build(runtime, runtime);
   }

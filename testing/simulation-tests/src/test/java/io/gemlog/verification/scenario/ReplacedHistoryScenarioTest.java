@@ -8,6 +8,8 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +89,23 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
     assertThat(getConfiguration().recoveries().lineage().ancestors())
         .noneMatch(ancestor -> ancestor.branchId() == 0);
     assertEntryNumber(client.appendIf(LOG, 1, encode("b")), 2);
+  }
+
+  @Test
+  void proxyContinuesAfterMissingMoreRecoveriesThanTheLineageKeeps() {
+    SimulatedMachine machine = simulation.addMachine("proxy");
+    SimulatedProcess process = machine.startProcess();
+    GemlogClient proxy =
+        GemlogClient.builder(cluster.getServerAddresses())
+            .forgetOldHistory(true)
+            .build(process, process.getNetwork());
+    assertEntryNumber(proxy.append(LOG, encode("b")), 2);
+    network.partition(List.of(machine));
+    restartCluster(ShardLineage.MAX_ANCESTORS + 2);
+    network.healAllLinks();
+    runFor(Duration.ofSeconds(30));
+
+    assertEntryNumber(proxy.appendIf(LOG, 2, encode("c")), 3);
   }
 
   @Test
