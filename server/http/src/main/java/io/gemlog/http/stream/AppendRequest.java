@@ -146,8 +146,10 @@ final class AppendRequest extends WriteRequest {
     }
   }
 
+  /** The browser client, whose appends have no type, needs the refusal to start another epoch. */
   private boolean scheduleRetryIfEarly(@Nullable Producer accepted) {
     return producer != null
+        && contentType != null
         && producer.skipsEpochStart(accepted)
         && epochWait.scheduleRetry(exchange, producer, this::pollState);
   }
