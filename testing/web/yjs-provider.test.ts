@@ -5,6 +5,7 @@ import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import * as Y from "yjs";
 import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
+import { StoredDocument } from "../../client/browser/src/yjs/stored-document.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { connectProvider } from "./editor.js";
@@ -224,6 +225,40 @@ test("an edit is saved after the log was deleted, written again and compacted", 
   await observer.provider.flush();
 
   expect(await readStoredText("recreated")).toBe(observer.getText());
+});
+
+test("an edit is saved after a deletion that overtook a snapshot", async () => {
+  const client = openClient(url);
+  const editor = await loadEditor(client, "overtaken");
+  await editor.saveText("one");
+  const stored = new StoredDocument(new Y.Doc());
+  stored.applyPage(await client.read("overtaken"), console.error);
+  await editor.saveText(" two");
+  await pollValue(() => readStoredText("overtaken")).toBe("one two");
+  await fetch(`${url}/v1/stream/overtaken`, { method: "DELETE" });
+  await client.append("overtaken", stored.encodeSnapshot());
+  await client.append("overtaken", encodeEntry(createUpdates("!")));
+  await pollValue(editor.getText).toContain("!");
+
+  await editor.saveText(" three");
+  client.close();
+  expect(await readStoredText("overtaken")).toBe(editor.getText());
+});
+
+test("a compaction does not make other editors load the log again", async () => {
+  const client = openClient(url);
+  const first = await loadEditor(client, "compacted");
+  await first.saveText("one");
+  const states: string[] = [];
+  first.provider.on("save-state", ({ state }) => states.push(state));
+  for (const word of ["two", "three"]) {
+    const other = await loadEditor(client, "compacted");
+    await other.provider.compact();
+    await other.saveText(word);
+    await pollValue(first.getText).toContain(word);
+    await first.saveText(" ");
+  }
+  expect(new Set(states)).toEqual(new Set(["saving", "saved"]));
 });
 
 test("concurrent editors and compactions lose nothing", async () => {

@@ -44,9 +44,10 @@ export function encodeSnapshotEntry(
 
 /** The marker is the only empty update that has further bytes. */
 export function isSnapshotEntry(data: Uint8Array): boolean {
+  const size = data[0] ?? 0;
   return (
-    data[0] > EMPTY_UPDATE.length &&
-    data[0] < MIN_LONG_SIZE &&
+    size > EMPTY_UPDATE.length &&
+    size < MIN_LONG_SIZE &&
     EMPTY_UPDATE.every((value, index) => data[1 + index] === value)
   );
 }
