@@ -17,11 +17,11 @@ import org.agrona.collections.MutableInteger;
 final class LoadShedder {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /**
-   * Shedding starts after this many saturated intervals, and ends after as many without a
-   * rejection.
-   */
+  /** Shedding starts after this many saturated intervals. */
   private static final int DECISION_INTERVALS = 4;
+
+  /** Shedding ends after this long without a rejection. */
+  private static final long LIMIT_LIFETIME_NANOS = DECISION_INTERVALS * INTERVAL_NANOS;
 
   private static final double MAX_TIMEOUT_SHARE = 0.75;
   private static final double MIN_INTERVAL_GROWTH = 1.005;
@@ -40,6 +40,7 @@ final class LoadShedder {
   private final AtomicInteger sheddingCount;
   private final MutableInteger totalCount;
   private volatile int limitCount = UNLIMITED;
+  private volatile long limitExpiryNanos;
   private volatile boolean rejectedInInterval;
 
   // Other threads read these without synchronization, since a recent value suffices.
@@ -57,7 +58,6 @@ final class LoadShedder {
   private int saturatedIntervals;
   private int saturationStartCount;
   private int saturationPeakCount;
-  private int calmIntervals;
 
   // Decaying sums over the saturated intervals.
   private double recentResults;
@@ -81,12 +81,14 @@ final class LoadShedder {
     int limit = limitCount;
     return limit != UNLIMITED
         && requestCount >= limit
-        && queueLength >= limit / Math.max(1, nonEmptyQueueCount);
+        && queueLength >= limit / Math.max(1, nonEmptyQueueCount)
+        && nanoClock.getAsLong() < limitExpiryNanos;
   }
 
   /** Any thread may call this. */
   void recordRejection() {
     rejectedInInterval = true;
+    limitExpiryNanos = nanoClock.getAsLong() + LIMIT_LIFETIME_NANOS;
   }
 
   void recordDeadline(long deadlineNanos) {
@@ -121,12 +123,14 @@ final class LoadShedder {
     recentNanos = weight * recentNanos + (double) (nowNanos - intervalStartNanos);
     double resultsPerNano = recentResults / recentNanos;
     saturationStartCount = saturatedIntervals == 0 ? totalCount.value : saturationStartCount;
-    calmIntervals = rejectedInInterval || limitCount == UNLIMITED ? 0 : calmIntervals + 1;
     boolean shedding =
         limitCount == UNLIMITED
             ? saturatedIntervals >= DECISION_INTERVALS
                 && (rejectedInInterval || isOverloaded(resultsPerNano, nowNanos))
-            : calmIntervals < DECISION_INTERVALS;
+            : nowNanos < limitExpiryNanos;
+    if (shedding && limitCount == UNLIMITED) {
+      limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
+    }
     sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
     limitCount =
         shedding

@@ -52,6 +52,16 @@ class LoadShedderTest {
   }
 
   @Test
+  void burstIsAcceptedAfterAnOverloadAndAnIdlePeriod() {
+    runQueue(20_000, 2, 1);
+    runQueue(5000, 0, 1);
+    rejections.clear();
+    runQueue(1, 1000, 0);
+    runQueue(500, 10, 1);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
   void fullBufferStartsSheddingBeforeTheTimeoutIsNear() {
     runQueue(2000, 2, 1);
     shedder.recordRejection();
