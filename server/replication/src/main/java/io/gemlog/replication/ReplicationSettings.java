@@ -57,17 +57,17 @@ public record ReplicationSettings(
           "1500ms",
           "The same, if one member would remain or most peers are silent. At least failure-timeout.");
   public static final Setting<Long> STALL_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "stall-timeout",
           "300ms",
           "Time for which a disk may stall alone before its server is quarantined.");
   public static final Setting<Long> SOLE_STALL_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "sole-stall-timeout",
           "5s",
           "Stall after which a member is removed even if one member would remain. At least stall-timeout.");
   public static final Setting<Long> QUARANTINE_TIME =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "quarantine-time",
           "10s",
           "Time of healthy probe writes that ends a quarantine. It doubles with each relapse.");
@@ -95,23 +95,24 @@ public record ReplicationSettings(
           "Time for which a confirmation also covers later reads; the same on all servers. Above 0, it delays each failover, and reads can be stale if clock rates differ by 10%.");
 
   public static final Setting<Long> DEDUPLICATION_HORIZON =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "deduplication-horizon",
           "2m",
           "Age up to which a retried write learns its original outcome.");
+  private static final int MAX_MIN_REPLICAS = 3;
   public static final Setting<Integer> MIN_REPLICAS =
       Setting.ofCount(
           "min-replicas",
           "1",
           "A shard with fewer members and witnesses commits nothing, and rejects writes.");
   public static final Setting<Long> MAX_PENDING_BYTES =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
               "max-pending-bytes",
               Setting.AUTOMATIC,
               "Uncommitted writes that a server accepts as primary; a quarter of it per shard.")
           .withAutomaticValue(MemoryShare.PENDING_WRITES.toSize());
   public static final Setting<Long> WRITE_WINDOW =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
               "write-window",
               Setting.AUTOMATIC,
               "Uncommitted writes above which busy clients wait. Keep it above write throughput times commit latency.")
@@ -123,7 +124,7 @@ public record ReplicationSettings(
           "512MiB",
           "Most bytes per second that a server copies and supplies together. It yields to writes.");
   public static final Setting<Long> TRANSFER_PAGE_SIZE =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
           "transfer-page-size",
           "256KiB",
           "Size of one catch-up message, which live traffic may have to wait behind.");
@@ -153,6 +154,12 @@ public record ReplicationSettings(
   public static void checkConsistency(Settings settings) {
     checkAtMost(settings, FAILURE_TIMEOUT, SOLE_FAILURE_TIMEOUT);
     checkAtMost(settings, STALL_TIMEOUT, SOLE_STALL_TIMEOUT);
+    checkArgument(
+        settings.get(MIN_REPLICAS) <= MAX_MIN_REPLICAS,
+        "setting %s=%d exceeds the %d copies of a shard, so no write could commit",
+        MIN_REPLICAS.name(),
+        settings.get(MIN_REPLICAS),
+        MAX_MIN_REPLICAS);
   }
 
   public static ReplicationSettings from(Settings settings) {

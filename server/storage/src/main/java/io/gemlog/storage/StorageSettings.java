@@ -45,7 +45,7 @@ public final class StorageSettings {
               "Entries read ahead of each of up to 8 long reads.")
           .withAutomaticValue(MemoryShare.READ_AHEAD.toSize(4 << 20));
   public static final Setting<Long> LOG_INDEX_SIZE =
-      Setting.ofBytes(
+      Setting.ofPositiveBytes(
               "log-index-size",
               Setting.AUTOMATIC,
               "Memory for log replicas, at 64 bytes each, beyond which no log is created.")
@@ -61,7 +61,7 @@ public final class StorageSettings {
   public static final Setting<Integer> COMPACTION_FAN_IN =
       Setting.ofCount("compaction-fan-in", "16", "Runs of one level that are merged at once.");
   public static final Setting<Long> MAX_RUN_SIZE =
-      Setting.ofBytes("max-run-size", "8GiB", "Largest run that a merge may write.");
+      Setting.ofPositiveBytes("max-run-size", "8GiB", "Largest run that a merge may write.");
   public static final Setting<Long> RECLAIM_INTERVAL =
       Setting.ofPositiveNanos(
           "reclaim-interval", "30s", "Time between searches for trimmed and deleted data.");

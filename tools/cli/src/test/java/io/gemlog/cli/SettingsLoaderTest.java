@@ -51,6 +51,7 @@ final class SettingsLoaderTest {
     assertThatThrownBy(() -> loadFile("queue-size=1\nzoen=a\nport=1"))
         .hasMessageContaining("unknown keys [port, zoen]");
     assertThatThrownBy(() -> loadFile("zone=a\nZone=b")).hasMessageContaining("key zone");
+    assertThatThrownBy(() -> loadFile("zone=a\nzone=b")).hasMessageContaining("zone is set twice");
     assertThatThrownBy(() -> loadFile("zone = a # east")).hasMessageContaining("its own line");
     assertThatThrownBy(() -> loadFile("zone = \"a\"")).hasMessageContaining("no quotes");
     assertThatThrownBy(() -> loadFile("zone=a")).hasMessageContaining("queue-size is required");

@@ -35,6 +35,7 @@ final class UsageTest {
     "cluster, start",
     "append, LOG",
     "append log a b, 'b'",
+    "append log -height, -height",
     "append log a --if-last=-1, not an entry number",
     "append log \uFFFD, standard input",
     "read log --from=0, --from=0",
@@ -55,6 +56,41 @@ final class UsageTest {
   })
   void invalidUsageExitsWithStatus2(String arguments, String expectedMessage) {
     runCommand(arguments.split(" ")).assertFailure(2, expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stall-timeout=0s",
+        "quarantine-time=0s",
+        "deduplication-horizon=0s",
+        "client-stall-timeout=0s",
+        "long-poll-timeout=0s",
+        "sse-lifetime=0s",
+        "http-transfer-timeout=0s",
+        "http-idle-timeout=0s",
+        "max-pending-bytes=0B",
+        "write-window=0B",
+        "transfer-page-size=0B",
+        "log-index-size=0B",
+        "max-run-size=0B"
+      })
+  void zeroTimeoutOrWindowIsRefused(String setting) {
+    runCommand("server", "--" + setting)
+        .assertFailure(2, setting.replace("=", "=\"") + "\" is invalid: expected a value above 0");
+  }
+
+  @Test
+  void minReplicasAboveThreeIsRefused() {
+    runCommand(
+            "server",
+            "--min-replicas=4",
+            "--cluster-id=test",
+            "--id=1",
+            "--address=127.0.0.1:1",
+            "--controllers=127.0.0.1:2",
+            "--data-directory=/dev/null/data")
+        .assertFailure(2, "min-replicas=4");
   }
 
   @Test

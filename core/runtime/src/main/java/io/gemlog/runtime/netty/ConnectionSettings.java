@@ -19,7 +19,7 @@ public final class ConnectionSettings {
               "Unsent output and incomplete input of all clients. At the limit, reads wait, and stalled clients are disconnected.")
           .withAutomaticValue(MemoryShare.CLIENT_BUFFERS.toSize());
   public static final Setting<Long> CLIENT_STALL_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "client-stall-timeout",
           "30s",
           "A client that takes this long to send or to read one frame is disconnected.");

@@ -41,9 +41,10 @@ public final class HttpSettings {
           "Public DNS names by which clients address a server without credentials, separated by commas, or * for all.",
           HostPolicy::parseHosts);
   public static final Setting<Long> LONG_POLL_TIMEOUT =
-      Setting.ofNanos("long-poll-timeout", "20s", "How long a long-poll waits for an entry.");
+      Setting.ofPositiveNanos(
+          "long-poll-timeout", "20s", "How long a long-poll waits for an entry.");
   public static final Setting<Long> SSE_LIFETIME =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "sse-lifetime",
           "60s",
           "An SSE response ends after at most this long, and the client reconnects.");
@@ -53,12 +54,12 @@ public final class HttpSettings {
           "10s",
           "How long the HTTP API retries a read or write in the cluster. A producer's append gets five times as long.");
   static final Setting<Long> TRANSFER_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "http-transfer-timeout",
           "20s",
           "How long an HTTP client may take to send a request or to receive a response. A body that keeps arriving at 32 KiB/s may take longer.");
   static final Setting<Long> IDLE_TIMEOUT =
-      Setting.ofNanos(
+      Setting.ofPositiveNanos(
           "http-idle-timeout",
           "2m",
           "An HTTP connection without a request is closed after this long.");
