@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * One node of a {@link LocalCluster}. All state is in the node's directory, so any process can
@@ -69,9 +70,7 @@ public final class LocalNode {
    * a zombie and an unrelated process that has reused the pid.
    */
   public Optional<ProcessHandle> findProcess() {
-    return readPid()
-        .flatMap(ProcessHandle::of)
-        .filter(process -> process.info().commandLine().orElse("").contains(getMarker() + " "));
+    return readPid().flatMap(ProcessHandle::of).filter(this::hasMarker);
   }
 
   public boolean isRunning() {
@@ -195,7 +194,18 @@ public final class LocalNode {
   }
 
   private static List<ProcessHandle> findProcesses(List<LocalNode> nodes) {
-    return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+    return nodes.stream()
+        .flatMap(node -> node.findProcess().map(Stream::of).orElseGet(node::findStartingProcesses))
+        .toList();
+  }
+
+  /** Searches all processes, since a node that does not listen yet has written no pid file. */
+  private Stream<ProcessHandle> findStartingProcesses() {
+    return ProcessHandle.allProcesses().filter(this::hasMarker);
+  }
+
+  private boolean hasMarker(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains("/java " + getMarker() + " ");
   }
 
   private static boolean waitForExit(List<ProcessHandle> processes) throws IOException {
