@@ -101,6 +101,7 @@ public final class GemlogCommand {
     ErrorReporter errorReporter = new ErrorReporter(streams);
     return commandLine
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false) // Or data such as -height would mean -h.
         .setOut(new PrintWriter(new OutputStreamWriter(streams.output(), UTF_8), true))
         .setErr(new PrintWriter(new OutputStreamWriter(streams.error(), UTF_8), true))
         .setParameterExceptionHandler(errorReporter)

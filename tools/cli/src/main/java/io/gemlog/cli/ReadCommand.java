@@ -3,6 +3,7 @@ package io.gemlog.cli;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.IncompleteLogException;
 import io.gemlog.client.LogSlice;
+import io.gemlog.client.RejectedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogState;
@@ -73,9 +74,16 @@ final class ReadCommand extends LogCommand {
               ProgressOption.OUTPUT_DESCRIPTOR,
               () -> "read " + printedCount + " of " + entryCount + " entries")) {
         printRange(client, printer, startNumber, state.lastEntryNumber());
+      } catch (CompletionException e) {
+        // The subscription has no timeout, and continues after the printed entries.
+        if (!(follow
+            && e.getCause() instanceof RejectedException rejection
+            && rejection.getReason() == RejectedException.Reason.TIMEOUT)) {
+          throw e;
+        }
       }
       if (follow) {
-        followLog(client, printer, Math.max(startNumber, state.lastEntryNumber() + 1));
+        followLog(client, printer, startNumber + printedCount.get());
       }
     }
   }

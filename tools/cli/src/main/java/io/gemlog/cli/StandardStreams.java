@@ -23,7 +23,9 @@ record StandardStreams(InputStream input, OutputStream output, PrintStream error
   static StandardStreams ofProcess() {
     return new StandardStreams(
         new FileInputStream(FileDescriptor.in),
-        new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
+        new BufferedOutputStream(
+            new ChannelOutput(new FileOutputStream(FileDescriptor.out).getChannel()),
+            OUTPUT_BUFFER_BYTES),
         new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
   }
 

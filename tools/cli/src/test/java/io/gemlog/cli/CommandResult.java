@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gemlog.cluster.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The exit status and the output of one {@code gemlog} command. */
 record CommandResult(int exitStatus, byte[] output, String error) {
@@ -44,6 +52,26 @@ record CommandResult(int exitStatus, byte[] output, String error) {
     command.add(GemlogCommand.class.getName());
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command);
+  }
+
+  /** Lays out a distribution of this JVM's classes in {@code directory}; returns its launcher. */
+  static Path installLauncher(Path directory) throws IOException {
+    Path libraries = Files.createDirectory(directory.resolve("lib"));
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(element -> Path.of(element).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    new JarOutputStream(Files.newOutputStream(libraries.resolve("classes.jar")), manifest).close();
+    try (InputStream options = LocalCluster.class.getResourceAsStream("common.jvm-options")) {
+      Files.copy(options, libraries.resolve("common.jvm-options"));
+    }
+    Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("gemlog");
+    return Files.copy(Path.of("../../gemlog"), launcher);
   }
 
   /** Runs a process whose standard error fits in a pipe's buffer. */

@@ -14,6 +14,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.Writer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -21,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that write and read logs, against a real cluster. */
 @Timeout(120)
@@ -158,6 +163,40 @@ final class LogCommandsTest {
       follower.destroyForcibly();
       writer.destroyForcibly();
     }
+  }
+
+  @Test
+  void followerOutlastsAnOutageBeforeItHasCaughtUp() throws Exception {
+    // The follower prints the first page and fetches the second before its output blocks.
+    String lines = createLines(120_000);
+    appendInput("backlog", lines).assertSuccess();
+    List<LocalNode> servers = CLUSTER.getCluster().getNodes(Role.SERVER);
+    Process follower = startProcess("read", "backlog", "--follow", "--timeout=10");
+    try {
+      BufferedReader output = follower.inputReader(UTF_8);
+      List<String> printed = new ArrayList<>(List.of(output.readLine()));
+      LocalNode.stopAll(servers);
+      var remainder = CompletableFuture.supplyAsync(() -> output.lines().limit(119_999).toList());
+      assertThat(follower.waitFor(12, TimeUnit.SECONDS)).isFalse();
+      CLUSTER.getCluster().start();
+
+      printed.addAll(remainder.join());
+      assertThat(printed).isEqualTo(lines.lines().toList());
+    } finally {
+      follower.destroyForcibly();
+    }
+  }
+
+  @Test
+  void closedStandardInputAppendsNothing(@TempDir Path directory) throws Exception {
+    List<String> command = new ArrayList<>(List.of("bash", "-c", "exec bash \"$@\" <&-", "bash"));
+    command.add(CommandResult.installLauncher(directory).toString());
+    command.addAll(List.of(CLUSTER.addDirectoryOption("append", "no-input")));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
+    CommandResult.runProcess(builder).assertFailure(1, "Bad file descriptor");
+    assertThat(runCommand("list", "no-input")).isEmpty();
   }
 
   @Test

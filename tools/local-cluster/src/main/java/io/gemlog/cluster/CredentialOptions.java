@@ -4,6 +4,7 @@ import io.gemlog.runtime.TextFiles;
 import io.gemlog.runtime.security.ClientTls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ final class CredentialOptions {
               + " GEMLOG_TOKEN.")
   private @Nullable Path tokenFile = findPathVariable("GEMLOG_TOKEN_FILE");
 
+  private @Nullable String firstToken;
+
   /** Returns {@code defaults} with whatever the options and the environment replace. */
   ClientCredentials getCredentials(ClientCredentials defaults) throws IOException {
     ClientTls tls = caFile == null ? defaults.tls() : ClientTls.readFrom(caFile);
@@ -39,8 +42,12 @@ final class CredentialOptions {
   private @Nullable Supplier<String> findTokenSupplier() {
     Path file = tokenFile;
     if (file != null) {
-      readToken(file); // Reports a wrong path before anything connects.
-      return () -> readToken(file);
+      if (firstToken == null) {
+        firstToken = readToken(file); // Reports a wrong path before anything connects.
+      }
+      String token = firstToken;
+      // A pipe yields its contents only once.
+      return Files.isRegularFile(file) ? () -> readToken(file) : () -> token;
     }
     String token = System.getenv().getOrDefault("GEMLOG_TOKEN", "").strip();
     return token.isEmpty() ? null : () -> token;
