@@ -3,6 +3,7 @@ package io.gemlog.client;
 import static io.gemlog.client.ScriptedCluster.createTexts;
 import static io.gemlog.client.ScriptedCluster.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
@@ -220,6 +221,18 @@ class WriteTest {
     cluster.awaitResult(append);
     assertThat(cluster.awaitResult(client.getState("log")).properties().values())
         .isEqualTo(Map.of("owner", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\uD83C", "\uDFA8a", "\uDFA8\uD83C"})
+  void refusesAPropertyWithAnUnpairedSurrogate(String text) {
+    for (Map<String, String> values : List.of(Map.of(text, "value"), Map.of("key", text))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> LogProperties.of(values))
+          .withMessageContaining("unpaired surrogate");
+    }
+    assertThat(client.getState("log", List.of(text))).isCompletedExceptionally();
+    assertThat(LogProperties.of(Map.of("🎨", "🎨")).getValue("🎨")).isEqualTo("🎨");
   }
 
   @Test

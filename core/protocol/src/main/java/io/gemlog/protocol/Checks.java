@@ -19,4 +19,15 @@ public final class Checks {
       throw new IllegalArgumentException(String.format(Locale.ROOT, template, arguments));
     }
   }
+
+  /** Refuses an unpaired surrogate, which the encoding in UTF-8 would replace with '?'. */
+  public static void checkWellFormed(String parameter, String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException(parameter + " contains an unpaired surrogate");
+      }
+      index += Character.charCount(codePoint);
+    }
+  }
 }

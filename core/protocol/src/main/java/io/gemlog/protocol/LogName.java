@@ -33,8 +33,7 @@ public final class LogName implements Comparable<LogName> {
     byte[] bytes = text.getBytes(UTF_8);
     LogName name = new LogName(bytes);
     name.validate();
-    // getBytes replaces an unpaired surrogate with '?', which would merge distinct names.
-    checkArgument(text.equals(name.toString()), "log name contains an unpaired surrogate");
+    Checks.checkWellFormed("log name", text);
     return name;
   }
 

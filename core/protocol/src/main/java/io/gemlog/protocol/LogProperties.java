@@ -38,6 +38,7 @@ public final class LogProperties {
     this.partial = partial;
   }
 
+  /** Throws {@link IllegalArgumentException} if a key or value has an unpaired surrogate. */
   public static LogProperties of(Map<String, String> values) {
     return EMPTY.withTree(
         PropertyTree.ofUnsorted(

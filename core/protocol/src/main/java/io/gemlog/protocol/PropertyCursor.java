@@ -24,6 +24,8 @@ final class PropertyCursor {
 
   /** Returns a cursor over one pair. */
   static PropertyCursor of(String key, String value) {
+    Checks.checkWellFormed("property key", key);
+    Checks.checkWellFormed("property value", value);
     return new PropertyCursor(
         ByteWriter.encode(writer -> writer.writeString(key).writeString(value)));
   }

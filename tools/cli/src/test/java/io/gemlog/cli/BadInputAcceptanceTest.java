@@ -13,6 +13,13 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.SessionMessage.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -20,6 +27,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +75,21 @@ final class BadInputAcceptanceTest {
                 ::join)
         .hasCauseInstanceOf(RejectedException.class)
         .hasMessageContainingAll("1048577", "1048576");
+  }
+
+  @Test
+  void serverRefusesAnOversizedCondition() throws IOException {
+    LogProperties expected =
+        LogProperties.of(Map.of("key", "x".repeat(Limits.MAX_PROPERTIES_BYTES)));
+    WriteCondition condition = new WriteCondition(1, WriteCondition.Existence.ANY, expected);
+    LocalCluster cluster = CLUSTER.getCluster();
+    try (RawConnection connection = RawConnection.open(cluster.getServer(1).getAddress())) {
+      connection.send(RawConnection.createHello(cluster.getClusterId(), Role.CLIENT, 1, ""));
+      connection.send(
+          new Write(1, 0, 0, 1, 0, LogName.of(log), condition, new WriteOperation.Delete()));
+
+      assertThat(connection.receive(Refusal.class).message()).contains("condition bytes=");
+    }
   }
 
   @Test
