@@ -16,6 +16,13 @@ public interface BackupClient extends GemlogClient {
   CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName);
 
   /**
+   * Reads like {@link #readWithProperties}, but does not restart the log's TTL, unless its primary
+   * runs protocol version 1.
+   */
+  CompletableFuture<LogSlice> peekEntries(
+      String log, long fromEntryNumber, int maxEntries, int maxBytes, boolean includeProperties);
+
+  /**
    * Appends zero or more entries with the given numbers and timestamp. It conflicts unless they
    * continue the log or the log was never written. A token needs {@code admin} and {@code manage}.
    */

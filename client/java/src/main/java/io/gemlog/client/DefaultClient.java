@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import static io.gemlog.protocol.Checks.checkArgument;
+import static io.gemlog.protocol.Checks.checkWellFormed;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
@@ -110,18 +111,24 @@ final class DefaultClient implements BackupClient {
           checkMinimum("fromEntryNumber", fromEntryNumber, ReadQuery.FROM_END);
           checkMinimum("maxBytes", maxBytes, 1);
           List<String> keys = List.copyOf(propertyKeys);
+          keys.forEach(key -> checkWellFormed("property key", key));
           Limits.checkLimit("property keys", keys.size(), Read.MAX_KEY_COUNT);
           Limits.checkLimit(
               "property key characters",
               keys.stream().mapToLong(String::length).sum(),
               Read.MAX_KEY_CHARACTERS);
-          return submitRead(log, new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, keys));
+          return submitRead(
+              log,
+              new ReadQuery.Range(
+                  fromEntryNumber, maxEntries, maxBytes, keys, /* keepsTtl= */ false));
         });
   }
 
   private CompletableFuture<LogSlice> submitRead(String log, long fromEntryNumber, int maxEntries) {
     int maxBytes = engine.options.maxResultBytes();
-    return submitRead(log, new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, null));
+    return submitRead(
+        log,
+        new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, null, /* keepsTtl= */ false));
   }
 
   private CompletableFuture<LogSlice> submitRead(String log, ReadQuery.Range range) {
@@ -177,6 +184,21 @@ final class DefaultClient implements BackupClient {
 
   private static String checkNameOrEmpty(String text) {
     return text.isEmpty() ? text : LogName.of(text).toString();
+  }
+
+  @Override
+  public CompletableFuture<LogSlice> peekEntries(
+      String log, long fromEntryNumber, int maxEntries, int maxBytes, boolean includeProperties) {
+    return rejectIfInvalid(
+        () -> {
+          checkMinimum("fromEntryNumber", fromEntryNumber, 1);
+          checkMinimum("maxBytes", maxBytes, 1);
+          List<String> keys = includeProperties ? List.of() : null;
+          return submitRead(
+              log,
+              new ReadQuery.Range(
+                  fromEntryNumber, maxEntries, maxBytes, keys, /* keepsTtl= */ true));
+        });
   }
 
   @Override

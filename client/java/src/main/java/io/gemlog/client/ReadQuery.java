@@ -34,7 +34,11 @@ final class ReadQuery extends FutureQuery<LogSlice> {
    * @param propertyKeys null to include no property
    */
   record Range(
-      long fromEntryNumber, int maxEntries, int maxBytes, @Nullable List<String> propertyKeys) {}
+      long fromEntryNumber,
+      int maxEntries,
+      int maxBytes,
+      @Nullable List<String> propertyKeys,
+      boolean keepsTtl) {}
 
   private final ClientEngine engine;
   private final LogName name;
@@ -79,10 +83,16 @@ final class ReadQuery extends FutureQuery<LogSlice> {
             ? remainingEntries
             : (int) (secondHalf.range.fromEntryNumber() - nextEntryNumber);
     int maxBytes = Math.min(remainingBytes, MAX_PAGE_BYTES);
-    List<String> keys = range.propertyKeys();
-    return keys == null || state != null
-        ? new Read(id, name, nextEntryNumber, maxEntries, maxBytes, false)
-        : new Read(id, name, nextEntryNumber, maxEntries, maxBytes, true, keys);
+    List<String> keys = state == null ? range.propertyKeys() : null;
+    return new Read(
+        id,
+        name,
+        nextEntryNumber,
+        maxEntries,
+        maxBytes,
+        keys != null,
+        keys == null ? List.of() : keys,
+        range.keepsTtl());
   }
 
   @Override
@@ -149,7 +159,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
         && remainingEntries > 1) {
       int count = remainingEntries / 2;
       long from = nextEntryNumber + remainingEntries - count;
-      Range halfRange = new Range(from, count, remainingBytes / 2, null);
+      Range halfRange = new Range(from, count, remainingBytes / 2, null, range.keepsTtl());
       secondHalf = new ReadQuery(engine, deadlineNanos, name, halfRange);
       secondHalf.splittable = false;
       engine.inbox.submitRequest(secondHalf);

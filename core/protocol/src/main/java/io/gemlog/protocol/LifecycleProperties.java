@@ -1,5 +1,7 @@
 package io.gemlog.protocol;
 
+import java.util.List;
+
 /** The log properties on which the primary itself acts. */
 public final class LifecycleProperties {
   /** With any value, every append to the log conflicts. Trim and delete still apply. */
@@ -10,6 +12,8 @@ public final class LifecycleProperties {
 
   /** The primary deletes the log when its clock reaches this Unix time. */
   public static final String EXPIRES_AT_MILLIS = "expires-at-millis";
+
+  public static final List<String> KEYS = List.of(CLOSED, TTL_SECONDS, EXPIRES_AT_MILLIS);
 
   private LifecycleProperties() {}
 

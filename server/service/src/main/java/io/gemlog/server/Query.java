@@ -220,8 +220,8 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
       fromEntryNumber = Math.max(requestedFrom, state.firstEntryNumber());
       long count = Math.min(request.maxEntries(), last - fromEntryNumber + 1);
       throughEntryNumber = fromEntryNumber + count - 1;
-      var delay =
-          shard.findReadDelay(request.name(), state, /* resetTtl= */ request.maxEntries() > 0);
+      boolean resetTtl = request.maxEntries() > 0 && !request.keepsTtl();
+      var delay = shard.findReadDelay(request.name(), state, resetTtl);
       state =
           request.includeProperties()
               ? state

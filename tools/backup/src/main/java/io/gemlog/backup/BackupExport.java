@@ -51,10 +51,10 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
       long logCount = 0;
       for (LogName name = names.readName(); name != null; name = names.readName(), logCount++) {
         if (previousLogs != null && previousLog != null && previousLog.name().equals(name)) {
-          copier.addLog(previousLog);
+          copier.addLog(previousLog, previousLogs.readLastEntry(previousLog));
           previousLog = previousLogs.readLog();
         } else {
-          copier.addLog(new LogImage(name, LogState.NEVER_WRITTEN, List.of()));
+          copier.addLog(new LogImage(name, LogState.NEVER_WRITTEN, List.of()), null);
         }
       }
       if (previousLog != null) {

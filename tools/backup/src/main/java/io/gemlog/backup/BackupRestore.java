@@ -10,7 +10,6 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** Writes a snapshot to an empty cluster, which may have any number of shards. */
@@ -81,14 +80,17 @@ public record BackupRestore(BackupClient client, BackupDirectory directory, Prog
     }
   }
 
-  /** Returns updates that each fit a write. Only the last can close the log. */
+  /** Returns updates that each fit a write. Only the last can close the log or make it expire. */
   private static List<LogProperties> splitProperties(LogProperties properties) {
-    List<String> keys = new ArrayList<>(properties.values().keySet());
-    keys.sort(Comparator.comparing(LifecycleProperties.CLOSED::equals));
+    List<List<String>> keyGroups = new ArrayList<>();
+    properties.values().keySet().stream()
+        .filter(key -> !LifecycleProperties.KEYS.contains(key))
+        .forEach(key -> keyGroups.add(List.of(key)));
+    keyGroups.add(LifecycleProperties.KEYS);
     List<LogProperties> parts = new ArrayList<>();
     LogProperties part = LogProperties.EMPTY;
-    for (String key : keys) {
-      LogProperties property = properties.selectKeys(List.of(key));
+    for (List<String> keys : keyGroups) {
+      LogProperties property = properties.selectKeys(keys);
       LogProperties extended = part.merge(property);
       if (extended.estimateBytes() > Limits.MAX_PROPERTIES_BYTES) {
         parts.add(part);

@@ -4,10 +4,10 @@ import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.NamePage;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
 
 /** Checks a snapshot. The first damaged frame or difference fails with an {@link IOException}. */
@@ -28,7 +28,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
 
   /**
    * Also compares the snapshot with a cluster. The exported cluster may have later writes; any
-   * other must be identical.
+   * other must be identical, except for expired logs.
    */
   public void verifyCluster(BackupClient client) throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
@@ -59,7 +59,13 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
               window.addRequest(
                   progress
                       .acceptSealed(
-                          name, client.read(name, entries.getFirst().number(), entries.size()))
+                          name,
+                          client.peekEntries(
+                              name,
+                              entries.getFirst().number(),
+                              entries.size(),
+                              Integer.MAX_VALUE,
+                              /* includeProperties= */ false))
                       .thenAccept(slice -> compareEntries(name, entries, slice)),
                   Entry.getCostBytes(entries));
               progress.addEntries(entries);
@@ -71,10 +77,19 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
   }
 
   private static void compareStates(String log, LogState expected, LogState actual, boolean exact) {
-    if (exact ? !actual.equals(expected) : LogCopier.isBehind(actual, expected)) {
+    boolean expired = mayHaveExpired(expected) && actual.equals(expected.toDeleted());
+    if (exact ? !actual.equals(expected) && !expired : LogCopier.isBehind(actual, expected)) {
       throw createDifference(
           "log=%s has %s in the cluster, but %s in the backup".formatted(log, actual, expected));
     }
+  }
+
+  /** A TTL may have run out at any time, since the time of the restore is unknown. */
+  private static boolean mayHaveExpired(LogState state) {
+    long expiresAtMillis =
+        LifecycleProperties.getNumber(state, LifecycleProperties.EXPIRES_AT_MILLIS);
+    return LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS) >= 0
+        || (expiresAtMillis >= 0 && expiresAtMillis <= System.currentTimeMillis());
   }
 
   /** Skips the entries that the cluster has trimmed, which {@link #compareStates} judges. */
@@ -83,18 +98,12 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     for (Entry expected : entries) {
       if (expected.number() >= slice.state().firstEntryNumber()
           && (index == slice.entries().size()
-              || !isSameEntry(expected, slice.entries().get(index++)))) {
+              || !LogCopier.isSameEntry(expected, slice.entries().get(index++)))) {
         throw createDifference(
             "entryNumber=%d of log=%s differs between the cluster and the backup"
                 .formatted(expected.number(), log));
       }
     }
-  }
-
-  private static boolean isSameEntry(Entry left, Entry right) {
-    return left.number() == right.number()
-        && left.timestampMillis() == right.timestampMillis()
-        && Arrays.equals(left.data(), right.data());
   }
 
   private static UncheckedIOException createDifference(String message) {

@@ -1,16 +1,19 @@
 package io.gemlog.backup;
 
-import io.gemlog.client.GemlogClient;
+import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies logs from a cluster to the files of one shard, in the order of the calls. It fetches the
@@ -24,13 +27,13 @@ final class LogCopier {
 
   private record PendingLog(LogImage previous, CompletableFuture<LogSlice> firstPage) {}
 
-  private final GemlogClient client;
+  private final BackupClient client;
   private final FrameWriter data;
   private final FrameWriter index;
   private final Progress progress;
   private final Deque<PendingLog> pendingLogs = new ArrayDeque<>();
 
-  LogCopier(GemlogClient client, FrameWriter data, FrameWriter index, Progress progress) {
+  LogCopier(BackupClient client, FrameWriter data, FrameWriter index, Progress progress) {
     this.client = client;
     this.data = data;
     this.index = index;
@@ -54,24 +57,46 @@ final class LogCopier {
                 previous.state().lastEntryNumber()));
   }
 
-  /** Starts to copy what the log has gained since {@code previous}. */
-  void addLog(LogImage previous) throws IOException {
+  /** Starts to copy what the log has gained since {@code previous}, which ends with the entry. */
+  void addLog(LogImage previous, @Nullable Entry lastExportedEntry) throws IOException {
+    LogName name = previous.name();
     long exportedEntryNumber = previous.state().lastEntryNumber();
-    // A read of entries restarts the log's TTL, so an unchanged log must get none.
     CompletableFuture<LogSlice> firstPage =
-        progress
-            .acceptSealed(
-                previous.name().toString(),
-                client.readWithProperties(previous.name().toString(), 0, 0, 1))
-            .thenCompose(
-                slice ->
-                    hasEntriesAfter(slice.state(), exportedEntryNumber)
-                        ? readPage(previous.name(), exportedEntryNumber + 1, FIRST_PAGE_BYTES)
-                        : CompletableFuture.completedFuture(slice));
+        lastExportedEntry == null
+            ? readPage(name, exportedEntryNumber + 1, FIRST_PAGE_BYTES)
+            : readPage(name, exportedEntryNumber, /* maxBytes= */ 1)
+                .thenCompose(
+                    slice -> {
+                      checkSameHistory(name, lastExportedEntry, slice);
+                      return hasEntriesAfter(slice.state(), exportedEntryNumber)
+                          ? readPage(name, exportedEntryNumber + 1, FIRST_PAGE_BYTES)
+                          : CompletableFuture.completedFuture(slice);
+                    });
     pendingLogs.add(new PendingLog(previous, firstPage));
     if (pendingLogs.size() == MAX_PENDING_LOGS) {
       copyLog(pendingLogs.remove());
     }
+  }
+
+  /**
+   * A cluster that has lost entries may have reused their numbers. If it has trimmed {@code
+   * exported}, the new snapshot drops the earlier entries too.
+   */
+  private static void checkSameHistory(LogName name, Entry exported, LogSlice slice) {
+    for (Entry entry : slice.entries()) {
+      if (entry.number() == exported.number() && !isSameEntry(entry, exported)) {
+        throw new UncheckedIOException(
+            new IOException(
+                "the cluster has lost data: entryNumber=%d of log=%s differs from the backup; export to a new directory"
+                    .formatted(entry.number(), name)));
+      }
+    }
+  }
+
+  static boolean isSameEntry(Entry left, Entry right) {
+    return left.number() == right.number()
+        && left.timestampMillis() == right.timestampMillis()
+        && Arrays.equals(left.data(), right.data());
   }
 
   void finishLogs() throws IOException {
@@ -104,9 +129,14 @@ final class LogCopier {
             "entryNumber=%d of the sealed log=%s is lost: save the log with `gemlog read`, and delete it"
                 .formatted(expectedNumber, name));
       }
+      copiedEntryNumber = entries.getLast().number();
+      if (copiedEntryNumber == lastEntryNumber && data.getOffset() > offset) {
+        // The next export reads the last extent, which is therefore a single frame.
+        extents.add(new LogImage.Extent(offset, expectedNumber - 1));
+        offset = data.getOffset();
+      }
       data.appendFrame(new EntryPage(name, entries)::writeTo);
       progress.addEntries(entries);
-      copiedEntryNumber = entries.getLast().number();
       if (copiedEntryNumber == lastEntryNumber) {
         extents.add(new LogImage.Extent(offset, lastEntryNumber));
       } else {
@@ -128,9 +158,10 @@ final class LogCopier {
   }
 
   private CompletableFuture<LogSlice> readPage(LogName name, long fromEntryNumber, int maxBytes) {
-
     String log = name.toString();
     return progress.acceptSealed(
-        log, client.readWithProperties(log, fromEntryNumber, PAGE_ENTRIES, maxBytes));
+        log,
+        client.peekEntries(
+            log, fromEntryNumber, PAGE_ENTRIES, maxBytes, /* includeProperties= */ true));
   }
 }

@@ -59,6 +59,24 @@ final class ShardReader implements Closeable {
     }
   }
 
+  /** Returns the last entry of {@code log}, or null if it retains none. */
+  @Nullable Entry readLastEntry(LogImage log) throws IOException {
+    if (log.extents().isEmpty()) {
+      return null;
+    }
+    long lastEntryNumber = log.state().lastEntryNumber();
+    data.seek(log.extents().getLast().offset());
+    while (true) {
+      EntryPage page = data.readFrame(EntryPage::readFrom);
+      if (!page.name().equals(log.name()) || page.entries().isEmpty()) {
+        throw createMissingEntryError(log, lastEntryNumber);
+      }
+      if (page.entries().getLast().number() == lastEntryNumber) {
+        return page.entries().getLast();
+      }
+    }
+  }
+
   private IOException createMissingEntryError(LogImage log, long entryNumber) {
     return data.createDamageError(
         "entryNumber=%d of log=%s is missing".formatted(entryNumber, log.name()));

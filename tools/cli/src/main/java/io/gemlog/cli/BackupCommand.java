@@ -97,7 +97,9 @@ final class BackupCommand {
 
   @Command(name = "verify", description = "Check that a snapshot is complete and undamaged.")
   static final class Verify extends SnapshotCommand {
-    @Option(names = "--compare", description = "Also compare every log with the cluster.")
+    @Option(
+        names = "--compare",
+        description = "Also compare every log with the cluster. --bootstrap implies it.")
     private boolean compare;
 
     @Override
@@ -105,15 +107,11 @@ final class BackupCommand {
         throws IOException, InterruptedException {
       Snapshot snapshot = readSnapshot(directory);
       BackupVerification verification = new BackupVerification(directory, snapshot, progress);
-      if (compare) {
+      if (compare || getSpec().commandLine().getParseResult().hasMatchedOption("--bootstrap")) {
         try (BackupClient client = connect()) {
           verification.verifyCluster(client);
         }
       } else {
-        if (getSpec().commandLine().getParseResult().hasMatchedOption("--bootstrap")) {
-          streams.printDiagnostic(
-              "--bootstrap is ignored: without --compare, only the files are checked");
-        }
         verification.verifyFiles();
       }
       return snapshot;

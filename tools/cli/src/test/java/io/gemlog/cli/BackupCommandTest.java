@@ -10,9 +10,12 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.RejectedException;
 import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
+import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.TemporaryCluster;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
@@ -162,14 +165,89 @@ class BackupCommandTest {
       flipped[flipped.length - 1] ^= 1;
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, original.length - 1))) {
         Files.write(file, damaged);
-        runBackup(source, "verify").assertFailure(1, name, "is damaged");
+        verifyFiles().assertFailure(1, name, "is damaged");
       }
       Files.write(file, original);
     }
-    runBackup(source, "verify").assertSuccess();
-    assertThat(
-            runBackup(source, "verify", "--bootstrap=" + source.getServer(1).getAddress()).error())
-        .contains("without --compare");
+    verifyFiles().assertSuccess();
+  }
+
+  @Test
+  void exportRefusesAClusterThatHasReusedNumbers() throws IOException {
+    client.appendBatch("log", Collections.nCopies(3, new byte[100_000])).join();
+    runBackup(source, "export").assertSuccess();
+    source.kill();
+    for (LocalNode node : source.getNodes()) {
+      Directories.deleteTree(node.getDataDirectory());
+    }
+    source.startNodes(source.getNodes());
+    CommandResult.runCommand(
+            "admin",
+            "bootstrap",
+            "--servers=1",
+            "--shards=2",
+            "--timeout=60",
+            "--directory=" + source.getDirectory())
+        .assertSuccess();
+    CommandResult.runCommand(
+            "backup",
+            "verify",
+            backup.toString(),
+            "--timeout=60",
+            "--bootstrap=" + source.getServer(1).getAddress())
+        .assertFailure(1, "in the backup");
+    BackupClient recreated = connect(source);
+
+    for (int entryCount : List.of(3, 1)) {
+      recreated.appendBatch("log", Collections.nCopies(entryCount, encode("new"))).join();
+      runBackup(source, "export").assertFailure(1, "entryNumber=3 of log=log", "new directory");
+    }
+    assertThat(verifyFiles().assertSuccess()).contains("snapshot=1 ");
+  }
+
+  @Test
+  void exportAndComparisonLetLogsExpire() throws IOException {
+    LogProperties ttl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "5"));
+    client.appendBatchIf("idle", WriteCondition.NONE, List.of(encode("a")), ttl).join();
+    long deadlineNanos = System.nanoTime() + ClusterExtension.TIMEOUT.toNanos();
+    while (client.getState("idle").join().exists()) {
+      assertThat(System.nanoTime()).as("the time without an expiry").isLessThan(deadlineNanos);
+      runBackup(source, "export").assertSuccess();
+      runBackup(source, "verify", "--compare").assertSuccess();
+    }
+  }
+
+  @Test
+  void restoredLogThatHasExpiredStaysDeletedAndComparesEqual() throws Exception {
+    for (String key : List.of("a", "m", "z")) {
+      LogProperties large = LogProperties.of(Map.of(key, key.repeat(200_000)));
+      client.appendBatchIf("log", WriteCondition.NONE, List.of(encode(key)), large).join();
+    }
+    Map<String, String> expiry =
+        Map.of(
+            LifecycleProperties.EXPIRES_AT_MILLIS,
+            String.valueOf(System.currentTimeMillis() + 5_000));
+    client.appendBatchIf("log", WriteCondition.NONE, List.of(), LogProperties.of(expiry)).join();
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+    waitForExpiry(client, "log");
+
+    runBackup(target, "restore").assertSuccess();
+
+    waitForExpiry(connect(target), "log");
+    runBackup(target, "verify", "--compare").assertSuccess();
+  }
+
+  private static void waitForExpiry(GemlogClient reader, String log) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + ClusterExtension.TIMEOUT.toNanos();
+    while (reader.getState(log, List.of("none")).join().exists()) {
+      assertThat(System.nanoTime()).as("the time without an expiry").isLessThan(deadlineNanos);
+      Thread.sleep(100);
+    }
+  }
+
+  private CommandResult verifyFiles() {
+    return CommandResult.runCommand("backup", "verify", backup.toString());
   }
 
   @Test

@@ -122,6 +122,7 @@ public sealed interface ClientMessage extends Message {
    * @param maxBytes the result ends with the entry at which its cost reaches this limit, or the
    *     server's own
    * @param propertyKeys if not empty, the only properties to include. Version 1 includes all
+   * @param keepsTtl whether the log's TTL continues although entries are read. Version 1 omits it
    */
   record Read(
       long requestId,
@@ -130,7 +131,8 @@ public sealed interface ClientMessage extends Message {
       int maxEntries,
       int maxBytes,
       boolean includeProperties,
-      List<String> propertyKeys)
+      List<String> propertyKeys,
+      boolean keepsTtl)
       implements ClientMessage {
     public static final int MAX_KEY_COUNT = 16;
     public static final int MAX_KEY_CHARACTERS = 1024;
@@ -142,7 +144,15 @@ public sealed interface ClientMessage extends Message {
         int maxEntries,
         int maxBytes,
         boolean includeProperties) {
-      this(requestId, name, fromEntryNumber, maxEntries, maxBytes, includeProperties, List.of());
+      this(
+          requestId,
+          name,
+          fromEntryNumber,
+          maxEntries,
+          maxBytes,
+          includeProperties,
+          List.of(),
+          false);
     }
 
     @Override
@@ -153,6 +163,7 @@ public sealed interface ClientMessage extends Message {
       writer.writeBoolean(includeProperties);
       if (writer.getVersion() >= 2) {
         writer.writeList(propertyKeys, (key, output) -> output.writeString(key));
+        writer.writeBoolean(keepsTtl);
       }
     }
 
@@ -164,7 +175,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarInt(),
           reader.readVarInt(),
           reader.readBoolean(),
-          readKeys(reader));
+          readKeys(reader),
+          reader.getVersion() >= 2 && reader.readBoolean());
     }
 
     private static List<String> readKeys(ByteReader reader) {

@@ -68,7 +68,7 @@ final class MessageProbes {
         floodServer("erase", (id, _) -> new EraseData(id, 0)),
         floodServer(
             "read", (id, log) -> new Read(id, log, id % 2 * MAX_LONG, MAX_INT, MAX_INT, true)),
-        floodServer("read-keys", (id, log) -> new Read(id, log, 1, 0, 0, true, keys)),
+        floodServer("read-keys", (id, log) -> new Read(id, log, 1, 0, 0, true, keys, false)),
         floodServer(
             "list", (id, _) -> new ListLogs(id, (int) id % 121, "", null, MAX_INT, true, null)),
         floodServer(
