@@ -13,7 +13,7 @@ import java.util.List;
 public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) {
   public static final RecoveryHistory EMPTY = new RecoveryHistory(List.of(), ShardLineage.INITIAL);
 
-  /** Beyond this count, the oldest point that is not a seal is forgotten. */
+  /** Beyond this count, the oldest two consecutive points without a seal are merged. */
   private static final int MAX_POINTS = 16;
 
   /** Returns the history of a configuration of version 1, which has only its {@code latest}. */
@@ -63,8 +63,14 @@ public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) 
 
   public RecoveryHistory withPoint(RecoveryPoint added) {
     List<RecoveryPoint> next = new ArrayList<>(points);
-    if (next.size() >= MAX_POINTS) {
-      points.stream().filter(point -> point.seal() == null).findFirst().ifPresent(next::remove);
+    for (int index = 1; index < next.size() && next.size() >= MAX_POINTS; index++) {
+      RecoveryPoint earlier = next.get(index - 1);
+      RecoveryPoint later = next.get(index);
+      if (earlier.seal() == null && later.seal() == null) {
+        // It excludes all that either did. Forgetting one would admit a replica that has diverged.
+        next.set(index, earlier.mergeWith(later));
+        next.remove(index - 1);
+      }
     }
     next.add(added);
     return new RecoveryHistory(List.copyOf(next), lineage);

@@ -49,6 +49,15 @@ public record RecoveryPoint(long epoch, Position tail, @Nullable Position seal, 
         && (position.epoch() > tail.epoch() || position.sequence() > tail.sequence());
   }
 
+  /** Returns a point that excludes all that this or {@code later} does. Neither has a seal. */
+  RecoveryPoint mergeWith(RecoveryPoint later) {
+    Position commonTail =
+        new Position(
+            Math.min(tail.epoch(), later.tail.epoch()),
+            Math.min(tail.sequence(), later.tail.sequence()));
+    return new RecoveryPoint(later.epoch, commonTail, null, accepted && later.accepted);
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(epoch);
     if (writer.getVersion() >= 2) {

@@ -35,6 +35,18 @@ class RecoveryHistoryTest {
   }
 
   @Test
+  void commitBeyondARecoveryRevealsALossAfterAnyNumberOfLaterOnes() {
+    RecoveryHistory history = RECOVERED;
+    for (int epoch = 7; epoch < 100; epoch += 2) {
+      Position tail = new Position(epoch - 2, 10L * epoch);
+      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false));
+    }
+    assertThat(history.points()).hasSize(16);
+    assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
+    assertThat(List.of(TAIL, new Position(97, 990))).allMatch(history::admitsPosition);
+  }
+
+  @Test
   void salvageAdmitsOnlyCopiesOfItsSeal() {
     assertThat(List.of(Position.ZERO, SEAL, new Position(5, SEAL.sequence() + 1)))
         .allMatch(SALVAGED::admitsPosition);
