@@ -179,7 +179,7 @@ test(
     await page.goto(`${servers[2].httpUrl}/dashboard`);
 
     await page.getByText("120 of 120 shards need an operator").waitFor();
-    const commandCount = await page.getByText("declare-lost").count();
+    const commandCount = await page.getByText("gemlog admin wait").count();
     expect(commandCount).toBeGreaterThan(0);
     expect(commandCount).toBeLessThan(5);
   },

@@ -118,6 +118,13 @@ final class Liveness {
         && state.isReady(member);
   }
 
+  /** Returns whether {@code serverId} has not reported to this leader for {@code repair-delay}. */
+  boolean isAbsentForRepairDelay(int serverId) {
+    Contact contact = contacts.get(serverId);
+    return loop.getNanoTime() - (contact == null ? startNanos : contact.reportNanos())
+        >= repairDelayNanos;
+  }
+
   Availability getAvailability(ServerInfo server) {
     ServerDetails details = state.getServerDetails(server.id());
     long nowNanos = loop.getNanoTime();

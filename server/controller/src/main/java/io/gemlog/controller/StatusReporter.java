@@ -140,18 +140,25 @@ final class StatusReporter {
                     state.hasDiskOf(member)
                         && liveness.isRunning(view.getServer(member.serverId()).toMember()))
             .count();
-    List<String> absent =
+    List<Integer> absent =
         shard.getHolders().stream()
             .map(serverId -> view.getServer(serverId).toMember())
             .filter(latest -> state.hasDiskOf(latest) && !liveness.isRunning(latest))
-            .map(latest -> ServerInfo.formatId(latest.serverId()))
+            .map(Member::serverId)
             .toList();
-    if (restartedCount > 1 || absent.isEmpty()) {
+    boolean needsAllHolders = shard.fence() != null && !shard.fence().floorExact();
+    if ((restartedCount > 1 && !needsAllHolders) || absent.isEmpty()) {
       return null;
     }
-    return new BlockedShard(
-        shard.shard(),
-        "waiting for the disk of " + String.join(" or ", absent),
-        "gemlog admin declare-lost " + absent.getFirst());
+    String reason =
+        "waiting for the disk of %s: start it"
+            .formatted(String.join(" or ", absent.stream().map(ServerInfo::formatId).toList()));
+    // After a power cut, the servers return by themselves, and the shard then reopens.
+    return absent.stream().allMatch(liveness::isAbsentForRepairDelay)
+        ? new BlockedShard(
+            shard.shard(),
+            reason + ", unless that disk is destroyed",
+            "gemlog admin declare-lost " + ServerInfo.formatId(absent.getFirst()))
+        : new BlockedShard(shard.shard(), reason, "gemlog admin wait");
   }
 }

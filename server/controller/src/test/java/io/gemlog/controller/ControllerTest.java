@@ -228,7 +228,11 @@ class ControllerTest {
     group.simulation.getMachines().stream()
         .filter(machine -> machine.getName().startsWith("server"))
         .forEach(SimulatedMachine::crash);
-    group.simulation.runFor(Duration.ofSeconds(1));
+    group.simulation.runFor(Duration.ofSeconds(50));
+    assertThat(group.awaitResult(group.admin.getStatus()).blockedShards())
+        .extracting(BlockedShard::command)
+        .containsExactly("gemlog admin wait", "gemlog admin wait");
+    group.simulation.runFor(Duration.ofSeconds(10));
     assertThat(group.awaitResult(group.admin.getStatus()).blockedShards().getFirst().command())
         .isEqualTo("gemlog admin declare-lost server-1");
     assertThatThrownBy(() -> group.awaitResult(group.admin.salvage(0)))

@@ -33,7 +33,7 @@ final class BackupAfterSalvageTest {
     LocalNode primary = members.getFirst();
     primary.kill();
     CLUSTER.getCluster().startNodes(members.subList(1, 3));
-    CLUSTER.waitForStatus("gemlog admin declare-lost " + primary);
+    CLUSTER.waitForStatus("waiting for the disk of " + primary);
     CLUSTER.runCommand("admin", "declare-lost", primary.toString(), "--yes").assertSuccess();
     CLUSTER.waitForStatus("gemlog admin salvage ");
     CLUSTER.waitForStatus("(?s)(server-\\d +\\S+ +up .*){2}");

@@ -48,7 +48,7 @@ final class SalvageAcceptanceTest {
         .last()
         .asString()
         .contains("\"log\":\"doc\"", "\"number\":2", "on one disk");
-    CLUSTER.waitForStatus("gemlog admin declare-lost " + primary);
+    CLUSTER.waitForStatus("waiting for the disk of " + primary);
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .isEqualTo("salvaged 0 shards\n");
     CLUSTER.waitForStatus("and [0-9]+ more +waiting for the disk of " + primary);

@@ -58,6 +58,12 @@ public final class OperatorRules {
       return AdminResult.ofRefusal(member + " is not the latest incarnation of " + name);
     }
     if (server.hasDiskOf(member)) {
+      // Should the disk return intact after all, it counts as if its server had been down.
+      ServerDetails details = state.getServerDetails(server.id());
+      AbsentDisk disk = AbsentDisk.of(server, details);
+      if (disk != null) {
+        details.addAbsentDisk(disk);
+      }
       state.publishServer(server.toLost());
     }
     return AdminResult.ofDone("the disk of " + name + " is declared lost");

@@ -93,12 +93,15 @@ class RulesTest {
     assertThat(getServer(1).hasDiskOf(temporary)).isFalse();
   }
 
-  @Test
-  void diskThatWasDeclaredLostStaysLost() {
+  @ParameterizedTest
+  @CsvSource({"100, false, true", "99, false, false", "100, true, false"})
+  void trustsADiskThatWasDeclaredLostOnlyIfItReturnsIntact(
+      long position, boolean damaged, boolean trusted) {
     applyRequest(new DeclareLost(FIRST));
     replaceDisk(1);
-    startServer(1, new DiskState(1, 1, 100, true, false));
     assertThat(getServer(1).hasDiskOf(FIRST)).isFalse();
+    startServer(1, new DiskState(1, 1, position, true, damaged));
+    assertThat(getServer(1).hasDiskOf(FIRST)).isEqualTo(trusted);
   }
 
   @Test

@@ -134,7 +134,7 @@ final class SalvageScenarioTest extends ShardScenario {
     cluster.getAdmin().salvage(0);
     runFor(ofSeconds(10));
 
-    assertThat(waitForBlockedShard().command()).endsWith("declare-lost " + backup1);
+    assertThat(waitForBlockedShard().reason()).startsWith("waiting for the disk of " + backup1);
     assertEveryReplicaIsSealedWith("a", "b", "c");
   }
 
