@@ -30,6 +30,7 @@ public final class FrameFile {
   private final EventLoop loop;
   private final Disk disk;
   private final String name;
+  private final Consumer<IOException> failureHandler;
   private final Executor worker;
   private final DeferredTask writeTask;
   private final ByteWriter pending = new ByteWriter(4096);
@@ -45,7 +46,20 @@ public final class FrameFile {
 
   private record Waiter(long updateCount, Runnable task) {}
 
+  /** Creates a file whose failure to write stops the node. */
   public FrameFile(EventLoop loop, Disk disk, String name) {
+    this(
+        loop,
+        disk,
+        name,
+        cause -> {
+          throw new NodeFailureException("cannot write file=" + name, cause);
+        });
+  }
+
+  /** After {@code failureHandler} has run, the next update must be {@link #replaceContents}. */
+  public FrameFile(EventLoop loop, Disk disk, String name, Consumer<IOException> failureHandler) {
+    this.failureHandler = failureHandler;
     this.loop = loop;
     this.disk = disk;
     this.name = name;
@@ -140,7 +154,8 @@ public final class FrameFile {
           } catch (IOException e) {
             loop.execute(
                 () -> {
-                  throw new NodeFailureException("cannot write file=" + name, e);
+                  writing = false;
+                  failureHandler.accept(e);
                 });
           }
         });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -11,6 +12,7 @@ import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.ControllerMessage;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
@@ -171,7 +173,7 @@ public final class Controller implements Node {
     }
     connection.send(
         switch (request) {
-          case ForceRecovery _ -> formation.handleForceRecovery(rolledBack);
+          case ForceRecovery recovery -> formation.handleForceRecovery(recovery, rolledBack);
           case AdminMessage _ when rolledBack ->
               AdminResult.ofRefusal(
                   "the configuration log, at viewIndex=%d, is behind a server at viewIndex=%d: run `gemlog admin force-recovery`"
@@ -200,6 +202,13 @@ public final class Controller implements Node {
       switch (message) {
         case ControllerMessage raft when role == Role.CONTROLLER ->
             group.handleMessage(raft, connection);
+        case StoredView(ClusterDelta stored) when role == Role.SERVER -> {
+          long bootstrapId = stored.metadata().bootstrapId();
+          if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
+            serverViewIndex = Math.max(serverViewIndex, stored.index());
+          }
+          formation.handleView((int) peer.id(), stored, /* running= */ false);
+        }
         case ControlMessage command when role == Role.SERVER -> {
           if (leader != null) {
             leader.handleCommand(command, connection);
@@ -216,7 +225,8 @@ public final class Controller implements Node {
           }
           publisher.handleFetch(request, connection);
         }
-        case ViewUpdate update when role == Role.SERVER -> formation.handleView(update.delta());
+        case ViewUpdate update when role == Role.SERVER ->
+            formation.handleView((int) peer.id(), update.delta(), /* running= */ true);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _, Goodbye _ -> {}

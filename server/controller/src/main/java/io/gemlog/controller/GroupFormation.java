@@ -1,8 +1,10 @@
 package io.gemlog.controller;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.gemlog.controller.raft.RaftGroup;
+import io.gemlog.controller.state.AdoptionRules;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.protocol.Address;
@@ -13,6 +15,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -39,7 +42,7 @@ final class GroupFormation {
   private static final long VIEW_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** A generation is its first view index: a multiple of this, which no earlier index reaches. */
-  private static final long GENERATION_STEP = 1L << 32;
+  static final long GENERATION_STEP = 1L << 32;
 
   /** Keeps generations apart that two controllers form at the same time. */
   private static final int MAX_DISTINCT_COORDINATORS = 256;
@@ -48,7 +51,10 @@ final class GroupFormation {
   private final RaftGroup<?> group;
   private final NodeVersions versions;
   private final Consumer<Message> serverBroadcast;
-  private @Nullable ClusterView collectedView;
+  private @Nullable ViewCollection collection;
+
+  /** Why the latest attempt at a forced recovery formed no group, or null. */
+  private @Nullable String obstacle;
 
   GroupFormation(
       EventLoop loop,
@@ -98,43 +104,53 @@ final class GroupFormation {
    *
    * @param rolledBack whether this is the leader of a log that is behind the servers
    */
-  AdminResult handleForceRecovery(boolean rolledBack) {
+  AdminResult handleForceRecovery(ForceRecovery request, boolean rolledBack) {
     boolean responsible =
         rolledBack
             || (group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS
                 && isCoordinator(group.getRespondingControllers()));
-    if (responsible && collectedView == null) {
-      collectedView = new ClusterView();
+    if (responsible && collection == null) {
+      collection = new ViewCollection(replayLog().getView(), request.lostServerIds());
       requestViews();
       loop.schedule(VIEW_COLLECTION_NANOS, () -> formNextGeneration(rolledBack));
     }
     return AdminResult.ofRetry(
-        responsible ? "collecting the servers' views" : group.describeRole());
+        responsible
+            ? requireNonNullElse(obstacle, "collecting the servers' views")
+            : group.describeRole());
+  }
+
+  private ClusterState replayLog() {
+    ConfigurationLog log = new ConfigurationLog(() -> {});
+    group.replayLog(log);
+    return log.getState();
   }
 
   private void requestViews() {
-    if (collectedView != null) {
-      serverBroadcast.accept(new FetchView(collectedView.getIndex(), false));
+    if (collection != null) {
+      serverBroadcast.accept(new FetchView(collection.getCollectedIndex(), false));
       loop.schedule(VIEW_REQUEST_INTERVAL_NANOS, this::requestViews);
     }
   }
 
-  /** Takes the part of its view that a server sent. */
-  void handleView(ClusterDelta view) {
-    if (collectedView != null) {
-      collectedView.applyDelta(view);
+  /** Takes the part of its view that a server sent; see {@link ViewCollection#addView}. */
+  void handleView(int serverId, ClusterDelta view, boolean running) {
+    if (collection != null) {
+      collection.addView(serverId, view, running);
     }
   }
 
   private void formNextGeneration(boolean rolledBack) {
-    ClusterView serverView = requireNonNull(collectedView);
-    collectedView = null;
-    ConfigurationLog log = new ConfigurationLog(() -> {});
-    group.replayLog(log);
-    ClusterView logView = log.getState().getView();
-    ClusterView adopted = serverView.getIndex() >= logView.getIndex() ? serverView : logView;
+    ViewCollection views = requireNonNull(collection);
+    collection = null;
+    ClusterState logState = replayLog();
+    ClusterView adopted = views.selectLatestView();
+    obstacle =
+        Math.max(adopted.getShardCount(), logState.getShardCount()) == 0
+            ? "no controller and no connected server has a view: start the servers"
+            : views.findObstacle();
     boolean stillNeeded = rolledBack || group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS;
-    if (!stillNeeded || Math.max(adopted.getShardCount(), log.getState().getShardCount()) == 0) {
+    if (!stillNeeded || obstacle != null) {
       return;
     }
     List<ProbeResult> controllers = group.getRespondingControllers();
@@ -145,7 +161,10 @@ final class GroupFormation {
                 % MAX_DISTINCT_COORDINATORS
                 * (GENERATION_STEP / MAX_DISTINCT_COORDINATORS);
     ClusterState state =
-        log.getState().adoptView(adopted.getDeltaAfter(0), generation, getAddresses(controllers));
+        logState.adoptView(
+            adopted.getDeltaAfter(0), generation, getAddresses(controllers), loop.getClockMillis());
+    AdoptionRules.fenceUncertainShards(
+        state, views.getRunningServerIds(), views.getLostServerIds());
     group.formGroup(generation, ByteWriter.encode(state::writeTo));
   }
 

@@ -1,5 +1,7 @@
 package io.gemlog.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
@@ -135,6 +137,11 @@ final class Recovering implements ReplicaRole {
 
   private void recoverShard(CompletenessProof proof) {
     long waitedNanos = context.loop().getNanoTime() - twoBoundsSinceNanos;
+    // After a forced recovery, a later configuration may have committed without any given member.
+    boolean isLatestConfiguration = requireNonNull(configuration.fence()).floorExact();
+    if (!isLatestConfiguration && !hasAllResponses(proof)) {
+      return;
+    }
     boolean proven =
         proof.isCertain()
             || proof.isBestPossible()
@@ -145,7 +152,8 @@ final class Recovering implements ReplicaRole {
       reportIfIncomplete(proof, "every disk that could have acknowledged some records is lost");
     } else if (!proof.getRequiredTail().isAfter(storage.getLastPosition())) {
       boolean leavesNothingOut =
-          proof.isCertain() || (proof.hasAllDisks() && findStalledSource() == null);
+          (isLatestConfiguration && proof.isCertain())
+              || (proof.hasAllDisks() && findStalledSource() == null);
       reopenOnceDurable(
           leavesNothingOut ? null : createPoint(storage.getLastPosition(), null),
           "recovery from serverIds=" + proof.inventories().keySet());

@@ -12,6 +12,7 @@ import io.gemlog.replication.ServerMetrics;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
+import io.gemlog.replication.control.ViewStore;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.Node;
@@ -44,6 +45,7 @@ public final class DataServer implements Node {
   private final ShardServices shards;
   private final ServerMetrics metrics;
   private final ControllerLink controllers;
+  private final ViewStore viewStore;
   private final Registration registration;
 
   /** Null until the server is ready, and again once it stops. */
@@ -60,6 +62,7 @@ public final class DataServer implements Node {
     this.controllers = new ControllerLink(node, views);
     this.shards =
         new ShardServices(node, storage, views.getView(), controllers.getClock(), metrics);
+    this.viewStore = new ViewStore(node, views, controllers);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
   }
 
@@ -92,6 +95,7 @@ public final class DataServer implements Node {
   }
 
   private void startReplication(Member self) {
+    viewStore.startWriting();
     replicator = new Replicator(node, self, storage, views, controllers, metrics, shards);
   }
 

@@ -8,6 +8,8 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +134,8 @@ final class AdminCommand {
     void prepareChange(StandardStreams streams) throws IOException {
       confirmation.confirmConsequence(
           streams,
-          ("Shards stop waiting for the disk of %s and never trust it again. Acknowledged entries"
-                  + " that only this disk holds are lost. This cannot be undone.")
+          ("Shards stop waiting for the disk of %s. Acknowledged entries that only this disk holds"
+                  + " are lost, unless it returns intact before their shard reopens or is salvaged.")
               .formatted(ServerInfo.formatId(serverId)));
     }
 
@@ -161,18 +163,26 @@ final class AdminCommand {
   static final class ForceRecoveryCommand extends ChangeCommand {
     @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
 
+    @Option(
+        names = "--lost",
+        paramLabel = "SERVER",
+        split = ",",
+        converter = ServerIdConverter.class,
+        description = "Data servers whose disks are gone for good. It waits for all others.")
+    private List<Integer> lostServerIds = new ArrayList<>();
+
     @Override
     void prepareChange(StandardStreams streams) throws IOException {
       confirmation.confirmConsequence(
           streams,
           "The reachable controllers form a new group from the newest state that they and the"
-              + " connected servers hold. If the missing controllers still run, or a newer state"
-              + " exists only on unreachable nodes, acknowledged entries can be lost.");
+              + " servers hold. If the missing controllers still run, or a newer state exists only"
+              + " on servers named in --lost, acknowledged entries can be lost.");
     }
 
     @Override
     CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
-      return admin.forceRecovery();
+      return admin.forceRecovery(lostServerIds);
     }
   }
 

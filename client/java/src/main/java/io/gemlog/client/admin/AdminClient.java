@@ -266,10 +266,16 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Overrides the controllers' wait for missing peers: the reachable ones form a new group, which
-   * starts from the highest view of the connected servers.
+   * starts from the highest view of the servers. It waits for every server that has a replica.
    */
   public CompletableFuture<String> forceRecovery() {
-    return runCommand(new ForceRecovery());
+    return forceRecovery(List.of());
+  }
+
+  /** Does the same without the stopped {@code lostServerIds}, and declares their disks lost. */
+  public CompletableFuture<String> forceRecovery(List<Integer> lostServerIds) {
+    lostServerIds.forEach(id -> checkArgument(id >= 0, "serverId=%d must not be negative", id));
+    return runCommand(new ForceRecovery(List.copyOf(lostServerIds)));
   }
 
   /** Fails the pending operations. */

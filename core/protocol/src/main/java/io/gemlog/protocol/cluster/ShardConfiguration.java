@@ -69,6 +69,20 @@ public record ShardConfiguration(
         nextFence);
   }
 
+  /** Returns this configuration with {@code nextFence}, {@code count} versions and epochs later. */
+  public ShardConfiguration withFenceAfter(long count, Fence nextFence) {
+    return new ShardConfiguration(
+        shard,
+        version + count,
+        epoch + count,
+        members,
+        targets,
+        recoveries,
+        witnesses,
+        formerCopySets,
+        nextFence);
+  }
+
   /** Returns the next version and epoch, in which every loss so far is accepted. */
   public ShardConfiguration withLossAccepted() {
     return new ShardConfiguration(

@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.List;
 
 /**
  * Requests from an administration client to the controllers, and their replies. The client sends
@@ -91,13 +92,22 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
-  /** Forms a new Raft group from the reachable controllers and the servers' highest view. */
-  record ForceRecovery() implements AdminMessage {
+  /**
+   * Forms a new Raft group from the reachable controllers and the servers' highest view.
+   *
+   * @param lostServerIds the servers whose views it does not wait for, and declares lost
+   */
+  record ForceRecovery(List<Integer> lostServerIds) implements AdminMessage {
     @Override
-    public void writeTo(ByteWriter writer) {}
+    public void writeTo(ByteWriter writer) {
+      if (writer.getVersion() >= 2) {
+        writer.writeList(lostServerIds, (serverId, output) -> output.writeVarLong(serverId));
+      }
+    }
 
     static ForceRecovery readFrom(ByteReader reader) {
-      return new ForceRecovery();
+      return new ForceRecovery(
+          reader.getVersion() >= 2 ? reader.readList(ByteReader::readVarInt) : List.of());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Member;
@@ -56,6 +57,27 @@ public sealed interface ControlMessage extends Message {
           reader.readLong(),
           ServerLocation.readFrom(reader),
           DiskState.readFrom(reader));
+    }
+  }
+
+  /**
+   * Part of the view on the disk of a server that is not yet ready. It answers a controller's
+   * {@code FetchView}, and an empty one precedes a {@link Register}, to expose a log that is
+   * behind.
+   */
+  record StoredView(ClusterDelta delta) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      delta.writeTo(writer);
+    }
+
+    @Override
+    public int getMinVersion() {
+      return 2;
+    }
+
+    static StoredView readFrom(ByteReader reader) {
+      return new StoredView(ClusterDelta.readFrom(reader));
     }
   }
 

@@ -79,6 +79,7 @@ public final class MessageCodec {
     registerType(83, ControlMessage.Propose.class, ControlMessage.Propose::readFrom);
     registerType(84, ControlMessage.RaiseFloors.class, ControlMessage.RaiseFloors::readFrom);
     registerType(85, ControlMessage.FloorsRaised.class, ControlMessage.FloorsRaised::readFrom);
+    registerType(99, ControlMessage.StoredView.class, ControlMessage.StoredView::readFrom);
     registerType(94, ControlMessage.SlowPeers.class, ControlMessage.SlowPeers::readFrom);
     registerType(95, ControlMessage.ShardAlerts.class, ControlMessage.ShardAlerts::readFrom);
     registerType(

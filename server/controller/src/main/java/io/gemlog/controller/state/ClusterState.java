@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
@@ -185,19 +186,30 @@ public final class ClusterState {
    *
    * @param adopted a whole view
    */
-  public ClusterState adoptView(ClusterDelta adopted, long index, List<Address> controllers) {
+  public ClusterState adoptView(
+      ClusterDelta adopted, long index, List<Address> controllers, long clockMillis) {
+    // Clients may have seen decisions that the adopted view does not count.
+    ClusterMetadata metadata = adopted.metadata();
+    if (metadata.featureLevel() >= 2) {
+      metadata =
+          new ClusterMetadata(
+              metadata.featureLevel(),
+              metadata.bootstrapId(),
+              Math.max(index, metadata.decisionCount() + 1));
+    }
     ClusterState next =
         new ClusterState(Math.max(shardCount, adopted.shardCount()), expectedServerCount);
     next.view.applyDelta(
         new ClusterDelta(
             0,
             index,
-            adopted.metadata(),
+            metadata,
             adopted.shardCount(),
             controllers,
             adopted.servers(),
             adopted.shards()));
     next.history.addAll(history);
+    next.timestampMillis = clockMillis;
     for (ServerInfo server : adopted.servers()) {
       ServerDetails details = requireNonNullElseGet(servers.find(server.id()), ServerDetails::new);
       ServerInfo known = view.findServer(server.id());
@@ -210,6 +222,10 @@ public final class ClusterState {
       }
       if (server.ready()) {
         details.reportedIncarnation = server.incarnation();
+      }
+      if (metadata.featureLevel() >= 2
+          && server.draining() == (details.drainState == DrainState.ACTIVE)) {
+        details.drainState = server.draining() ? DrainState.DRAINING : DrainState.ACTIVE;
       }
       next.servers.put(server.id(), details);
     }

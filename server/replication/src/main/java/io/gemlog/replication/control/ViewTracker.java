@@ -4,6 +4,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A server's view of the cluster: applies changes from any source, and passes them on. */
 public final class ViewTracker {
@@ -25,12 +27,19 @@ public final class ViewTracker {
   private final Map<Connection, Long> followerIndexes = new LinkedHashMap<>();
   private final List<Address> configuredControllers;
 
+  /** The view of an earlier process, or null once this one is ready. */
+  private @Nullable ClusterView storedView;
+
   public ViewTracker(List<Address> configuredControllers) {
     this.configuredControllers = configuredControllers;
   }
 
   public ClusterView getView() {
     return view;
+  }
+
+  void setStoredView(@Nullable ClusterView stored) {
+    storedView = stored;
   }
 
   /** Adds a listener, which runs after each change and before any other event. */
@@ -69,10 +78,13 @@ public final class ViewTracker {
   /** Answers a server or a controller, which must never act on a view that lacks fields. */
   public void respondToNode(Connection connection, FetchView request) {
     String refusal = view.getMetadata().findVersionRefusal(connection.getVersion());
-    if (refusal == null) {
-      respondToFetch(connection, request);
-    } else {
+    if (refusal != null) {
       connection.send(new Goodbye(refusal));
+    } else if (storedView != null && connection.getVersion() >= 2) {
+      ClusterView known = storedView.getShardCount() > 0 ? storedView : view;
+      connection.send(new StoredView(known.getDeltaAfter(request.afterIndex())));
+    } else {
+      respondToFetch(connection, request);
     }
   }
 

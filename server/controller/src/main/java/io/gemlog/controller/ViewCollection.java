@@ -1,0 +1,115 @@
+package io.gemlog.controller;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ServerInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The views that one attempt at a forced recovery has received from the servers. */
+final class ViewCollection {
+  private final ClusterView logView;
+  private final List<Integer> lostServerIds;
+  private final ClusterView serverView = new ClusterView();
+  private final Set<Integer> respondingServerIds = new HashSet<>();
+  private final Set<Integer> runningServerIds = new HashSet<>();
+  private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
+
+  ViewCollection(ClusterView logView, List<Integer> lostServerIds) {
+    this.logView = logView;
+    this.lostServerIds = lostServerIds;
+  }
+
+  /** Returns the index after which a server's view is of interest. */
+  long getCollectedIndex() {
+    return serverView.getIndex();
+  }
+
+  /** Adds a server's response. It is {@code running} if it has not restarted since it was ready. */
+  void addView(int serverId, ClusterDelta delta, boolean running) {
+    long bootstrapId = delta.metadata().bootstrapId();
+    if (delta.shardCount() > 0
+        && (isOtherBootstrap(logView, bootstrapId) || isOtherBootstrap(serverView, bootstrapId))) {
+      foreignServerIds.add(serverId);
+    } else if (delta.afterIndex() <= serverView.getIndex()) {
+      if (delta.shardCount() > 0) {
+        serverView.applyDelta(delta);
+      }
+      respondingServerIds.add(serverId);
+      if (running) {
+        runningServerIds.add(serverId);
+      }
+    }
+  }
+
+  private static boolean isOtherBootstrap(ClusterView view, long bootstrapId) {
+    long knownId = view.getMetadata().bootstrapId();
+    return view.getShardCount() > 0 && knownId != 0 && bootstrapId != 0 && knownId != bootstrapId;
+  }
+
+  Set<Integer> getRunningServerIds() {
+    return runningServerIds;
+  }
+
+  List<Integer> getLostServerIds() {
+    return lostServerIds;
+  }
+
+  /**
+   * Returns the latest view. The log may end in a decision that never committed, and whose index
+   * exceeds that of the decisions which replaced it.
+   */
+  ClusterView selectLatestView() {
+    boolean serversAreLater =
+        serverView.getIndex() >= logView.getIndex()
+            || (serverView.getFeatureLevel() >= 2
+                && serverView.getMetadata().decisionCount() >= logView.getMetadata().decisionCount()
+                && serverView.getIndex() / GroupFormation.GENERATION_STEP
+                    == logView.getIndex() / GroupFormation.GENERATION_STEP);
+    return serverView.getShardCount() > 0 && (serversAreLater || logView.getShardCount() == 0)
+        ? serverView
+        : logView;
+  }
+
+  /**
+   * Returns why the latest view may not be adopted, or null. Each later configuration of a shard
+   * was installed by a server of the previous one, so all of those must have responded.
+   */
+  @Nullable String findObstacle() {
+    if (!foreignServerIds.isEmpty()) {
+      return "the disks of %s are from another bootstrap than those of the other nodes: stop the nodes that do not belong to this cluster"
+          .formatted(formatIds(foreignServerIds.stream()));
+    }
+    ClusterView view = selectLatestView();
+    String running = formatIds(lostServerIds.stream().filter(respondingServerIds::contains));
+    if (!running.isEmpty()) {
+      return "--lost names " + running + ", which is running";
+    }
+    String unknown = formatIds(lostServerIds.stream().filter(id -> view.findServer(id) == null));
+    if (!unknown.isEmpty()) {
+      return "--lost names " + unknown + ", which has never registered";
+    }
+    String missing =
+        formatIds(
+            IntStream.range(0, view.getShardCount())
+                .boxed()
+                .flatMap(shard -> view.getShard(shard).getServerIds().stream())
+                .distinct()
+                .filter(id -> !respondingServerIds.contains(id) && !lostServerIds.contains(id))
+                .filter(id -> view.getServer(id).hasDiskOf(view.getServer(id).toMember())));
+    return missing.isEmpty()
+        ? null
+        : "waiting for %s, which may know later configurations: start them, or name those whose disks are gone for good in --lost"
+            .formatted(missing);
+  }
+
+  private static String formatIds(Stream<Integer> serverIds) {
+    return String.join(",", serverIds.sorted().map(ServerInfo::formatId).toList());
+  }
+}

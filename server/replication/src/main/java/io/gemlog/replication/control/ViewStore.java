@@ -1,0 +1,114 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.message.ControlMessage.StoredView;
+import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.FrameFile;
+import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeFailureException;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a ready server's view on its disk, so that the configurations outlive the controllers'
+ * disks. No request waits for the file, and the server never acts on its contents: it only shows
+ * them to the controllers. Owned by the event loop.
+ */
+public final class ViewStore {
+  public static final String FILE_NAME = "view";
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewStore.class);
+  private static final int MIN_APPEND_LIMIT_BYTES = 4 << 10;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final ViewTracker views;
+  private final FrameFile file;
+  private long writtenIndex;
+  private long appendLimitBytes;
+  private boolean started;
+
+  /** Loads the file, blocking. Create it before the {@link Registration}, which it must precede. */
+  public ViewStore(NodeContext node, ViewTracker views, ControllerLink controllers) {
+    this.loop = node.loop();
+    this.views = views;
+    this.file = new FrameFile(node.loop(), node.disk(), FILE_NAME, this::retryWrite);
+    ClusterView stored = readView(node.disk());
+    views.setStoredView(stored);
+    if (stored.getFeatureLevel() >= 2) {
+      StoredView announcement = new StoredView(stored.getDeltaAfter(stored.getIndex()));
+      controllers.addLeaderListener(
+          () -> {
+            if (!started) {
+              controllers.send(announcement);
+            }
+          });
+    }
+  }
+
+  /** Replaces the stored view, now that the controllers have accepted this server. */
+  public void startWriting() {
+    started = true;
+    views.setStoredView(null);
+    views.addListener(_ -> writeChanges());
+    writeChanges();
+  }
+
+  /** Keeps one write in flight, so that a stalled disk holds no backlog in memory. */
+  private void writeChanges() {
+    ClusterView view = views.getView();
+    if (!file.isDurable() || writtenIndex == view.getIndex()) {
+      return;
+    }
+    if (file.getAppendedBytes() < appendLimitBytes) {
+      file.appendRecord(writer -> writeDelta(view.getDeltaAfter(writtenIndex), writer));
+      writtenIndex = view.getIndex();
+    } else {
+      writeWholeView();
+    }
+    file.runWhenDurable(this::writeChanges);
+  }
+
+  private void writeWholeView() {
+    file.replaceContents(
+        writer -> {
+          writeDelta(views.getView().getDeltaAfter(0), writer);
+          appendLimitBytes = Math.max(MIN_APPEND_LIMIT_BYTES, writer.getSize());
+        });
+    writtenIndex = views.getView().getIndex();
+  }
+
+  /** A server whose disk is full keeps running, and so must not depend on this file. */
+  private void retryWrite(IOException cause) {
+    LOGGER.warn("Cannot write file={}, and will retry: {}", FILE_NAME, cause.getMessage());
+    loop.schedule(RETRY_DELAY_NANOS, this::writeWholeView);
+  }
+
+  private static void writeDelta(ClusterDelta delta, ByteWriter writer) {
+    int version = SessionMessage.PROTOCOL_VERSION;
+    delta.writeTo(writer.writeByte(version).setVersion(version));
+  }
+
+  private static ClusterView readView(Disk disk) {
+    ClusterView view = new ClusterView();
+    try {
+      for (ByteReader frame : FrameFile.readFrames(disk, FILE_NAME)) {
+        frame.setVersion(MessageCodec.checkVersion(frame.readByte()));
+        view.applyDelta(ClusterDelta.readFrom(frame));
+      }
+    } catch (MalformedDataException e) {
+      LOGGER.error("{}; continuing without a stored view", e.getMessage());
+    } catch (IOException e) {
+      throw new NodeFailureException("cannot read file=" + FILE_NAME, e);
+    }
+    return view;
+  }
+}

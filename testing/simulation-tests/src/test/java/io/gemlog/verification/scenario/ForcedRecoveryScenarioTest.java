@@ -1,0 +1,151 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.control.ViewStore;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The controllers lose decisions, and the servers restart before the operator intervenes. */
+final class ForcedRecoveryScenarioTest extends ShardScenario {
+  private final ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+  private final ClusterNode[] servers = cluster.getServers().toArray(ClusterNode[]::new);
+
+  ForcedRecoveryScenarioTest() {
+    super(/* serverCount= */ 6, SERVER_SETTINGS.with(ReplicationSettings.HANDOFF_DELAY, "1s"));
+  }
+
+  @Test
+  void staleControllerAdoptsTheMovesAndDrainsThatRestartedServersStored() {
+    powerOff(controllers[2]);
+    moveShardAndAppend("b");
+    powerOff(controllers[0], controllers[1]);
+    restartServers();
+    restart(controllers[2]);
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+
+    assertEntries("a", "b");
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).servers())
+        .filteredOn(server -> server.drainState() == DrainState.DRAINING)
+        .hasSize(3);
+  }
+
+  @Test
+  void emptyControllersAdoptTheViewOfRestartedServers() {
+    wipe(controllers);
+    restartServers();
+    restart(controllers);
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+
+    append("b");
+    assertEveryReplicaHolds("a", "b");
+  }
+
+  @Test
+  void oldControllersRefuseRestartedServersUntilTheRecoveryIsForced() {
+    List<Snapshot> oldDisks =
+        Stream.of(controllers).map(controller -> controller.getDisk().takeSnapshot()).toList();
+    moveShardAndAppend("b");
+    powerOff(controllers);
+    restartServers();
+    for (int index = 0; index < controllers.length; index++) {
+      controllers[index].getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    restart(controllers);
+    runFor(ofSeconds(10));
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().getStatus()))
+        .hasMessageContaining("force-recovery");
+    awaitResult(cluster.getAdmin().forceRecovery());
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void recoveryWaitsForTheOnlyServersThatKnowTheLatestConfiguration() {
+    ClusterNode[] informed = appendWithoutBackup2AndLoseControllers("b");
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().forceRecovery()))
+        .hasMessageContaining("waiting for")
+        .hasMessageContaining(primary.toString());
+
+    restart(informed);
+    awaitResult(cluster.getAdmin().forceRecovery());
+    assertEveryReplicaHolds("a", "b");
+  }
+
+  @Test
+  void serverThatWasNamedLostKeepsItsEntriesAndTheStatusReportsThem() {
+    ClusterNode[] informed = appendWithoutBackup2AndLoseControllers("b");
+    awaitResult(
+        cluster.getAdmin().forceRecovery(Stream.of(informed).map(ClusterNode::getId).toList()));
+    replaceRefusedClient();
+    append("c");
+
+    restart(informed);
+    runFor(ofSeconds(10));
+
+    assertThat(waitForBlockedShard().command()).contains("accept-loss");
+    assertThat(readDisk(primary)).containsExactly("a", "b");
+  }
+
+  @Test
+  void configurationThatNoServerStoredLosesNoEntry() {
+    List<Snapshot> oldDisks =
+        Stream.of(servers).map(server -> server.getDisk().takeSnapshot()).toList();
+    backup2.setDowntime(ofHours(1));
+    backup2.getMachine().stopNode();
+    waitForMembers(primary, backup1);
+    append("b");
+    wipe(controllers);
+    powerOff(servers);
+    for (int index = 0; index < servers.length; index++) {
+      var disk = servers[index].getDisk();
+      disk.restoreSnapshot(
+          disk.takeSnapshot().withFileFrom(oldDisks.get(index), ViewStore.FILE_NAME));
+    }
+    restart(servers);
+    restart(controllers);
+    cutLinks(backup2, listOtherServers(backup2));
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+    runFor(ofSeconds(10));
+    network.healAllLinks();
+
+    assertEveryReplicaHolds("a", "b");
+  }
+
+  /** Leaves only {@code backup2} running, with an outdated view, and returns the other servers. */
+  private ClusterNode[] appendWithoutBackup2AndLoseControllers(String data) {
+    removeBackup2();
+    append(data);
+    runFor(ofSeconds(1));
+    wipe(controllers);
+    powerOff(servers);
+    restart(controllers);
+    restart(backup2);
+    return listOtherServers(backup2).toArray(ClusterNode[]::new);
+  }
+
+  private void moveShardAndAppend(String data) {
+    List<ClusterNode> spares = listSpareServers();
+    getMembers().forEach(member -> awaitResult(cluster.getAdmin().drain(member.getId())));
+    waitUntil(() -> spares.containsAll(getMembers()));
+    append(data);
+    runFor(ofSeconds(5));
+  }
+
+  private void restartServers() {
+    powerOff(servers);
+    restart(servers);
+  }
+}
