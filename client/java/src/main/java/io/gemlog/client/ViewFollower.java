@@ -86,16 +86,17 @@ final class ViewFollower {
     followServers();
   }
 
-  /** Returns why requests fail if no bootstrap address works and one never will, or null. */
+  /**
+   * Returns why requests fail if no bootstrap address works and most never will, or null. A
+   * minority's refusal is more likely their own fault, while the others restart.
+   */
   @Nullable Reason findBootstrapRejection() {
     if (!bootstrap.stream().allMatch(ServerConnection::hasFailed)) {
       return null;
     }
-    return bootstrap.stream()
-        .filter(ServerConnection::isIncompatible)
-        .map(ServerConnection::getRejectionReason)
-        .findFirst()
-        .orElse(null);
+    List<ServerConnection> refusing =
+        bootstrap.stream().filter(ServerConnection::isIncompatible).toList();
+    return 2 * refusing.size() > bootstrap.size() ? refusing.get(0).getRejectionReason() : null;
   }
 
   /** Says why there is no view yet. */

@@ -194,6 +194,22 @@ class FailoverTest {
   }
 
   @Test
+  void waitsForTheOtherBootstrapServersIfOnlyOneRefuses() {
+    ScriptedCluster cluster = new ScriptedCluster(1);
+    cluster.servers.getLast().script = (_, _) -> new Goodbye("the certificate has expired");
+    cluster.machines.subList(0, 2).forEach(machine -> machine.getProcess().pause());
+    var append =
+        cluster
+            .createClient(builder -> builder.timeout(Duration.ofSeconds(30)))
+            .append("log", DATA);
+    cluster.runForMillis(5_000);
+
+    cluster.machines.subList(0, 2).forEach(machine -> machine.getProcess().resume());
+
+    assertThat(cluster.awaitResult(append).lastEntryNumber()).isEqualTo(1);
+  }
+
+  @Test
   void repeatsTheOldestWritesOfAllShardsFirst() {
     ScriptedCluster cluster = new ScriptedCluster(1);
     GemlogClient client = cluster.createConnectedClient();

@@ -8,6 +8,7 @@ import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.replication.Replicator;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.ConnectionRelay;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.MutableReference;
@@ -41,7 +42,7 @@ final class InboundConnection implements ConnectionHandler {
   }
 
   private void closeIfUnidentified() {
-    if (delegate == null || (delegate instanceof ClientRelay relay && !relay.isOpen())) {
+    if (delegate == null || (delegate instanceof ConnectionRelay relay && !relay.isOpen())) {
       connection.close();
     }
   }
@@ -53,10 +54,22 @@ final class InboundConnection implements ConnectionHandler {
     } else if (message instanceof Hello hello) {
       onHello(hello);
     } else if (message instanceof Relay relay) {
-      delegate = new ClientRelay(server, connection, relay.target());
+      delegate =
+          new ConnectionRelay(
+              server.network(),
+              connection,
+              relay.target(),
+              hello -> isRelayPermitted(hello, relay));
     } else {
       refuseConnection("expected Hello, but got " + message.getClass().getSimpleName());
     }
+  }
+
+  /** Only a client is relayed, and only to a server of this cluster. */
+  private boolean isRelayPermitted(Hello hello, Relay relay) {
+    return hello.role() == SessionMessage.Role.CLIENT
+        && server.views().getView().getServers().stream()
+            .anyMatch(info -> info.location().address().equals(relay.target()));
   }
 
   private void onHello(Hello hello) {

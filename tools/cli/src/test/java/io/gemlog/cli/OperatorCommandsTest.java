@@ -119,6 +119,7 @@ final class OperatorCommandsTest {
     CLUSTER
         .runCommand("admin", "decommission", neededId, "--yes", "--timeout=1")
         .assertFailure(4, neededId + " still holds 160 replicas");
+    CLUSTER.runCommand("admin", "wait").assertFailure(1, neededId + " have no other server");
     CLUSTER.runCommand("admin", "undrain", neededId).assertSuccess();
     CLUSTER.runCommand("admin", "undrain", id).assertSuccess();
   }

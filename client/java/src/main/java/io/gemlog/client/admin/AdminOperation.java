@@ -1,6 +1,7 @@
 package io.gemlog.client.admin;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -19,6 +20,8 @@ import io.gemlog.runtime.Network;
 import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +58,7 @@ final class AdminOperation<T> {
     }
 
     List<Address> getKnownNodes() {
-      return Stream.concat(seeds.stream(), controllers.stream()).toList();
+      return Stream.concat(seeds.stream(), controllers.stream()).distinct().toList();
     }
   }
 
@@ -64,6 +68,9 @@ final class AdminOperation<T> {
   private final EventLoop loop;
   private final Map<Address, String> waitReasons = new LinkedHashMap<>();
   private boolean changeSent;
+
+  /** The cluster of most nodes in the last discovery, or 0. Another one gets no request. */
+  private long bootstrapId;
 
   AdminOperation(Context context) {
     this.context = context;
@@ -80,9 +87,7 @@ final class AdminOperation<T> {
               reply -> false,
               result -> {
                 ClusterView view = new ClusterView();
-                result
-                    .getReplies(ViewUpdate.class)
-                    .forEach(update -> view.applyDelta(update.delta()));
+                listOwnDeltas(result).forEach(view::applyDelta);
                 if (view.getIndex() > 0) {
                   next.accept(view);
                 } else {
@@ -119,15 +124,28 @@ final class AdminOperation<T> {
   /** Asks the seeds and the known controllers for the controllers that they know. */
   private void discoverControllers(Runnable next) {
     List<Address> nodes = context.getKnownNodes();
+    Map<Long, Integer> countsByBootstrapId = new HashMap<>();
+    bootstrapId = 0;
     exchangeMessages(
         nodes,
         new FetchView(Long.MAX_VALUE, false),
-        reply -> reply instanceof ViewUpdate update && !update.delta().controllers().isEmpty(),
+        reply ->
+            reply instanceof ViewUpdate update
+                && 2
+                        * countsByBootstrapId.merge(
+                            update.delta().metadata().bootstrapId(), 1, Integer::sum)
+                    > nodes.size(),
         result -> {
-          result
-              .getReplies(ViewUpdate.class)
-              .forEach(update -> context.controllers().addAll(update.delta().controllers()));
-          if (result.replies().isEmpty() && !result.finalRefusals().isEmpty()) {
+          if (!selectCluster(result)) {
+            fail(
+                "the nodes at " + result.replies().keySet() + " belong to different clusters",
+                false);
+            return;
+          }
+          listOwnDeltas(result).forEach(delta -> context.controllers().addAll(delta.controllers()));
+          // A minority's refusal is more likely their own fault, while the others restart.
+          if (result.replies().isEmpty()
+              && 2 * result.finalRefusals().size() > result.failures().size()) {
             fail(result.finalRefusals().get(0), false);
           } else if (context.controllers().isEmpty()) {
             retryStep(() -> discoverControllers(next));
@@ -135,6 +153,31 @@ final class AdminOperation<T> {
             next.run();
           }
         });
+  }
+
+  /** Selects the cluster with the most nodes, or returns false if two have as many. */
+  private boolean selectCluster(Exchange.Result result) {
+    Map<Long, Long> countsByBootstrapId =
+        result.getReplies(ViewUpdate.class).stream()
+            .map(update -> update.delta().metadata().bootstrapId())
+            .filter(id -> id != 0)
+            .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    if (countsByBootstrapId.isEmpty()) {
+      return true;
+    }
+    var largest = Collections.max(countsByBootstrapId.entrySet(), Map.Entry.comparingByValue());
+    bootstrapId = largest.getKey();
+    return Collections.frequency(countsByBootstrapId.values(), largest.getValue()) == 1;
+  }
+
+  private Stream<ClusterDelta> listOwnDeltas(Exchange.Result result) {
+    return result.getReplies(ViewUpdate.class).stream()
+        .map(ViewUpdate::delta)
+        .filter(
+            delta -> {
+              long id = delta.metadata().bootstrapId();
+              return id == 0 || bootstrapId == 0 || id == bootstrapId;
+            });
   }
 
   void exchangeMessages(
@@ -153,6 +196,7 @@ final class AdminOperation<T> {
             context.tokenSupplier().get());
     new Exchange(
             loop,
+            bootstrapId,
             isFinal,
             () -> changeSent |= isChange(request),
             result -> {

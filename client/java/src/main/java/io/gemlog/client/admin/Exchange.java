@@ -45,6 +45,7 @@ final class Exchange {
   }
 
   private final EventLoop loop;
+  private final long bootstrapId;
   private final Predicate<Message> isFinal;
   private final Runnable onRequestSent;
   private final Consumer<Result> callback;
@@ -56,10 +57,12 @@ final class Exchange {
   /** Creates an exchange that ends when all nodes have replied, or one reply {@code isFinal}. */
   Exchange(
       EventLoop loop,
+      long bootstrapId,
       Predicate<Message> isFinal,
       Runnable onRequestSent,
       Consumer<Result> callback) {
     this.loop = loop;
+    this.bootstrapId = bootstrapId;
     this.isFinal = isFinal;
     this.onRequestSent = onRequestSent;
     this.callback = callback;
@@ -115,6 +118,9 @@ final class Exchange {
       } else if (message instanceof Refusal refusal
           && refusal.requestId() == Refusal.CONNECTION_ID) {
         handleRefusal(refusal.message(), refusal.code() == RefusalCode.FORBIDDEN);
+      } else if (message instanceof Hello hello
+          && hello.findBootstrapMismatch(bootstrapId) != null) {
+        onClose(false, "belongs to another cluster");
       } else if (message instanceof Hello) {
         sendRequest(requireNonNull(pending.get(address)));
       } else {

@@ -24,7 +24,7 @@ public enum Metric {
   QUARANTINED("1 while the server finds its own disk too slow or too full to be a member."),
   CONTROLLER_CONNECTED("1 while the server follows a controller leader."),
   READY("1 once the server has an incarnation and may be a member."),
-  UNREACHABLE_CONTROLLERS("Controllers to which the server has no connection."),
+  UNREACHABLE_CONTROLLERS("Controllers that do not respond to the server, or are missing."),
   BACKLOGGED_MILLISECONDS_TOTAL("Time for which busy clients had to wait, in samples of a tick."),
   SEALED_SHARDS("Shards led by the server that a salvage has closed to writes."),
   WITNESS_SHARDS("Shards whose records the server stores in place of a removed member."),

@@ -28,7 +28,8 @@ public sealed interface SessionMessage extends Message {
    * @param id the node's id, or the client's random id
    * @param incarnation a server's incarnation, or 0
    * @param clockMillis the sender's clock, in Unix milliseconds
-   * @param token a client's access token, or empty
+   * @param token a client's access token, a node's bootstrap id, or empty. Nodes present no access
+   *     token, and this is the only field that a node of version 1 ignores
    * @param history present in a registered server's response to a client of version 2
    */
   record Hello(
@@ -56,6 +57,28 @@ public sealed interface SessionMessage extends Message {
     public Hello withHistory(ServerHistory newHistory) {
       return new Hello(
           protocolVersion, clusterId, role, id, incarnation, clockMillis, token, newHistory);
+    }
+
+    /** Returns a node's greeting with {@code bootstrapId}, which is 0 if the node knows none. */
+    public Hello withBootstrapId(long bootstrapId) {
+      String text = bootstrapId == 0 ? "" : Long.toHexString(bootstrapId);
+      return new Hello(
+          protocolVersion, clusterId, role, id, incarnation, clockMillis, text, history);
+    }
+
+    public boolean hasBootstrapId() {
+      return role != Role.CLIENT && !token.isEmpty();
+    }
+
+    /** Returns why a node of {@code localBootstrapId} must refuse the sender, or null. */
+    public @Nullable String findBootstrapMismatch(long localBootstrapId) {
+      return !hasBootstrapId()
+              || localBootstrapId == 0
+              || token.equals(Long.toHexString(localBootstrapId))
+          ? null
+          : ("bootstrapId=%s does not match bootstrapId=%x: the cluster was bootstrapped again,"
+                  + " and a node of the earlier cluster can join only with an empty data directory")
+              .formatted(token, localBootstrapId);
     }
 
     /** Returns why a node of {@code localClusterId} must refuse the sender, or null. */

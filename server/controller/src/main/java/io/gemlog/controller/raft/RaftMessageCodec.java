@@ -5,6 +5,7 @@ import static io.gemlog.controller.raft.LogCodec.MODELS;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -15,6 +16,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.List;
 
 /**
  * Encodes MicroRaft's messages, except for leadership transfer, which controllers never request.
@@ -32,6 +34,8 @@ final class RaftMessageCodec {
     VOTE_RESULT
   }
 
+  private static final int MAX_APPEND_BYTES = 4 << 20;
+
   private RaftMessageCodec() {}
 
   static void writeMessage(RaftMessage message, ByteWriter writer) {
@@ -44,7 +48,7 @@ final class RaftMessageCodec {
               .writeVarLong(append.getPreviousLogTerm())
               .writeVarLong(append.getPreviousLogIndex())
               .writeVarLong(append.getCommitIndex())
-              .writeList(append.getLogEntries(), LogCodec::writeEntry)
+              .writeList(limitEntries(append.getLogEntries()), LogCodec::writeEntry)
               .writeVarLong(append.getFlowControlSequenceNumber());
       case AppendEntriesSuccessResponse success ->
           writer
@@ -89,6 +93,21 @@ final class RaftMessageCodec {
           writer.writeEnum(Type.VOTE_RESULT).writeBoolean(result.isGranted());
       default -> throw new IllegalStateException("unexpected Raft message=" + message);
     }
+  }
+
+  /**
+   * MicroRaft limits only the number of entries, whose bytes may exceed a frame. The follower
+   * acknowledges the prefix that it receives, and is then sent the rest.
+   */
+  private static List<LogEntry> limitEntries(List<LogEntry> entries) {
+    long totalBytes = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      totalBytes += entries.get(index).getOperation() instanceof byte[] bytes ? bytes.length : 0;
+      if (totalBytes > MAX_APPEND_BYTES && index > 0) {
+        return entries.subList(0, index);
+      }
+    }
+    return entries;
   }
 
   /** Reads a message. Query sequence numbers stay 0, since reads pass through the log. */

@@ -1,5 +1,7 @@
 package io.gemlog.replication.control;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.message.ArbiterMessage.RecordLogEnd;
@@ -12,7 +14,9 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -20,11 +24,15 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +51,10 @@ public final class ControllerLink {
    */
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A controller of version 2 answers a request for its clock every second. */
+  private static final long SILENCE_TIMEOUT_NANOS = 2 * ClusterClock.READING_INTERVAL_NANOS;
+
+  private static final int MIN_GROUP_SIZE = 3;
   private static final int LARGE_DELTA_SHARDS = 500;
 
   private final NodeContext node;
@@ -50,6 +62,7 @@ public final class ControllerLink {
   private final Handshake handshake;
   private final ClusterClock clock;
   private final Arbiter arbiter;
+  private final ClusterFile clusterFile;
   private final List<Address> configuredAddresses;
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
   private final List<Runnable> leaderListeners = new ArrayList<>();
@@ -64,6 +77,9 @@ public final class ControllerLink {
   /** Why the last connection to each controller ended, since the last contact with a leader. */
   private final Map<Address, String> failures = new LinkedHashMap<>();
 
+  /** The controllers whose last connection ended with a refusal. */
+  private final Set<Address> refusingAddresses = new HashSet<>();
+
   private boolean outageLogged;
 
   public ControllerLink(NodeContext node, ViewTracker views) {
@@ -72,6 +88,7 @@ public final class ControllerLink {
     this.clock = new ClusterClock(node.loop());
     this.handshake = Handshake.of(node);
     this.arbiter = new Arbiter(node);
+    this.clusterFile = new ClusterFile(node);
     this.configuredAddresses = node.settings().get(NodeSettings.CONTROLLERS);
     this.lastContactNanos = node.loop().getNanoTime();
     views.addListener(this::onViewChanged);
@@ -98,21 +115,34 @@ public final class ControllerLink {
     floorHandler = handler;
   }
 
-  /** From now on, the leader's refusal does not stop this server. */
-  void markRegistered() {
+  /**
+   * Ties the disk to the cluster of the view, and then runs {@code onDurable}. From now on, the
+   * leader's refusal does not stop this server.
+   */
+  void markRegistered(Runnable onDurable) {
     registered = true;
+    clusterFile.recordView(views.getView());
+    clusterFile.runWhenDurable(onDurable);
   }
 
   public boolean hasLeader() {
     return leader != null;
   }
 
-  /** Returns how many controllers of the view have not completed a handshake on an open channel. */
+  /**
+   * Returns how many controllers of the view do not respond. A group that a forced recovery has
+   * left below three counts as lacking the others, if the settings name that many.
+   */
   public long countUnreachableControllers() {
-    return views.getView().getControllers().stream()
-        .map(channels::get)
-        .filter(channel -> channel == null || !channel.established)
-        .count();
+    List<Address> group = views.getView().getControllers();
+    long respondingCount =
+        group.stream()
+            .map(channels::get)
+            .filter(Objects::nonNull)
+            .filter(Channel::isResponding)
+            .count();
+    int expectedCount = Math.min(MIN_GROUP_SIZE, configuredAddresses.size());
+    return group.isEmpty() ? 0 : Math.max(group.size(), expectedCount) - respondingCount;
   }
 
   /** Sends {@code command} to the leader, or drops it if there is none. */
@@ -138,8 +168,11 @@ public final class ControllerLink {
     }
   }
 
-  /** Spares the leader a large push that a peer has supplied first. */
   private void onViewChanged(ClusterDelta delta) {
+    if (registered) {
+      clusterFile.recordView(views.getView());
+    }
+    // Spares the leader a large push that a peer has supplied first.
     if (leader != null
         && delta.index() > pushedIndex
         && delta.shards().size() >= LARGE_DELTA_SHARDS) {
@@ -152,11 +185,59 @@ public final class ControllerLink {
     if (nowNanos - lastContactNanos > LEADER_TIMEOUT_NANOS) {
       logOutage();
       lastContactNanos = nowNanos;
-      List.copyOf(channels.values()).forEach(Channel::close);
+      reopenChannels();
     }
-    for (List<Address> addresses : List.of(configuredAddresses, views.getView().getControllers())) {
-      addresses.forEach(address -> channels.computeIfAbsent(address, Channel::new));
+    getAddresses()
+        .forEach(address -> channels.computeIfAbsent(address, _ -> new Channel(address, null)));
+  }
+
+  /** Tries each silent controller through one that responds, in case only the path has failed. */
+  private void reopenChannels() {
+    List<Address> relays =
+        channels.values().stream()
+            .filter(channel -> channel.relay == null && channel.connection.getVersion() >= 2)
+            .filter(Channel::isResponding)
+            .map(channel -> channel.address)
+            .toList();
+    Map<Address, Channel> closed = new LinkedHashMap<>(channels);
+    closed.values().forEach(Channel::closeAfterSilence);
+    for (Address address : getAddresses()) {
+      Channel previous = closed.get(address);
+      if (!relays.isEmpty()
+          && !relays.contains(address)
+          && (previous == null || previous.relay == null)) {
+        Address relay = relays.get(node.loop().getRandom().nextInt(relays.size()));
+        channels.put(address, new Channel(address, relay));
+      }
     }
+  }
+
+  private List<Address> getAddresses() {
+    return Stream.of(
+            configuredAddresses, clusterFile.getControllers(), views.getView().getControllers())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Stops a starting server that no controller accepts and most refuse. A minority's refusal is
+   * more likely their own fault.
+   */
+  private void checkRefusals() {
+    List<Address> addresses = getAddresses();
+    List<Address> refusing = addresses.stream().filter(refusingAddresses::contains).toList();
+    if (!everAccepted
+        && failures.keySet().containsAll(addresses)
+        && 2 * refusing.size() > addresses.size()) {
+      Address address = refusing.getFirst();
+      throw new NodeFailureException(
+          describeRefusal(address, requireNonNull(failures.get(address))));
+    }
+  }
+
+  private static String describeRefusal(Address address, String reason) {
+    return "cannot use the controller at " + address + ": " + reason;
   }
 
   private void logOutage() {
@@ -190,29 +271,44 @@ public final class ControllerLink {
   private final class Channel implements ConnectionHandler {
     private final Address address;
     private final Connection connection;
+    private final @Nullable Address relay;
     private boolean established;
+    private long lastMessageNanos;
 
-    Channel(Address address) {
+    Channel(Address address, @Nullable Address relay) {
       this.address = address;
-      this.connection = node.network().connect(address, this);
-      connection.send(handshake.createHello(0));
+      this.relay = relay;
+      this.connection = node.network().connect(relay == null ? address : relay, this);
+      if (relay != null) {
+        connection.send(new Relay(address));
+      }
+      connection.send(handshake.createHello(0).withBootstrapId(clusterFile.getBootstrapId()));
+    }
+
+    boolean isResponding() {
+      return established
+          && (connection.getVersion() < 2
+              || node.loop().getNanoTime() - lastMessageNanos < SILENCE_TIMEOUT_NANOS);
     }
 
     @Override
     public void onMessage(Message message) {
+      lastMessageNanos = node.loop().getNanoTime();
       switch (message) {
         case Hello hello -> {
           String incompatibility = handshake.findIncompatibility(hello);
+          if (incompatibility == null) {
+            incompatibility = hello.findBootstrapMismatch(clusterFile.getBootstrapId());
+          }
           established = incompatibility == null;
           if (incompatibility != null) {
             onRefusal(incompatibility);
             return;
           }
-          clock.addReading(address, hello.clockMillis());
-          if (connection.getVersion() >= 2) {
-            arbiter.sendState(connection::send);
-          }
+          onEstablished(hello);
         }
+        case Ping _ ->
+            connection.send(new Pong(views.getView().getIndex(), node.loop().getClockMillis()));
         case Pong pong -> clock.addReading(address, pong.clockMillis());
         case Leadership leadership -> onLeadership(this, leadership.term());
         case ViewUpdate update -> {
@@ -230,26 +326,51 @@ public final class ControllerLink {
       }
     }
 
-    /**
-     * A refusal means that this server is misconfigured if no leader has accepted its connection,
-     * or if the leader refuses its registration. Otherwise the refusing controller is at fault.
-     */
-    private void onRefusal(String reason) {
-      String description = "cannot use the controller at " + address + ": " + reason;
-      if (!everAccepted || (!registered && equals(leader))) {
-        throw new NodeFailureException(description);
+    private void onEstablished(Hello hello) {
+      failures.remove(address);
+      refusingAddresses.remove(address);
+      clock.addReading(address, hello.clockMillis());
+      if (connection.getVersion() >= 2) {
+        arbiter.sendState(connection::send);
       }
-      LOGGER.warn("{}", description);
-      close();
+      if (outageLogged) {
+        // The leader may be at an address that only a newer view names.
+        connection.send(new FetchView(views.getView().getIndex(), false));
+      }
+    }
+
+    /** The leader's refusal of a registration means that this server is misconfigured. */
+    private void onRefusal(String reason) {
+      if (!registered && equals(leader)) {
+        throw new NodeFailureException(describeRefusal(address, reason));
+      }
+      if (refusingAddresses.add(address)) {
+        LOGGER.warn("{}", describeRefusal(address, reason));
+      }
+      closeWithFailure(reason);
     }
 
     @Override
     public void onClose(boolean refused, String reason) {
-      failures.put(address, reason);
-      close();
+      refusingAddresses.remove(address);
+      closeWithFailure(reason);
     }
 
-    void close() {
+    void closeAfterSilence() {
+      if (established || failures.containsKey(address)) {
+        close();
+      } else {
+        closeWithFailure("no response");
+      }
+    }
+
+    private void closeWithFailure(String reason) {
+      failures.put(address, reason);
+      close();
+      checkRefusals();
+    }
+
+    private void close() {
       connection.close();
       views.removeFollower(connection);
       channels.remove(address);

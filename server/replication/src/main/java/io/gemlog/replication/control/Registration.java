@@ -145,9 +145,15 @@ public final class Registration {
       LOGGER.warn(
           "The disk is new, old or damaged, and counts as lost until it has caught up: {}", disk);
     }
-    controllers.markRegistered();
     self = info.toMember();
     state = State.WRITING_INCARNATION;
+    controllers.markRegistered(this::writeIncarnation);
+  }
+
+  private void writeIncarnation() {
+    if (state == State.CANCELLED) {
+      return;
+    }
     storage.writeIncarnation(self.incarnation());
     storage.sync(
         () -> {

@@ -64,7 +64,7 @@ final class PeerLink implements ConnectionHandler {
     this.view = views.getView();
     this.peer = dialedPeer;
     this.connection = connector.apply(this);
-    connection.send(peers.createHello());
+    connection.send(peers.createHello().withBootstrapId(view.getMetadata().bootstrapId()));
     announceView();
   }
 
@@ -165,6 +165,9 @@ final class PeerLink implements ConnectionHandler {
     switch (message) {
       case Hello hello -> {
         String incompatibility = peers.findIncompatibility(hello);
+        if (incompatibility == null) {
+          incompatibility = hello.findBootstrapMismatch(view.getMetadata().bootstrapId());
+        }
         if (incompatibility == null && hello.role() == SessionMessage.Role.SERVER) {
           remoteMember = new Member((int) hello.id(), hello.incarnation());
         } else {

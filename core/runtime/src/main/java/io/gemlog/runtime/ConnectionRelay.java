@@ -1,47 +1,49 @@
-package io.gemlog.server;
+package io.gemlog.runtime;
 
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.message.Message;
-import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.Hello;
-import io.gemlog.runtime.Connection;
-import io.gemlog.runtime.ConnectionHandler;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes the messages of one client to another data server and back. The target treats the relayed
- * connection like any client's, so a failure here is a lost connection and nothing more.
+ * Passes the messages of one accepted connection to another node and back. The target treats the
+ * relayed connection like any other, so a failure here is a lost connection and nothing more.
  */
-final class ClientRelay implements ConnectionHandler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClientRelay.class);
+public final class ConnectionRelay implements ConnectionHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionRelay.class);
 
   /** Reading from one side pauses while the other has this much unsent. */
   private static final long MAX_QUEUED_BYTES = 1 << 20;
 
-  private final ServerContext server;
+  private final Network network;
+  private final Predicate<Hello> isPermitted;
   private final Connection client;
   private final Address targetAddress;
   private @Nullable Connection target;
 
-  ClientRelay(ServerContext server, Connection client, Address targetAddress) {
-    this.server = server;
+  /** Relays {@code client} if its first message is a Hello that {@code isPermitted}. */
+  public ConnectionRelay(
+      Network network, Connection client, Address targetAddress, Predicate<Hello> isPermitted) {
+    this.network = network;
+    this.isPermitted = isPermitted;
     this.client = client;
     this.targetAddress = targetAddress;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return target != null;
   }
 
   @Override
   public void onMessage(Message message) {
-    if (target == null && isPermitted(message)) {
-      LOGGER.debug("Relaying a client to {}", targetAddress);
-      target = server.network().connect(targetAddress, new TargetHandler());
+    if (target == null && message instanceof Hello hello && isPermitted.test(hello)) {
+      LOGGER.debug("Relaying a connection to {}", targetAddress);
+      target = network.connect(targetAddress, new TargetHandler());
       target.chargeBuffersTo(client);
     }
     if (target == null) {
@@ -49,14 +51,6 @@ final class ClientRelay implements ConnectionHandler {
     } else {
       forwardMessage(message, client, target);
     }
-  }
-
-  /** Only a client is relayed, and only to a server of this cluster. */
-  private boolean isPermitted(Message firstMessage) {
-    return firstMessage instanceof Hello hello
-        && hello.role() == SessionMessage.Role.CLIENT
-        && server.views().getView().getServers().stream()
-            .anyMatch(info -> info.location().address().equals(targetAddress));
   }
 
   private static void forwardMessage(Message message, Connection source, Connection destination) {
