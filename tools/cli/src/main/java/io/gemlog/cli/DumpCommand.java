@@ -1,5 +1,6 @@
 package io.gemlog.cli;
 
+import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.shard.Change;
@@ -11,6 +12,7 @@ import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.replication.witness.Segments;
+import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.LocalDisk;
 import io.gemlog.runtime.NodeContext;
@@ -21,7 +23,7 @@ import io.gemlog.storage.DiskStorage;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
-import java.lang.ref.Reference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,17 @@ final class DumpCommand extends NodeCommand {
     if (!DiskStorage.isFormatted(directory)) {
       throw new IOException("data-directory=" + directory + " is not that of a server");
     }
-    LocalDisk disk = LocalDisk.open(directory, failure::completeExceptionally);
+    Path temporaryDirectory = Files.createTempDirectory("gemlog-dump");
+    try (LocalDisk original = LocalDisk.open(directory, failure::completeExceptionally);
+        LocalDisk temporary = LocalDisk.open(temporaryDirectory, failure::completeExceptionally)) {
+      printShard(new OverlayDisk(original, temporary), settings, streams);
+    } finally {
+      Directories.deleteTree(temporaryDirectory);
+    }
+  }
+
+  private void printShard(Disk disk, Settings settings, StandardStreams streams)
+      throws IOException {
     try (NettyRuntime loop = new NettyRuntime("gemlog-dump", failure::completeExceptionally);
         EntryPrinter.JsonPrinter printer =
             new EntryPrinter.JsonPrinter(Json.createGenerator(streams.output()))) {
@@ -65,8 +77,11 @@ final class DumpCommand extends NodeCommand {
           loop,
           callOnLoop(loop, result -> result.complete(new Segments(storage, PAGE_BYTES))),
           printer);
-    } finally {
-      Reference.reachabilityFence(disk); // Collecting it would release the directory's lock.
+      if (storage.getRecoveredState().damaged()) {
+        throw new IOException(
+            "data-directory=%s is damaged, and may hold entries that were not printed"
+                .formatted(settings.get(NodeProcess.DATA_DIRECTORY)));
+      }
     }
   }
 

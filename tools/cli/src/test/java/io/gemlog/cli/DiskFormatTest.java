@@ -10,6 +10,7 @@ import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
@@ -91,6 +92,45 @@ class DiskFormatTest {
     Files.write(file, bytes.putInt(4, checksum).putInt(8, computeChecksum(header)).array());
 
     assertRefusesWithoutChange(controller);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void dumpPrintsEntriesWithoutChange(Path archive) throws IOException {
+    LocalCluster cluster = extractCluster(archive);
+
+    assertThat(dumpWithoutChange(cluster, "in-run/doc").assertSuccess()).contains("in-run/doc");
+    assertThat(dumpWithoutChange(cluster, "in-wal/doc").assertSuccess()).contains("in-wal/doc");
+  }
+
+  @Test
+  void dumpReportsDamageWithoutChange() throws IOException {
+    LocalCluster cluster = extractCluster(listArchives().getLast());
+    Path file = cluster.getServer(1).getDataDirectory().resolve("checkpoint");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+
+    dumpWithoutChange(cluster, "in-run/doc").assertFailure(1, "is damaged");
+  }
+
+  private static CommandResult dumpWithoutChange(LocalCluster cluster, String log)
+      throws IOException {
+    LocalNode server = cluster.getServer(1);
+    Map<Path, String> expectedContents = readContents(server.getDataDirectory());
+    CommandResult result =
+        CommandResult.runCommand(
+            "dump",
+            String.valueOf(LogName.of(log).getShard(cluster.getLayout().shardCount())),
+            "--data-directory=" + server.getDataDirectory(),
+            "--cluster-id=" + cluster.getClusterId(),
+            "--id=1",
+            "--address=" + server.getAddress(),
+            "--controllers=" + server.getAddress());
+    assertThat(readContents(server.getDataDirectory()).equals(expectedContents))
+        .as("the directory is unchanged")
+        .isTrue();
+    return result;
   }
 
   /** A restart moves the first logs to a run, and a crash leaves the others in the WAL. */
