@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
+import io.gemlog.controller.state.ServerRules;
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
@@ -12,6 +14,7 @@ import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.ControllerMessage;
 import io.gemlog.protocol.message.Message;
@@ -21,10 +24,12 @@ import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.ConnectionRelay;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
@@ -71,6 +76,9 @@ public final class Controller implements Node {
   /** The sessions of nodes that a higher feature level would exclude. */
   private final Set<Session> outdatedSessions = new LinkedHashSet<>();
 
+  /** The bootstrap id in the snapshot that the disk held at the start, or 0. */
+  private final long storedBootstrapId;
+
   private long leaderTerm;
   private @Nullable Leader leader;
 
@@ -86,7 +94,18 @@ public final class Controller implements Node {
         new ViewPublisher(context.loop(), this::getView, settings.get(NodeSettings.CONTROLLERS));
     log = new ConfigurationLog(this::handleStateChange);
     group =
-        new RaftGroup<>(context, createHello(context), log, electionTimeoutNanos, this::updateRole);
+        new RaftGroup<>(
+            context,
+            createHello(context),
+            this::getBootstrapId,
+            log,
+            electionTimeoutNanos,
+            this::updateRole);
+    ConfigurationLog stored = new ConfigurationLog(() -> {});
+    group.restoreSnapshot(stored);
+    storedBootstrapId = stored.getState().getView().getMetadata().bootstrapId();
+    group.replayLog(stored);
+    group.addAddresses(stored.getState().getView().getControllers());
     formation = new GroupFormation(context.loop(), group, versions, this::sendToServers);
     placementWorker = context.disk().createWorker("placement", 1);
   }
@@ -125,7 +144,13 @@ public final class Controller implements Node {
     return log.getState().getView();
   }
 
+  private long getBootstrapId() {
+    long appliedId = getView().getMetadata().bootstrapId();
+    return appliedId == 0 ? storedBootstrapId : appliedId;
+  }
+
   private void handleStateChange() {
+    group.addAddresses(getView().getControllers());
     List.copyOf(outdatedSessions).forEach(Session::checkVersion);
     publisher.requestPush();
   }
@@ -187,6 +212,7 @@ public final class Controller implements Node {
   private final class Session implements ConnectionHandler {
     private final Connection connection;
     private @Nullable Hello peer;
+    private @Nullable ConnectionRelay relay;
 
     Session(Connection connection) {
       this.connection = connection;
@@ -194,8 +220,15 @@ public final class Controller implements Node {
 
     @Override
     public void onMessage(Message message) {
+      if (relay != null) {
+        relay.onMessage(message);
+        return;
+      }
       if (peer == null) {
         handleHello(message);
+        return;
+      }
+      if (!checkBootstrapId(peer)) {
         return;
       }
       Role role = peer.role();
@@ -209,6 +242,10 @@ public final class Controller implements Node {
           }
           formation.handleView((int) peer.id(), stored, /* running= */ false);
         }
+        case Register register when role == Role.SERVER && isForeignDisk(register) ->
+            refusePeer(
+                "the disk has incarnation=%d from another bootstrap of this cluster-id: the server can join only with an empty data directory"
+                    .formatted(register.disk().incarnation()));
         case ControlMessage command when role == Role.SERVER -> {
           if (leader != null) {
             leader.handleCommand(command, connection);
@@ -220,7 +257,8 @@ public final class Controller implements Node {
             group.getArbiterDirectory().handleState(arbiter, connection);
         case AdminMessage request -> handleAdminRequest(request, connection);
         case FetchView request -> {
-          if (role == Role.SERVER) {
+          // A server follows only a leader, whose bootstrap id this session has checked.
+          if (role == Role.SERVER && request.follow()) {
             serverViewIndex = Math.max(serverViewIndex, request.afterIndex());
           }
           publisher.handleFetch(request, connection);
@@ -229,6 +267,7 @@ public final class Controller implements Node {
             formation.handleView((int) peer.id(), update.delta(), /* running= */ true);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
+        case Pong _ when leader != null -> leader.handlePong(connection);
         case Pong _, Goodbye _ -> {}
         default ->
             refusePeer(
@@ -237,7 +276,21 @@ public final class Controller implements Node {
       }
     }
 
+    /** Passes on a server that cannot reach the controller at {@code target}. */
+    private void startRelay(Address target) {
+      relay =
+          new ConnectionRelay(
+              context.network(),
+              connection,
+              target,
+              hello -> hello.role() == Role.SERVER && getView().getControllers().contains(target));
+    }
+
     private void handleHello(Message message) {
+      if (message instanceof Relay request) {
+        startRelay(request.target());
+        return;
+      }
       if (!(message instanceof Hello hello)) {
         refusePeer("expected Hello as the first message");
         return;
@@ -247,8 +300,11 @@ public final class Controller implements Node {
         refusePeer(incompatibility);
         return;
       }
+      if (!checkBootstrapId(hello)) {
+        return;
+      }
       peer = hello;
-      connection.send(createHello(context));
+      connection.send(createHello(context).withBootstrapId(getBootstrapId()));
       if (hello.role() == Role.CLIENT || !checkVersion()) {
         return;
       }
@@ -262,6 +318,22 @@ public final class Controller implements Node {
           connection.send(leader.getLeadership());
         }
       }
+    }
+
+    /** Each message repeats this, since a bootstrap may have followed the handshake. */
+    private boolean checkBootstrapId(Hello hello) {
+      String mismatch = hello.findBootstrapMismatch(getBootstrapId());
+      if (mismatch != null) {
+        refusePeer(mismatch);
+      }
+      return mismatch == null;
+    }
+
+    private boolean isForeignDisk(Register register) {
+      return leader != null
+          && !leader.isRolledBack()
+          && !requireNonNull(peer).hasBootstrapId()
+          && ServerRules.isForeignDisk(log.getState(), register);
     }
 
     /** Returns whether the node supports the feature level, and refuses it otherwise. */
@@ -281,11 +353,17 @@ public final class Controller implements Node {
 
     @Override
     public void onDrained() {
+      if (relay != null) {
+        relay.onDrained();
+      }
       publisher.requestPush();
     }
 
     @Override
     public void onClose(boolean refused, String reason) {
+      if (relay != null) {
+        relay.onClose(refused, reason);
+      }
       publisher.removeFollower(connection);
       outdatedSessions.remove(this);
       if (peer != null) {

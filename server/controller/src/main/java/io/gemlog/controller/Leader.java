@@ -20,7 +20,6 @@ import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
-import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
@@ -42,7 +41,6 @@ import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.message.Message;
-import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
@@ -59,6 +57,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +81,7 @@ final class Leader {
   private final Map<Connection, Integer> adminCommandCounts = new HashMap<>();
   private final NodeVersions versions;
   private final Liveness liveness;
+  private final RegistrationGuard registrations;
   private final Planner planner;
   private final ArbiterManager arbiters;
   private final StatusReporter statuses;
@@ -109,6 +109,7 @@ final class Leader {
     this.commands = commands;
     this.versions = versions;
     liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    registrations = new RegistrationGuard(state, liveness, this::handleRegister);
     planner =
         new Planner(
             state.getShardCount(),
@@ -131,6 +132,11 @@ final class Leader {
 
   void handleDisconnect(int serverId, Connection connection) {
     liveness.recordDisconnect(serverId, connection);
+    registrations.handleDisconnect(connection);
+  }
+
+  void handlePong(Connection connection) {
+    registrations.handlePong(connection);
   }
 
   /** Handles a server's command. One that can no longer take effect does not reach the log. */
@@ -248,14 +254,7 @@ final class Leader {
    */
   private void handleRegister(Register register, Connection connection) {
     connection.send(leadership);
-    ServerInfo replaced = ServerRules.findReplacedServer(state, register);
-    if (replaced != null && liveness.isRunning(replaced.toMember())) {
-      connection.send(
-          new Goodbye(
-              "id=%d is in use by the server at %s: choose another id, or stop that server"
-                  .formatted(replaced.id(), replaced.location().address())));
-    } else if ((replaced == null || liveness.isWarm())
-        && ServerRules.isAcceptable(state, register)) {
+    if (ServerRules.isAcceptable(state, register) && registrations.tryAdmit(register, connection)) {
       commands.submitCommand(new Request(register));
     }
   }
@@ -272,6 +271,7 @@ final class Leader {
     }
     int serverId = report.sender().serverId();
     liveness.recordReport(report, connection);
+    registrations.recordReport(serverId, connection);
     planner.recordLoads(serverId, report.loads());
     if (ServerRules.isUrgent(state, report)) {
       routineReports.remove(serverId);
@@ -353,13 +353,16 @@ final class Leader {
         !plan.isEmpty() && commands.submitCommand(new SetTargets(plan), _ -> planInFlight = false);
   }
 
-  /** Publishes the members' addresses if all are known, and differ from the published ones. */
+  /** Publishes the members' addresses. While one is unknown, every published address stays. */
   private void publishControllers() {
     List<ControllerStatus> members = group.getMemberStatuses();
+    List<Address> published = state.getView().getControllers();
     List<Address> addresses =
         members.stream().map(ControllerStatus::address).filter(Objects::nonNull).toList();
-    List<Address> distinct = addresses.stream().distinct().toList();
-    if (addresses.size() == members.size() && !distinct.equals(state.getView().getControllers())) {
+    List<Address> retained = addresses.size() == members.size() ? List.of() : published;
+    List<Address> distinct =
+        Stream.concat(retained.stream(), addresses.stream()).distinct().toList();
+    if (!distinct.equals(published)) {
       commands.submitCommand(new SetControllers(distinct));
     }
   }

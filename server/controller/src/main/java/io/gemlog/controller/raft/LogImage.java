@@ -109,9 +109,14 @@ final class LogImage {
     }
   }
 
+  /** Returns the state in the snapshot, all of which is committed. */
+  byte[] getSnapshotState() {
+    return ((SnapshotContents) snapshot.getOperation()).state();
+  }
+
   /** Brings {@code state} to the end of the log, past the commit point. */
   void replayInto(ReplicatedState<?> state) {
-    state.restoreSnapshot(((SnapshotContents) snapshot.getOperation()).state());
+    state.restoreSnapshot(getSnapshotState());
     for (LogEntry entry : entries) {
       if (entry.getOperation() instanceof byte[] operation) {
         state.applyEntry(operation);

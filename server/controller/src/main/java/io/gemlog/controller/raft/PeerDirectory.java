@@ -21,14 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * This controller's connections to the others, and what each last said about itself. It knows the
- * configured addresses and those that have probed it, so a Raft identity is tied to no address.
- * Every result answers a probe that this process sent. Owned by the event loop.
+ * configured and the published addresses, and those that have probed it, so a Raft identity is tied
+ * to no address. Every result answers a probe that this process sent. Owned by the event loop.
  */
 final class PeerDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(PeerDirectory.class);
@@ -43,15 +44,18 @@ final class PeerDirectory {
   private final Address ownAddress;
   private final List<Address> configured;
   private final Hello hello;
+  private final LongSupplier bootstrapId;
   private final Consumer<ProbeResult> listener;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
 
-  PeerDirectory(NodeContext context, Hello hello, Consumer<ProbeResult> listener) {
+  PeerDirectory(
+      NodeContext context, Hello hello, LongSupplier bootstrapId, Consumer<ProbeResult> listener) {
     this.loop = context.loop();
     this.network = context.network();
     this.ownAddress = context.settings().get(NodeSettings.ADDRESS);
     this.configured = context.settings().get(NodeSettings.CONTROLLERS);
     this.hello = hello;
+    this.bootstrapId = bootstrapId;
     this.listener = listener;
     configured.forEach(this::addAddress);
   }
@@ -126,6 +130,7 @@ final class PeerDirectory {
   private final class Peer implements ConnectionHandler {
     private final Address address;
     private @Nullable Connection connection;
+    private @Nullable Hello remoteHello;
     private @Nullable ProbeResult result;
     private long resultNanos = loop.getNanoTime();
     private long connectNanos;
@@ -149,8 +154,9 @@ final class PeerDirectory {
       }
       if (connection == null) {
         connectNanos = loop.getNanoTime();
+        remoteHello = null;
         connection = network.connect(address, this);
-        connection.send(hello);
+        connection.send(hello.withBootstrapId(bootstrapId.getAsLong()));
       }
       connection.send(new Probe(ownAddress, false));
     }
@@ -164,7 +170,13 @@ final class PeerDirectory {
 
     @Override
     public void onMessage(Message message) {
-      if (message instanceof ProbeResult answer) {
+      if (message instanceof Hello greeting) {
+        remoteHello = greeting;
+      } else if (remoteHello != null
+          && remoteHello.findBootstrapMismatch(bootstrapId.getAsLong()) != null) {
+        // This controller has joined a cluster since it connected. The next attempt is refused.
+        disconnect();
+      } else if (message instanceof ProbeResult answer) {
         result = answer;
         resultNanos = loop.getNanoTime();
         listener.accept(answer);

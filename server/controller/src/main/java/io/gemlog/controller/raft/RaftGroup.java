@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,11 +67,13 @@ public final class RaftGroup<R> {
   /**
    * Loads the disk, blocking.
    *
+   * @param bootstrapId returns the id of the cluster to which this disk belongs, or 0
    * @param roleListener runs whenever {@link #getLeaderTerm} may have changed
    */
   public RaftGroup(
       NodeContext context,
       Hello hello,
+      LongSupplier bootstrapId,
       ReplicatedState<R> state,
       long electionTimeoutNanos,
       Runnable roleListener)
@@ -81,7 +84,7 @@ public final class RaftGroup<R> {
     this.electionTimeoutNanos = electionTimeoutNanos;
     this.roleListener = roleListener;
     store = new LogStore(context);
-    peers = new PeerDirectory(context, hello, this::handleProbeResult);
+    peers = new PeerDirectory(context, hello, bootstrapId, this::handleProbeResult);
     lastProgressNanos = loop.getNanoTime();
   }
 
@@ -189,6 +192,19 @@ public final class RaftGroup<R> {
         getRespondingControllers(),
         voter ->
             requireNonNull(replica).changeMembership(voter, MembershipChangeMode.REMOVE_MEMBER));
+  }
+
+  /** Adds controllers that may be missing from the settings, since they joined later. */
+  public void addAddresses(List<Address> addresses) {
+    addresses.forEach(peers::addAddress);
+  }
+
+  /** Brings {@code target} to this controller's snapshot, which is committed, if it has one. */
+  public void restoreSnapshot(ReplicatedState<?> target) {
+    LogImage log = store.findLog();
+    if (log != null) {
+      target.restoreSnapshot(log.getSnapshotState());
+    }
   }
 
   /** Brings {@code target} to the end of this controller's log, if it has one. */

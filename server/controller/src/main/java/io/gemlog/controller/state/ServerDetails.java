@@ -38,6 +38,13 @@ public final class ServerDetails {
     return drainState;
   }
 
+  /** Returns whether the server has registered {@code candidateId}, or its disk is unknown. */
+  boolean mayOwnDisk(long candidateId) {
+    return diskId == null
+        || diskId == candidateId
+        || absentDisks.stream().anyMatch(absent -> absent.diskId() == candidateId);
+  }
+
   /** Forgets what is known of the disk's contents. */
   void clearDiskHistory() {
     reportedIncarnation = 0;

@@ -9,7 +9,6 @@ import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,14 +35,18 @@ public final class ServerRules {
     return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation());
   }
 
-  /** Returns the registered server whose id {@code request} takes from another machine, or null. */
-  public static @Nullable ServerInfo findReplacedServer(ClusterState state, Register request) {
-    ServerInfo previous = state.getView().findServer(request.serverId());
-    return previous == null
-            || previous.location().address().equals(request.location().address())
-            || Objects.equals(state.getServerDetails(previous.id()).diskId, request.disk().diskId())
-        ? null
-        : previous;
+  /**
+   * Returns whether the disk of {@code request}, which names no bootstrap id, has been used by a
+   * server but not in this cluster. Feature level 1 remembers only the latest disk of each server,
+   * so it tells only by an unknown server id.
+   */
+  public static boolean isForeignDisk(ClusterState state, Register request) {
+    if (request.disk().incarnation() == 0) {
+      return false;
+    }
+    return state.getView().findServer(request.serverId()) == null
+        || (state.getView().getFeatureLevel() >= 2
+            && !state.getServerDetails(request.serverId()).mayOwnDisk(request.disk().diskId()));
   }
 
   static void applyRegistration(ClusterState state, Register request) {

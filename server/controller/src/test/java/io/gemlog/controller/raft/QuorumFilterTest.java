@@ -55,7 +55,8 @@ class QuorumFilterTest {
             .setOperation(new ArbiterChange(ARBITERS))
             .build());
     PeerDirectory peers =
-        new PeerDirectory(context, new Hello(2, "test", Role.CONTROLLER, 1, 0, 0, ""), _ -> {});
+        new PeerDirectory(
+            context, new Hello(2, "test", Role.CONTROLLER, 1, 0, 0, ""), () -> 0, _ -> {});
     filter =
         new QuorumFilter(
             process,

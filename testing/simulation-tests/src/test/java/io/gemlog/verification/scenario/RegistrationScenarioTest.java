@@ -9,8 +9,11 @@ import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.server.DataServer;
+import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Servers that start with a used id, or without reachable controllers. */
@@ -42,6 +45,69 @@ final class RegistrationScenarioTest extends ShardScenario {
   }
 
   @Test
+  void copyOfARunningServersDiskIsRefused() {
+    var members = getConfiguration().members();
+
+    SimulatedProcess copy = startCopy(primary, new Address("copy", 1));
+    runFor(ofSeconds(5));
+
+    assertThat(copy.getFailure()).hasMessageContaining("id=%d is in use", primary.getId());
+    assertThat(getConfiguration().members()).isEqualTo(members);
+  }
+
+  @Test
+  void copyOfARunningServersDiskAndAddressIsRefused() {
+    var members = getConfiguration().members();
+
+    SimulatedProcess copy = startCopy(primary, primary.getAddress());
+    runFor(ofSeconds(5));
+
+    assertThat(copy.getFailure()).hasMessageContaining("id=%d is in use", primary.getId());
+    assertThat(getConfiguration().members()).isEqualTo(members);
+  }
+
+  @Test
+  void diskMovesToAnotherAddressRightAfterAPowerLoss() {
+    powerOff(primary, backup1, backup2);
+
+    Stream.of(primary, backup1, backup2)
+        .forEach(server -> startCopy(server, new Address("copy-of-" + server, 1)));
+
+    Caller moved = createCaller(List.of(new Address("copy-of-" + primary, 1)));
+    assertEntryNumber(moved.client().append(LOG, encode("b")), 2);
+  }
+
+  @Test
+  void newServerDoesNotTakeTheAddressOfARunningServer() {
+    SimulatedProcess duplicate =
+        simulation
+            .addMachine("other")
+            .startNode(DataServer::start, primary.getSettings().with(NodeSettings.ID, 9));
+    runFor(ofSeconds(5));
+
+    assertThat(duplicate.getFailure())
+        .hasMessageContaining("is in use by server-" + primary.getId());
+    assertThat(cluster.getMonitor().getView().findServer(9)).isNull();
+  }
+
+  @Test
+  void diskKeepsItsTrustAfterAnotherMachineHasUsedItsId() {
+    powerOff(primary, backup1, backup2);
+    wipe(backup1, backup2);
+    SimulatedProcess duplicate = startOnNewMachine(primary);
+    restart(backup1, backup2);
+    assertUnavailable();
+
+    simulation.getMachines().stream()
+        .filter(machine -> machine.getProcess().equals(duplicate))
+        .forEach(SimulatedMachine::crash);
+    restart(primary);
+
+    append("b");
+    assertEntries("a", "b");
+  }
+
+  @Test
   void newMachineReplacesAStoppedServer() {
     powerOff(backup2);
     runFor(ofSeconds(4));
@@ -63,8 +129,6 @@ final class RegistrationScenarioTest extends ShardScenario {
             Controller::start, follower.getSettings().with(NodeSettings.CLUSTER_ID, "other"));
     removeBackup2();
 
-    // Permits backup2 to stop itself if the refusal arrives before the leader's response.
-    backup2.markCorrupted();
     backup2.setDowntime(ofSeconds(0));
 
     waitUntil(() -> getMembers().size() == 3);
@@ -102,6 +166,13 @@ final class RegistrationScenarioTest extends ShardScenario {
     runFor(ofSeconds(4));
 
     assertThat(wasLogged("No leader among controllers")).isTrue();
+  }
+
+  private SimulatedProcess startCopy(ClusterNode original, Address address) {
+    SimulatedMachine machine = simulation.addMachine("copy-of-" + original);
+    machine.getDisk().restoreSnapshot(original.getDisk().takeSnapshot());
+    return machine.startNode(
+        DataServer::start, original.getSettings().with(NodeSettings.ADDRESS, address));
   }
 
   private SimulatedProcess startOnNewMachine(ClusterNode original) {
