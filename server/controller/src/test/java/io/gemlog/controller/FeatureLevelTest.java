@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,23 @@ class FeatureLevelTest {
     assertThat(getSettledStatus())
         .returns(2, ClusterStatus::featureLevel)
         .returns(List.of(), ClusterStatus::outdatedNodes);
+  }
+
+  @Test
+  void risePublishesAnEarlierDrain() {
+    group.machines.forEach(machine -> machine.setMaxProtocolVersion(1));
+    group.bootstrapCluster(2);
+    group.awaitResult(group.admin.drain(3));
+    for (int index = 0; index < 3; index++) {
+      assertThat(getSettledStatus().featureLevel()).isEqualTo(1);
+      restartController(index, 2);
+    }
+
+    assertThat(getSettledStatus().featureLevel()).isEqualTo(2);
+    assertThat(group.awaitResult(group.admin.getView()).getServers())
+        .filteredOn(ServerInfo::draining)
+        .extracting(ServerInfo::id)
+        .containsExactly(3);
   }
 
   @Test

@@ -83,6 +83,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       boolean full = context.detector().getFullDisks().isFull(member);
       if (includesServer(copySet, member)
           || removed.contains(member)
+          || (isDraining(member) && !configuration.targets().contains(member.serverId()))
           || (full && copySet.size() >= context.settings().minReplicas())) {
         continue;
       }
@@ -106,7 +107,11 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
     return peer.isConnected()
         && peer.isAdmitted(context.loop().getNanoTime())
         && !context.detector().getFullDisks().isFull(peer.getMember())
-        && !context.view().getServer(peer.getMember().serverId()).draining();
+        && !isDraining(peer.getMember());
+  }
+
+  private boolean isDraining(Member member) {
+    return context.view().getServer(member.serverId()).draining();
   }
 
   /** Orders by {@code healthRank}, then by shared failure domains, then by a hash of the shard. */

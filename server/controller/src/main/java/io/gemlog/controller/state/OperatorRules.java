@@ -25,23 +25,20 @@ public final class OperatorRules {
     if (view.findServer(request.serverId()) == null) {
       return AdminResult.ofRefusal(name + " has never registered");
     }
-    ServerInfo server = view.getServer(request.serverId());
-    if (server.draining() == (request.drainState() == DrainState.ACTIVE)) {
-      state.publishServer(server.withDraining(!server.draining()));
-    }
     ServerDetails details = state.getServerDetails(request.serverId());
     long shardCount =
         IntStream.range(0, view.getShardCount())
             .mapToObj(view::getShard)
             .filter(shard -> shard.involvesServer(request.serverId()))
             .count();
-    if (request.drainState() == DrainState.DECOMMISSIONED && shardCount > 0) {
-      details.drainState = DrainState.DRAINING;
+    boolean premature = request.drainState() == DrainState.DECOMMISSIONED && shardCount > 0;
+    details.drainState = premature ? DrainState.DRAINING : request.drainState();
+    publishDrainState(state, request.serverId());
+    if (premature) {
       return AdminResult.ofRetry(
           "%s is draining, and still has replicaCount=%d; each needs another server to move to"
               .formatted(name, shardCount));
     }
-    details.drainState = request.drainState();
     return AdminResult.ofDone(
         name
             + switch (request.drainState()) {
@@ -49,6 +46,15 @@ public final class OperatorRules {
               case DRAINING -> " is draining, with replicaCount=" + shardCount;
               case DECOMMISSIONED -> " is decommissioned, and may be stopped";
             });
+  }
+
+  /** Makes the view show whether {@code serverId} is drained or decommissioned. */
+  static void publishDrainState(ClusterState state, int serverId) {
+    ServerInfo server = state.getView().getServer(serverId);
+    boolean draining = state.getServerDetails(serverId).drainState != DrainState.ACTIVE;
+    if (server.draining() != draining) {
+      state.publishServer(server.withDraining(draining));
+    }
   }
 
   static AdminResult declareLost(ClusterState state, Member member) {

@@ -32,7 +32,12 @@ final class Rules {
       }
       case Command.SetTargets plan -> setTargets(state, plan.assignments());
       case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
-      case Command.SetMetadata change -> state.publishMetadata(change.metadata());
+      case Command.SetMetadata change -> {
+        state.publishMetadata(change.metadata());
+        // The view of feature level 1 has no drain states.
+        List.copyOf(state.getView().getServers())
+            .forEach(server -> OperatorRules.publishDrainState(state, server.id()));
+      }
       case Command.Barrier _ -> {}
     }
     return null;

@@ -2,6 +2,7 @@ package io.gemlog.controller.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
@@ -172,6 +173,10 @@ final class ShardRules {
     for (Member witness : proposal.witnesses()) {
       if (findRetainedWitness(current, witness) == null && !state.isReady(witness)) {
         return "witness=" + witness + " is not ready";
+      }
+      if (!current.involvesServer(witness.serverId())
+          && state.getServerDetails(witness.serverId()).drainState == DrainState.DECOMMISSIONED) {
+        return "witness=" + witness + " is decommissioned";
       }
     }
     if (current.isFenced()) {

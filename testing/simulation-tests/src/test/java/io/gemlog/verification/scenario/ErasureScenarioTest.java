@@ -3,6 +3,7 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -65,6 +66,34 @@ final class ErasureScenarioTest extends ShardScenario {
     runFor(ofSeconds(5));
 
     assertThat(holdsSecret(backup2)).isFalse();
+  }
+
+  @Test
+  void decommissionedServerIsNoWitnessOfLastResort() {
+    ClusterNode spare = listSpareServers().getFirst();
+    awaitResult(cluster.getAdmin().decommission(spare.getId()));
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    runFor(ofSeconds(2));
+
+    awaitResult(client.append(SECRET_LOG, encode(SECRET)));
+
+    assertThat(getConfiguration().witnesses()).isEmpty();
+    assertThat(holdsSecret(spare)).isFalse();
+  }
+
+  @Test
+  void controllersRefuseAWitnessThatWasDecommissionedAfterItsProposal() {
+    ClusterNode spare = listSpareServers().getFirst();
+    var proposals = messages.select(Propose.class).drop();
+    powerOff(backup2);
+    waitUntil(proposals::wasSent);
+    assertThat(proposals.getSent().getFirst().proposals().getFirst().witnesses()).hasSize(1);
+    awaitResult(cluster.getAdmin().decommission(spare.getId()));
+    proposals.stopDropping();
+    waitUntil(() -> getMembers().size() == 2);
+
+    assertThat(getConfiguration().witnesses()).isEmpty();
   }
 
   private static boolean holdsSecret(ClusterNode server) {
