@@ -12,6 +12,7 @@ import {
   onTestFinished,
   test,
 } from "vitest";
+import { parseError } from "../../client/browser/src/http-api.js";
 import {
   openClient,
   openProxiedClient,
@@ -401,6 +402,11 @@ describe("with single faults", () => {
       cause: expected,
     });
   });
+});
+
+test("a HEAD request to a sealed log reports sealed", () => {
+  const response = { status: 423, headers: {}, body: new Uint8Array() };
+  expect(parseError(response)).toMatchObject({ code: "sealed" });
 });
 
 test("works behind nginx with the documented location, and says why not without it", async () => {

@@ -96,6 +96,20 @@ test("a truncated entry gets 400, and an unfinished request 408", async () => {
   expect((await fetch(`${url}/v1/stream/partial`)).status).toBe(404);
 });
 
+test("a steady upload may take longer than the transfer timeout", async () => {
+  const { socket, findStatus } = await openSocket();
+  const part = new Uint8Array(16 << 10);
+  const head = { ":method": "PUT", ":path": "/v1/stream/steady" };
+  socket.send(encodeMessage(MessageKind.Part, 1, head, part));
+  for (let index = 0; index < 60; index++) {
+    await sleep(100);
+    socket.send(encodeMessage(MessageKind.Part, 1, undefined, part));
+  }
+  socket.send(encodeMessage(MessageKind.End, 1, undefined, part));
+  await pollValue(() => findStatus(1)).toBeDefined();
+  expect(findStatus(1)).toBe("201");
+});
+
 test("a receiver that stalls is disconnected", async () => {
   const client = openClient(url);
   await client.append("large", Array(8).fill("x".repeat(1 << 20)));

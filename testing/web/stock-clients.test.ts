@@ -289,3 +289,27 @@ test("with the documented nginx locations, crashes lose no text", async () => {
   onTestFinished(() => proxy.stop());
   await expectLosslessRestarts(proxy.url, "SIGKILL");
 });
+
+describe("a read of 25,000 messages", () => {
+  const values = Array.from({ length: 25_000 }, (_, index) => index);
+  let stream: DurableStream;
+
+  beforeAll(async () => {
+    const [{ httpUrl }] = await cluster.getServers();
+    stream = await DurableStream.create({
+      url: `${httpUrl}/v1/stream/${randomUUID()}`,
+      contentType: "application/json",
+      body: JSON.stringify(values),
+    });
+  });
+
+  test("is complete with the default options", async () => {
+    expect(await (await stream.stream()).json()).toEqual(values);
+  });
+
+  // The stock client then stops after one page, although that lacks Stream-Up-To-Date.
+  test.fails("is complete with live: false", async () => {
+    const response = await stream.stream({ live: false });
+    expect((await response.json()).length).toBe(values.length);
+  });
+});

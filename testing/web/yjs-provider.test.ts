@@ -261,6 +261,18 @@ test("a compaction does not make other editors load the log again", async () => 
   expect(new Set(states)).toEqual(new Set(["saving", "saved"]));
 });
 
+test("a provider follows a log that was closed, deleted and written again", async () => {
+  await openEditor(openClient(url), "reopened").saveText("old");
+  await fetch(`${url}/v1/stream/reopened`, {
+    method: "POST",
+    headers: { "stream-closed": "true" },
+  });
+  const viewer = await loadEditor(openClient(url), "reopened");
+  await fetch(`${url}/v1/stream/reopened`, { method: "DELETE" });
+  await openEditor(openClient(url), "reopened").saveText("new");
+  await pollValue(viewer.getText).toContain("new");
+});
+
 test("concurrent editors and compactions lose nothing", async () => {
   const editors = await Promise.all(
     [..."abcd"].map(async (letter) => ({

@@ -196,6 +196,7 @@ const CODES_BY_STATUS: Record<number, string> = {
   401: "unauthorized",
   403: "forbidden",
   404: "not-found",
+  423: "sealed",
 };
 
 export function parseError({

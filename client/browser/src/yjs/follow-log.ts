@@ -6,9 +6,12 @@ import type {
   StartPosition,
   Subscription,
 } from "../types.js";
-import type { Context } from "./context.js";
+import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 
-/** Subscribes to `log` until an error or an abort, and returns that reason. */
+/**
+ * Subscribes to `log` until an error or an abort, and returns that reason. It polls a closed log,
+ * which may be deleted and written again.
+ */
 export function followLog(
   { client, signal }: Context,
   log: LogAddress,
@@ -16,10 +19,30 @@ export function followLog(
   onPage: (page: Page) => void,
 ): Promise<Error> {
   let subscription: Subscription;
+  let timer: ReturnType<typeof setTimeout> | undefined;
   const failure = new Promise<Error>((onError) => {
-    subscription = client.subscribe(log, { from, onPage, onError });
+    const subscribeFrom = (position: StartPosition) => {
+      subscription = client.subscribe(log, {
+        from: position,
+        onPage(page) {
+          if (page.closed) {
+            timer = setTimeout(
+              subscribeFrom,
+              RETRY_DELAY_MILLIS,
+              page.nextEntryNumber,
+            );
+          }
+          onPage(page);
+        },
+        onError,
+      });
+    };
+    subscribeFrom(from);
   });
   return raceAbort(failure, signal)
     .catch(toError)
-    .finally(() => subscription.cancel());
+    .finally(() => {
+      clearTimeout(timer);
+      subscription.cancel();
+    });
 }

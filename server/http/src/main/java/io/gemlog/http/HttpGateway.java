@@ -90,6 +90,9 @@ public final class HttpGateway {
   }
 
   private static GemlogClient createClient(Settings settings, NettyRuntime runtime) {
+    // Behind NAT, a server may be unable to reach the address that it advertises.
+    runtime.redirectAddress(
+        settings.get(NodeSettings.ADDRESS), NodeSettings.getBindAddress(settings));
     return GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
         .clusterId(settings.get(NodeSettings.CLUSTER_ID))
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))

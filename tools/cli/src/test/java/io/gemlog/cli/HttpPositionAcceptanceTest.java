@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
@@ -307,9 +308,15 @@ final class HttpPositionAcceptanceTest {
   void liveReaderKeepsALogFromExpiring() throws InterruptedException {
     String expiringPath = path + "/expiring";
     api.send("PUT", expiringPath, "", "Stream-TTL", "3");
+    api.send("PUT", path + "/shortened", "", "Stream-TTL", "3600");
 
-    try (var _ = api.openStream(expiringPath + "?offset=now&live=sse").body()) {
+    try (var _ = api.openStream(expiringPath + "?offset=now&live=sse").body();
+        var _ = api.openStream(path + "/shortened?offset=now&live=sse").body();
+        GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      var shortTtl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "3"));
+      client.appendBatchIf(log + "/shortened", WriteCondition.NONE, List.of(), shortTtl).join();
       Thread.sleep(Duration.ofSeconds(5));
+      assertThat(api.send("HEAD", path + "/shortened", "").statusCode()).isEqualTo(200);
       assertThat(api.send("HEAD", expiringPath, "").statusCode()).isEqualTo(200);
     }
     while (api.send("HEAD", expiringPath, "").statusCode() != 404) {

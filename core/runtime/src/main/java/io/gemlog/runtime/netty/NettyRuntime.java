@@ -22,7 +22,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.OptionalSslHandler;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,6 +45,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final LoopThread loop;
 
   private final AddressResolver resolver;
+  private final Map<Address, Address> redirectedAddresses = new ConcurrentHashMap<>();
   private final AtomicBoolean anyPeerVerified = new AtomicBoolean();
   private final Sockets sockets;
   private final FrameBuffers buffers = new FrameBuffers();
@@ -174,13 +177,21 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             handler);
   }
 
+  /**
+   * Opens the connections to {@code address} at {@code target}. TLS still verifies the host of
+   * {@code address}. Any thread may call this.
+   */
+  public void redirectAddress(Address address, Address target) {
+    redirectedAddresses.put(address, target);
+  }
+
   private Connection openConnection(
       Address address, @Nullable OutboundTls tls, ConnectionHandler handler) {
     loop.checkCurrentThread();
     NettyConnection connection = new NettyConnection(loop, buffers, frameGate);
     connection.setHandler(handler);
     resolver.resolveAddress(
-        address,
+        redirectedAddresses.getOrDefault(address, address),
         socketAddress -> connection.connect(sockets, socketAddress, tls),
         reason -> connection.abort(false, reason));
     return connection;

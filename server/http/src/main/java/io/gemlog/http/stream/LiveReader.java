@@ -25,6 +25,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
   private @Nullable LogTail tail;
   private @Nullable Future<?> timer;
   private @Nullable Future<?> renewalTimer;
+  private long renewalIntervalNanos;
   private boolean ended;
 
   /** The condition under which the entries of a tail continue the last read. */
@@ -114,21 +115,21 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
   /** Keeps a log with a sliding TTL from expiring while it has a live reader. */
   private void scheduleTtlRenewal(LogState state) {
     long ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
-    if (ttlSeconds > 0 && renewalTimer == null) {
-      renewTtlRepeatedly(TimeUnit.SECONDS.toNanos(ttlSeconds) / RENEWALS_PER_TTL);
-    }
+    renewalIntervalNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) / RENEWALS_PER_TTL;
+    restartRenewalTimer();
   }
 
-  private void renewTtlRepeatedly(long intervalNanos) {
-    if (!ended) {
+  private void restartRenewalTimer() {
+    if (renewalTimer != null) {
+      renewalTimer.cancel(false);
+    }
+    if (renewalIntervalNanos > 0 && !ended) {
       renewalTimer =
           exchange.schedule(
-              intervalNanos,
+              renewalIntervalNanos,
               () ->
                   exchange.await(
-                      cursor.restartTtl(),
-                      _ -> renewTtlRepeatedly(intervalNanos),
-                      _ -> renewTtlRepeatedly(intervalNanos)));
+                      cursor.restartTtl(), _ -> restartRenewalTimer(), _ -> restartRenewalTimer()));
     }
   }
 

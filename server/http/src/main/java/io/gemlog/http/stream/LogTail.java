@@ -86,16 +86,23 @@ final class LogTail extends FairTask implements TailSubscriber {
   }
 
   /**
-   * Returns the condition that the log is open, and has the existence and media type of {@code
+   * Returns the condition that the log is open, and has the existence, media type and TTL of {@code
    * state}.
    */
   static WriteCondition createCondition(LogState state) {
     String mediaType = state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY);
+    String ttlSeconds = state.properties().getValue(LifecycleProperties.TTL_SECONDS);
     return new WriteCondition(
         WriteCondition.ANY_ENTRY_NUMBER,
         state.exists() ? WriteCondition.Existence.PRESENT : WriteCondition.Existence.ABSENT,
         LogProperties.of(
-            Map.of(ContentType.MEDIA_TYPE_PROPERTY, mediaType, LifecycleProperties.CLOSED, "")));
+            Map.of(
+                ContentType.MEDIA_TYPE_PROPERTY,
+                mediaType,
+                LifecycleProperties.TTL_SECONDS,
+                ttlSeconds,
+                LifecycleProperties.CLOSED,
+                "")));
   }
 
   /** Subscribes in a later task, so that a rejection cannot precede the first reader. */

@@ -53,6 +53,8 @@ final class SocketExchange extends Exchange {
   }
 
   void addContent(ByteBuf content, boolean endOfBody) {
+    receiveDeadlineNanos =
+        worker.extendReceiveDeadline(receiveDeadlineNanos, content.readableBytes());
     try {
       if (!headCharged) {
         headCharged = true;
@@ -71,8 +73,6 @@ final class SocketExchange extends Exchange {
       connection.endUpload(this);
       runGuarded(() -> worker.routeRequest(this));
     } else {
-      receiveDeadlineNanos =
-          worker.extendReceiveDeadline(receiveDeadlineNanos, content.readableBytes());
       connection.admitBody(this);
     }
   }
