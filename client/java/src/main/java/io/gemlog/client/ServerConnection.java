@@ -259,7 +259,7 @@ final class ServerConnection implements ConnectionHandler {
     if (message instanceof Hello hello) {
       handleHello(hello);
     } else if (message instanceof Goodbye goodbye) {
-      fail(goodbye.reason(), /* permanent= */ true);
+      fail(goodbye.reason(), goodbye.isPermanent());
     } else if (message instanceof Refusal refusal && refusal.requestId() == Refusal.CONNECTION_ID) {
       forbidden = refusal.code() == RefusalCode.FORBIDDEN;
       fail(refusal.message(), /* permanent= */ forbidden);

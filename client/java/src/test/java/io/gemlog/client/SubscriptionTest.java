@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -124,5 +125,19 @@ class SubscriptionTest {
     cluster.appendEntries("log", List.of("a"));
     cluster.runForMillis(100);
     assertThat(other.texts).containsExactly("a");
+  }
+
+  @Test
+  void resumesAfterTheServerHasReceivedACorruptFrame() {
+    var subscriber = RecordingSubscriber.subscribe(client, "log", Long.MAX_VALUE);
+    cluster.runForMillis(100);
+    Goodbye goodbye = new Goodbye("malformed input: wrong checksum");
+    cluster.machines.getFirst().getProcess().execute(() -> primary.sendToAll(goodbye));
+    cluster.runForMillis(100);
+    cluster.appendEntries("log", List.of("a"));
+    cluster.runForMillis(100);
+
+    assertThat(subscriber.termination).isNotDone();
+    assertThat(subscriber.texts).containsExactly("a");
   }
 }

@@ -114,7 +114,7 @@ final class Exchange {
     @Override
     public void onMessage(Message message) {
       if (message instanceof Goodbye goodbye) {
-        handleRefusal(goodbye.reason(), /* permanent= */ true);
+        handleRefusal(goodbye.reason(), goodbye.isPermanent());
       } else if (message instanceof Refusal refusal
           && refusal.requestId() == Refusal.CONNECTION_ID) {
         handleRefusal(refusal.message(), refusal.code() == RefusalCode.FORBIDDEN);

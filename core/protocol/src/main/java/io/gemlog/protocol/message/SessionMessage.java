@@ -130,6 +130,13 @@ public sealed interface SessionMessage extends Message {
 
   /** Says why the sender is about to close the connection. Reconnecting will not help. */
   record Goodbye(String reason) implements SessionMessage {
+    /** Starts the reason for a frame that cannot be decoded, in every version. */
+    public static final String MALFORMED_INPUT = "malformed input: ";
+
+    /** Returns false if a new connection may succeed, as after a frame was corrupted in transit. */
+    public boolean isPermanent() {
+      return !reason.startsWith(MALFORMED_INPUT);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {

@@ -643,7 +643,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         message = MessageCodec.readMessage(payload.limitListElements(maxListElements));
       } catch (MalformedDataException e) {
-        refuse("malformed input: " + e.getMessage());
+        refuse(SessionMessage.Goodbye.MALFORMED_INPUT + e.getMessage());
         return null;
       }
       payload = payload.hasRemaining() ? payload : null; // A large frame is garbage from here on.
