@@ -4,6 +4,6 @@
 
 **Cause.** The file was read once to check it, and again for each connection, on the event loop.
 
-**Fix.** Only a regular file is reread.
+**Fix.** Only a regular file is reread. The same applies to `--ca-file`.
 
 **Test.** `CredentialOptionsTest`.

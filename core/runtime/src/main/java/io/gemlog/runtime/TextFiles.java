@@ -16,7 +16,12 @@ public final class TextFiles {
    * joined by line feeds. Comments may have any 8-bit encoding.
    */
   public static String readStrippedText(Path file) throws IOException {
-    String text = new String(Files.readAllBytes(file), UTF_8);
+    return decodeStrippedText(file, Files.readAllBytes(file));
+  }
+
+  /** Like {@link #readStrippedText}, for the {@code contents} that were read from {@code file}. */
+  public static String decodeStrippedText(Path file, byte[] contents) throws IOException {
+    String text = new String(contents, UTF_8);
     if (text.indexOf('\0') >= 0) {
       throw new IOException("file=" + file + " is binary or UTF-16: save it as UTF-8 text");
     }

@@ -26,11 +26,16 @@ final class CredentialOptions {
               + " GEMLOG_TOKEN.")
   private @Nullable Path tokenFile = findPathVariable("GEMLOG_TOKEN_FILE");
 
+  // A command may connect several clients, and a pipe yields its contents only once.
+  private @Nullable ClientTls fileTls;
   private @Nullable String firstToken;
 
   /** Returns {@code defaults} with whatever the options and the environment replace. */
   ClientCredentials getCredentials(ClientCredentials defaults) throws IOException {
-    ClientTls tls = caFile == null ? defaults.tls() : ClientTls.readFrom(caFile);
+    if (caFile != null && fileTls == null) {
+      fileTls = ClientTls.readFrom(caFile);
+    }
+    ClientTls tls = fileTls == null ? defaults.tls() : fileTls;
     Supplier<String> tokenSupplier = findTokenSupplier();
     if (tokenSupplier != null && tls == null) {
       throw new IOException("a token is sent only through TLS: set --ca-file or GEMLOG_CA_FILE");
@@ -46,7 +51,6 @@ final class CredentialOptions {
         firstToken = readToken(file); // Reports a wrong path before anything connects.
       }
       String token = firstToken;
-      // A pipe yields its contents only once.
       return Files.isRegularFile(file) ? () -> readToken(file) : () -> token;
     }
     String token = System.getenv().getOrDefault("GEMLOG_TOKEN", "").strip();

@@ -14,19 +14,20 @@ final class CredentialOptionsTest {
   @TempDir Path directory;
 
   @Test
-  void tokenFromAPipeServesEveryConnection() throws Exception {
+  void credentialsFromPipesServeEveryConnection() throws Exception {
     Path credentials = directory.resolve("credentials");
     LocalCredentials.create(credentials, "cluster");
     Path tokenPipe = createPipe(Files.writeString(directory.resolve("token"), "secret\n"));
     CredentialOptions options =
         CommandLine.populateCommand(
             new CredentialOptions(),
-            "--ca-file=" + credentials.resolve("ca.pem"),
+            "--ca-file=" + createPipe(credentials.resolve("ca.pem")),
             "--token-file=" + tokenPipe);
 
     for (int connection = 0; connection < 2; connection++) {
-      assertThat(options.getCredentials(ClientCredentials.NONE).tokenSupplier().get())
-          .isEqualTo("secret");
+      ClientCredentials result = options.getCredentials(ClientCredentials.NONE);
+      assertThat(result.tokenSupplier().get()).isEqualTo("secret");
+      assertThat(result.tls().getContext().isClient()).isTrue();
     }
   }
 

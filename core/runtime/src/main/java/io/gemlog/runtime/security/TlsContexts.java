@@ -108,7 +108,12 @@ final class TlsContexts {
       BiFunction<InputStream, InputStream, SslContextBuilder> builder)
       throws IOException {
     try {
-      return builder.apply(readPem(certificateFile), readPem(keyFile)).protocols(PROTOCOL).build();
+      return builder
+          .apply(
+              decodePem(certificateFile, Files.readAllBytes(certificateFile)),
+              decodePem(keyFile, Files.readAllBytes(keyFile)))
+          .protocols(PROTOCOL)
+          .build();
     } catch (IllegalArgumentException | SSLException e) {
       throw new IOException(
           "certificate file=%s and key file=%s are not a PEM chain and its unencrypted PKCS#8 key, which `openssl pkey` writes: %s"
@@ -117,15 +122,18 @@ final class TlsContexts {
     }
   }
 
-  private static InputStream readPem(Path file) throws IOException {
+  private static InputStream decodePem(Path file, byte[] contents) throws IOException {
     // Concatenation joins two boundaries if the first file lacks its final line feed.
-    String text = TextFiles.readStrippedText(file).replace("----------BEGIN", "-----\n-----BEGIN");
+    String text =
+        TextFiles.decodeStrippedText(file, contents)
+            .replace("----------BEGIN", "-----\n-----BEGIN");
     return new ByteArrayInputStream(text.getBytes(UTF_8));
   }
 
   static List<X509Certificate> readCertificates(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    try (InputStream input = isDer(bytes) ? new ByteArrayInputStream(bytes) : readPem(file)) {
+    try (InputStream input =
+        isDer(bytes) ? new ByteArrayInputStream(bytes) : decodePem(file, bytes)) {
       List<X509Certificate> certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
               .map(X509Certificate.class::cast)
