@@ -129,12 +129,18 @@ public final class ClientBuilder {
 
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
-    return buildBackupClient();
+    return buildWithThread(toOptions(/* shedsLoad= */ true));
   }
 
-  /** Creates a client like {@link #build()}, with the operations that backup tools need. */
+  /**
+   * Creates a client like {@link #build()}, with the operations that backup tools need. It rejects
+   * no request because a server is slow, so the caller must limit its incomplete requests.
+   */
   public BackupClient buildBackupClient() {
-    ClientOptions options = toOptions();
+    return buildWithThread(toOptions(/* shedsLoad= */ false));
+  }
+
+  private BackupClient buildWithThread(ClientOptions options) {
     CompletableFuture<Throwable> loopFailure = new CompletableFuture<>();
     NettyRuntime runtime = new NettyRuntime("gemlog-client", loopFailure::complete);
     ClientEngine engine = new ClientEngine(runtime, runtime, options);
@@ -147,10 +153,11 @@ public final class ClientBuilder {
    * Closing the client leaves the loop running.
    */
   public GemlogClient build(EventLoop loop, Network network) {
-    return new DefaultClient(new ClientEngine(loop, network, toOptions()), timeout, () -> {});
+    return new DefaultClient(
+        new ClientEngine(loop, network, toOptions(/* shedsLoad= */ true)), timeout, () -> {});
   }
 
-  private ClientOptions toOptions() {
+  ClientOptions toOptions(boolean shedsLoad) {
     checkArgument(tokenSupplier == null || tls != null, "a token is sent only through TLS");
     return new ClientOptions(
         bootstrapAddresses,
@@ -163,7 +170,8 @@ public final class ClientBuilder {
         maxSubscriptions,
         subscriptionBufferBytes,
         chainConditionalWrites,
-        forgetOldHistory);
+        forgetOldHistory,
+        shedsLoad);
   }
 
   private static void checkPositive(String parameter, long value) {

@@ -18,4 +18,5 @@ record ClientOptions(
     int maxSubscriptions,
     int subscriptionBufferBytes,
     boolean chainConditionalWrites,
-    boolean forgetOldHistory) {}
+    boolean forgetOldHistory,
+    boolean shedsLoad) {}

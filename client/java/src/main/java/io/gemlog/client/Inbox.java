@@ -77,7 +77,7 @@ final class Inbox {
     if (excess == null) {
       excess = findExcess("maxPendingBytes", pendingBytes, options.maxPendingBytes());
     }
-    return router.findRejection(request, excess);
+    return options.shedsLoad() ? router.findRejection(request, excess) : excess;
   }
 
   private static @Nullable RejectedException findExcess(String setting, long value, long limit) {

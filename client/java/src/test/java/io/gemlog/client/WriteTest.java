@@ -16,10 +16,13 @@ import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -367,6 +370,32 @@ class WriteTest {
     futures.forEach(cluster::awaitResult);
     assertThat(cluster.store.getTexts("log")).isEqualTo(texts);
     assertThat(primary.getReceived(Write.class)).hasSizeLessThan(5 * texts.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAClientThatShedsLoadRejectsAGrowingBacklog(boolean shedsLoad) {
+    Queue<Message> answers = new ArrayDeque<>();
+    scriptWrites(
+        (_, normal) -> {
+          answers.add(normal.get());
+          return null;
+        });
+    SimulatedProcess process = cluster.clientMachine.getProcess();
+    ClientOptions options = GemlogClient.builder("server0:7400").toOptions(shedsLoad);
+    ClientEngine engine = new ClientEngine(process, process.getNetwork(), options);
+    GemlogClient writer = new DefaultClient(engine, Duration.ofSeconds(10), () -> {});
+    cluster.awaitResult(writer.getState("log"));
+
+    boolean rejected = false;
+    for (int step = 0; step < 900; step++) {
+      rejected |= writer.append("log", DATA).isDone();
+      rejected |= writer.append("log", DATA).isDone();
+      cluster.runForMillis(10);
+      cluster.machines.getFirst().getProcess().execute(() -> primary.sendToAll(answers.remove()));
+    }
+
+    assertThat(rejected).isEqualTo(shedsLoad);
   }
 
   @Test
