@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A chain of conditional appends to one log, for a sole writer that does not wait for each answer.
- * An append takes effect only if all earlier ones of the chain did, and nothing else came between.
- * The log therefore receives a prefix of the chain. After a failure, create a new pipeline from the
- * log's last entry number. Thread-safe.
+ * An append takes effect only if all earlier ones of the chain did, and no other entry came
+ * between. The log therefore receives a prefix of the chain. After a failure, create a new pipeline
+ * from the log's last entry number. Thread-safe.
  */
 public final class AppendPipeline {
   private final DefaultClient client;

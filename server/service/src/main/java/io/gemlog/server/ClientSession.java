@@ -118,8 +118,8 @@ final class ClientSession implements ConnectionHandler {
       refuseRequest(
           requestId,
           RefusalCode.ROLLED_BACK,
-          "the cluster was rolled back: shard=%d may lack %s, which this client has seen; create a new client"
-              .formatted(shard, mark.getPosition()));
+          "the cluster was rolled back, or has recovered over %d times without this client: shard=%d may lack %s, which this client has seen; create a new client"
+              .formatted(ShardLineage.MAX_ANCESTORS, shard, mark.getPosition()));
     }
     return false;
   }

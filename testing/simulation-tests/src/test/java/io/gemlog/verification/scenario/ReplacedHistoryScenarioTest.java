@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The whole cluster loses entries that a running client has seen. */
 final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
@@ -106,6 +107,20 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
     runFor(Duration.ofSeconds(30));
 
     assertEntryNumber(proxy.appendIf(LOG, 2, encode("c")), 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the lineage has forgotten the client's branch, so a rollback cannot be excluded",
+      withExceptions = AssertionError.class)
+  void disconnectedClientContinuesAfterMoreRecoveriesThanTheLineageKeeps() {
+    appendAndDisconnect();
+    restartCluster(ShardLineage.MAX_ANCESTORS + 2);
+    network.healAllLinks();
+    var append = client.appendIf(LOG, 2, encode("c"));
+    waitUntil(append::isDone);
+
+    assertThat(append).isCompleted();
   }
 
   @Test

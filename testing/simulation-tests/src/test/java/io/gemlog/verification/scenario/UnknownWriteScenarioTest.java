@@ -4,6 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -17,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that is in doubt, and whose creation time is below that of an earlier unknown write. */
 final class UnknownWriteScenarioTest extends ShardScenario {
@@ -106,7 +108,45 @@ final class UnknownWriteScenarioTest extends ShardScenario {
   }
 
   @Test
+  void oneWrongClockDatesNoWriteAhead() {
+    primary.getMachine().getClock().jumpWallClock(ofHours(1));
+    runFor(ofSeconds(2));
+    var writes = messages.select(Write.class);
+
+    awaitResult(connectToPrimary().client().append(LOG, encode("b")));
+
+    assertThat(writes.getSent().getFirst().createdMillis())
+        .isCloseTo(backup1.getMachine().getProcess().getClockMillis(), within(2_000L));
+  }
+
+  @Test
   void shardAcceptsWritesDatedFarAheadFrom1024Clients() {
+    var refusals = messages.select(Refusal.class);
+
+    sendWritesDatedFarAhead(/* clientCount= */ 1025);
+
+    assertThat(refusals.getSent()).extracting(Refusal::code).containsExactly(RefusalCode.EXPIRED);
+    assertThat(append("c").lastEntryNumber()).isEqualTo(2 + 1024 + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the shard has no room for another session that is dated far ahead",
+      withExceptions = AssertionError.class)
+  void furtherClientThatLostAWriteWhileAllClocksWereAheadCanWrite() {
+    sendWritesDatedFarAhead(/* clientCount= */ 1024);
+    Caller writer = WallClocks.connectWithSkew(this, ofHours(1));
+    var writes = messages.select(Write.class).drop();
+    var lost = writer.client().append(LOG, encode("lost"));
+    waitUntil(lost::isDone);
+    writes.stopDropping();
+    var next = writer.client().append(LOG, encode("next"));
+    waitUntil(next::isDone);
+
+    assertThat(next).isCompleted();
+  }
+
+  private void sendWritesDatedFarAhead(int clientCount) {
     var hellos = messages.select(Hello.class).to(primary);
     Caller writer = connectToPrimary();
     Hello hello = hellos.getSent().getLast();
@@ -123,10 +163,9 @@ final class UnknownWriteScenarioTest extends ShardScenario {
             write.name(),
             write.condition(),
             write.operation());
-    var refusals = messages.select(Refusal.class);
     Network senderNetwork = simulation.addMachine("senders").startProcess().getNetwork();
 
-    for (long clientId = 1; clientId <= 1025; clientId++) {
+    for (long clientId = 1; clientId <= clientCount; clientId++) {
       var connection = senderNetwork.connect(primary.getAddress(), null, new IgnoringHandler());
       connection.send(
           new Hello(
@@ -140,9 +179,6 @@ final class UnknownWriteScenarioTest extends ShardScenario {
       connection.send(futureWrite);
     }
     runFor(ofSeconds(1));
-
-    assertThat(refusals.getSent()).extracting(Refusal::code).containsExactly(RefusalCode.EXPIRED);
-    assertThat(append("c").lastEntryNumber()).isEqualTo(2 + 1024 + 1);
   }
 
   private static final class IgnoringHandler implements ConnectionHandler {
