@@ -32,7 +32,8 @@ public final class NodeCredentials implements AutoCloseable {
       SslContext connector,
       SslContext http,
       X509TrustManager authorities,
-      Instant expiry) {}
+      Instant expiry,
+      Instant chainExpiry) {}
 
   private final String clusterId;
   private final Reloadable<Contexts> contexts;
@@ -84,7 +85,8 @@ public final class NodeCredentials implements AutoCloseable {
             TlsContexts.createConnectorContext(certificateFile, keyFile, caFile),
             TlsContexts.createHttpContext(certificateFile, keyFile),
             TlsContexts.createTrustManager(authorities),
-            CertificateExpiry.computeExpiry(chain, authorities));
+            CertificateExpiry.computeExpiry(chain, authorities),
+            CertificateExpiry.computeExpiry(chain, List.of()));
     Throwable failure = HandshakeCheck.findFailure(loaded.connector(), loaded.acceptor(), address);
     if (failure != null) {
       throw new IOException(
@@ -111,6 +113,11 @@ public final class NodeCredentials implements AutoCloseable {
   /** Returns when the first certificate of the node's chain, or its CA, expires. */
   public Instant getCertificateExpiry() {
     return contexts.get().expiry();
+  }
+
+  /** Returns when the first certificate of the node's chain expires, which ends its handshakes. */
+  Instant getChainExpiry() {
+    return contexts.get().chainExpiry();
   }
 
   /** Returns the context of the binary protocol's listener. */

@@ -36,11 +36,18 @@ public final class PeerCertificate {
     this.expiry = CertificateExpiry.computeExpiry(List.of(chain), List.of());
   }
 
-  /** Returns why the chain is not trusted now, or null. It verifies once for each CA file. */
+  /**
+   * Returns why the chain, or this node's own, is not trusted now, or null. It verifies once for
+   * each CA file.
+   */
   public @Nullable String findTrustFailure() {
     if (credentials.getClockMillis() > expiry.toEpochMilli()) {
       return "the certificate of subject=\"%s\" expired at %s"
           .formatted(chain[0].getSubjectX500Principal(), expiry);
+    }
+    // The peer may know an earlier certificate that is still valid, and keep this node a member.
+    if (credentials.getClockMillis() > credentials.getChainExpiry().toEpochMilli()) {
+      return "the certificate of this node expired at " + credentials.getChainExpiry();
     }
     X509TrustManager authorities = credentials.getAuthorities();
     try {

@@ -94,6 +94,17 @@ final class NodeTrustTest {
   }
 
   @Test
+  void expiredReplacementCertificateEndsEarlierConnection() throws Exception {
+    openAdmittedConnection(Role.SERVER);
+    Instant earlierExpiry = expiry.minus(Duration.ofDays(10));
+
+    writeCertificate("acceptor", acceptor.authority, earlierExpiry);
+    acceptor.credentials.setClockMillis(earlierExpiry.plusSeconds(60).toEpochMilli());
+
+    assertThat(takeNext(inbound.closeEvents).reason()).contains("of this node expired");
+  }
+
+  @Test
   void relayedClientsAreLimitedButNodesAreNot() throws Exception {
     openAdmittedConnection(Role.CLIENT);
     openAdmittedConnection(Role.SERVER);
@@ -126,12 +137,20 @@ final class NodeTrustTest {
     return new CertificateBuilder().subject(subject).notAfter(expiry);
   }
 
-  private TestNode startNode(String name, X509Bundle authority, String authorities)
+  private void writeCertificate(String name, X509Bundle authority, Instant notAfter)
       throws Exception {
     X509Bundle bundle =
         createBuilder("CN=" + name + ",OU=" + CLUSTER_ID)
+            .notAfter(notAfter)
             .addSanIpAddress(address.host())
             .buildIssuedBy(authority);
+    Files.writeString(directory.resolve(name + ".pem"), bundle.getCertificatePEM());
+    Files.writeString(directory.resolve(name + ".key"), bundle.getPrivateKeyPEM());
+  }
+
+  private TestNode startNode(String name, X509Bundle authority, String authorities)
+      throws Exception {
+    writeCertificate(name, authority, expiry);
     Path caFile = Files.writeString(directory.resolve(name + ".ca"), authorities);
     Path tokenKeyFile = directory.resolve(name + ".keys");
     TokenKeys.generate().writeTo(tokenKeyFile);
@@ -140,12 +159,8 @@ final class NodeTrustTest {
             .with(NodeSettings.CLUSTER_ID, CLUSTER_ID)
             .with(NodeSettings.ADDRESS, address)
             .with(ConnectionSettings.MAX_CLIENT_CONNECTIONS, 1)
-            .with(
-                SecuritySettings.TLS_CERTIFICATE_FILE,
-                Files.writeString(directory.resolve(name + ".pem"), bundle.getCertificatePEM()))
-            .with(
-                SecuritySettings.TLS_KEY_FILE,
-                Files.writeString(directory.resolve(name + ".key"), bundle.getPrivateKeyPEM()))
+            .with(SecuritySettings.TLS_CERTIFICATE_FILE, directory.resolve(name + ".pem"))
+            .with(SecuritySettings.TLS_KEY_FILE, directory.resolve(name + ".key"))
             .with(SecuritySettings.TLS_CA_FILE, caFile)
             .with(SecuritySettings.TOKEN_KEY_FILE, tokenKeyFile);
     NodeCredentials credentials = NodeCredentials.load(settings);
