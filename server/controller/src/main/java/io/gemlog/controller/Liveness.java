@@ -68,8 +68,14 @@ final class Liveness {
         serverId, new Contact(report.sender().incarnation(), nowNanos, healthyNanos, connection));
   }
 
+  /** Ignores the servers that are down, which their peers cannot tell from unreachable ones. */
   void recordSlowPeers(SlowPeers report) {
-    slowServers.addReport(report, loop.getNanoTime());
+    for (SlowServer slowServer : report.servers()) {
+      ServerInfo server = state.getView().findServer(slowServer.serverId());
+      if (server != null && isRunning(server.toMember())) {
+        slowServers.addReport(report.sender().serverId(), slowServer, loop.getNanoTime());
+      }
+    }
   }
 
   /** Returns why several peers find {@code serverId} slow, or null if they do not. */

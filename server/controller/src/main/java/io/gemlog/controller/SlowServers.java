@@ -2,7 +2,6 @@ package io.gemlog.controller;
 
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.cluster.SlowServer.Cause;
-import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,12 +24,10 @@ final class SlowServers {
   /** By the id of the slow server, and then by that of the reporter. */
   private final Map<Integer, Map<Integer, Observation>> observations = new HashMap<>();
 
-  void addReport(SlowPeers report, long nowNanos) {
-    for (SlowServer server : report.servers()) {
-      observations
-          .computeIfAbsent(server.serverId(), _ -> new TreeMap<>())
-          .put(report.sender().serverId(), new Observation(server.cause(), nowNanos));
-    }
+  void addReport(int reporterId, SlowServer server, long nowNanos) {
+    observations
+        .computeIfAbsent(server.serverId(), _ -> new TreeMap<>())
+        .put(reporterId, new Observation(server.cause(), nowNanos));
   }
 
   /** Returns the cause that most reporters give, or null if too few report {@code serverId}. */

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 final class PartialFailureScenarioTest extends ShardScenario {
   private static final Duration MAX_REMOVAL_TIME = ofSeconds(7);
 
+  private final ClusterNode spare = listSpareServers().getFirst();
+
   PartialFailureScenarioTest() {
     super(
         /* serverCount= */ 4,
@@ -72,6 +74,14 @@ final class PartialFailureScenarioTest extends ShardScenario {
 
     assertPrimaryIsReplaced();
     assertThat(decode(awaitResult(read).entries())).containsExactly("a");
+  }
+
+  @Test
+  void movesReplicaOffServerThatReachesOnlyTheControllers() {
+    cutLinks(backup2, listOtherServers(backup2));
+    runFor(ofSeconds(75));
+
+    assertThat(getMembers()).containsExactly(primary, backup1, spare);
   }
 
   private void assertPrimaryIsReplaced() {
