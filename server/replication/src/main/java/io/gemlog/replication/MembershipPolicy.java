@@ -160,7 +160,8 @@ final class MembershipPolicy {
                         && learner.getAcknowledgedSequence() >= replicaSet.getJoinSequence())
             .map(OutboundStream::getMember)
             .toList();
-    if (!joiners.isEmpty()) {
+    // Until the proposal is decided, commits wait for the joiners even if they fail.
+    if (!joiners.isEmpty() && context.peers().isLeaderAvailable()) {
       List<Member> members =
           Stream.concat(replica.getConfiguration().members().stream(), joiners.stream()).toList();
       replica.proposeMembers(members, joiners + " caught up");

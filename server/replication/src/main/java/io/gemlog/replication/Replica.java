@@ -320,7 +320,7 @@ final class Replica {
         new WitnessSelector(context, configuration).selectWitnesses(members, removed);
     boolean alone = members.size() + witnesses.size() == 1;
     // Going alone caps acknowledgments until the controllers answer, even if the others return.
-    if (!alone || context.controllers().hasLeader()) {
+    if (!alone || context.controllers().hasResponsiveLeader()) {
       LOGGER.debug(
           "Proposing members={} witnesses={} for shard={}: {}",
           members,

@@ -81,7 +81,7 @@ public final class Replicator {
     EventLoop loop = node.loop();
     ReplicationSettings settings = ReplicationSettings.from(node.settings());
     Events events = new Events();
-    Peers peers = new Peers(node, settings, self, storage, views, controllers.getClock(), events);
+    Peers peers = new Peers(node, settings, self, storage, views, controllers, events);
     ReadConfirmer reads = new ReadConfirmer(loop);
     Throttle throttle =
         new Throttle(loop, settings.transferBytesPerSecond(), settings.transferPageBytes());

@@ -74,6 +74,7 @@ public sealed interface PeerMessage extends Message {
    * @param pauseMicros how long the sender's event loop has just been held up
    * @param lateServerIds the peers whose replies to the sender are late
    * @param slowServerIds those of them that the sender has found slow
+   * @param reachesLeader whether the leader of the controllers responds to the sender
    * @param paddingBytes the number of zero bytes that follow, to test the path with full packets
    */
   record LatencyProbe(
@@ -83,6 +84,7 @@ public sealed interface PeerMessage extends Message {
       long pauseMicros,
       List<Integer> lateServerIds,
       List<Integer> slowServerIds,
+      boolean reachesLeader,
       int paddingBytes)
       implements PeerMessage {
     @Override
@@ -94,7 +96,7 @@ public sealed interface PeerMessage extends Message {
           .writeVarLong(pauseMicros);
       writeIds(lateServerIds, writer);
       writeIds(slowServerIds, writer);
-      writer.writeBytes(new byte[paddingBytes]);
+      writer.writeBoolean(reachesLeader).writeBytes(new byte[paddingBytes]);
     }
 
     private static void writeIds(List<Integer> serverIds, ByteWriter writer) {
@@ -109,6 +111,7 @@ public sealed interface PeerMessage extends Message {
           reader.readVarLong(),
           reader.readList(ByteReader::readVarInt),
           reader.readList(ByteReader::readVarInt),
+          reader.readBoolean(),
           reader.readBytes().length);
     }
   }

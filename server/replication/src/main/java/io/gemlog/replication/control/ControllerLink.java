@@ -54,6 +54,9 @@ public final class ControllerLink {
   /** A controller of version 2 answers a request for its clock every second. */
   private static final long SILENCE_TIMEOUT_NANOS = 2 * ClusterClock.READING_INTERVAL_NANOS;
 
+  /** Exceeds the interval of reports, and ends before {@code sole-failure-timeout} by default. */
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1250);
+
   private static final int MIN_GROUP_SIZE = 3;
   private static final int LARGE_DELTA_SHARDS = 500;
 
@@ -129,6 +132,11 @@ public final class ControllerLink {
     return leader != null;
   }
 
+  /** Returns whether the leader has answered this server's latest reports. */
+  public boolean hasResponsiveLeader() {
+    return leader != null && node.loop().getNanoTime() - lastContactNanos < RESPONSE_TIMEOUT_NANOS;
+  }
+
   /**
    * Returns how many controllers of the view do not respond. A group that a forced recovery has
    * left below three counts as lacking the others, if the settings name that many.
@@ -157,15 +165,6 @@ public final class ControllerLink {
     channels.values().stream()
         .filter(channel -> channel.established)
         .forEach(channel -> channel.connection.send(report));
-  }
-
-  /** Sends {@code message} to every controller but the leader. */
-  public void sendToFollowers(ControlMessage message) {
-    for (Channel channel : channels.values()) {
-      if (channel.established && !channel.equals(leader)) {
-        channel.connection.send(message);
-      }
-    }
   }
 
   private void onViewChanged(ClusterDelta delta) {

@@ -97,6 +97,7 @@ final class LatencyMonitor {
             TimeUnit.NANOSECONDS.toMicros(pauseNanos),
             verdicts.getLateServerIds(),
             verdicts.getSlowServerIds(),
+            peers.hasResponsiveLeader(),
             paddingBytes));
   }
 

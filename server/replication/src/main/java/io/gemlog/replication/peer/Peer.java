@@ -64,6 +64,7 @@ public final class Peer {
   private long answeredRound;
   private long lastStreamId;
   private long connectedNanos;
+  private long respondingNanos;
 
   Peer(Peers peers, ServerInfo info, ReplicationSettings settings, ReadmissionBackoff backoff) {
     this.peers = peers;
@@ -156,6 +157,11 @@ public final class Peer {
     return address;
   }
 
+  boolean reachesLeader() {
+    LatencyProbe probe = probing.lastReceived;
+    return probe != null && probe.reachesLeader();
+  }
+
   boolean isSlow() {
     return slow;
   }
@@ -183,6 +189,7 @@ public final class Peer {
     health.startWatching(nowNanos);
     resetStatus();
     watchedNanos = nowNanos;
+    respondingNanos = nowNanos;
     nextDialNanos = passive ? nowNanos + PASSIVE_DELAY_NANOS : nowNanos;
     maintainLinks(nowNanos);
   }
@@ -221,7 +228,15 @@ public final class Peer {
     if (heartbeatStatus.isAtLeast(PeerStatus.SUSPECTED)) {
       backoff.recordFailing(nowNanos);
     }
+    if (heartbeatStatus != PeerStatus.FAILED || health.isQuarantined()) {
+      respondingNanos = nowNanos;
+    }
     return applyVerdict();
+  }
+
+  /** Returns for how long the peer has been failed for another reason than its disk. */
+  long getUnreachableNanos(long nowNanos) {
+    return nowNanos - respondingNanos;
   }
 
   /** Adopts the verdict of the {@link LatencyMonitor}, and returns whether the status changed. */

@@ -94,6 +94,10 @@ final class PeerHealth {
     return receivedCounter;
   }
 
+  boolean isQuarantined() {
+    return quarantined;
+  }
+
   long getStallNanos() {
     return stallNanos;
   }

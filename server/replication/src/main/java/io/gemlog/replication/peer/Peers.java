@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.Connection;
@@ -35,6 +36,9 @@ public final class Peers {
 
   /** Each further fetch of the view repeats the whole delta, so one waits this long for another. */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** By then, the controllers know whether a failed peer has stopped reporting to them too. */
+  private static final long UNREACHABLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The other members of a shard, a witness in place of each, and one in reserve. */
   private static final int MIN_WATCHED_PEERS = 5;
@@ -65,7 +69,7 @@ public final class Peers {
   private final ReplicationSettings settings;
   private final Member self;
   private final ViewTracker views;
-  private final ClusterClock clock;
+  private final ControllerLink controllers;
   private final Handshake handshake;
   private final Listener listener;
   private final Map<Integer, Peer> peersById = new TreeMap<>();
@@ -84,13 +88,13 @@ public final class Peers {
       Member self,
       Storage storage,
       ViewTracker views,
-      ClusterClock clock,
+      ControllerLink controllers,
       Listener listener) {
     this.node = node;
     this.settings = settings;
     this.self = self;
     this.views = views;
-    this.clock = clock;
+    this.controllers = controllers;
     this.handshake = Handshake.of(node);
     this.listener = listener;
     this.latencyMonitor =
@@ -150,16 +154,25 @@ public final class Peers {
             : peer.getLatency().getCause().getDescription());
   }
 
-  /** Returns the slow peers that still send heartbeats. */
+  /**
+   * Returns the slow peers that still send heartbeats, and the unreachable ones, which may still
+   * report to the controllers.
+   */
   public List<SlowServer> listSlowServers() {
-    return watchedPeers.stream()
-        .filter(
-            peer ->
-                peer.isSlow()
-                    && peer.getHealth().getSilenceNanos(getNanoTime())
-                        < settings.failureTimeoutNanos())
-        .map(peer -> new SlowServer(peer.getMember().serverId(), peer.getLatency().getCause()))
-        .toList();
+    List<SlowServer> servers = new ArrayList<>();
+    long nowNanos = getNanoTime();
+    for (Peer peer : watchedPeers) {
+      int serverId = peer.getMember().serverId();
+      if (peer.getUnreachableNanos(nowNanos) >= UNREACHABLE_TIMEOUT_NANOS
+          && getFeatureLevel() >= 2
+          && !isLikelyAtFault()) {
+        servers.add(new SlowServer(serverId, SlowServer.Cause.SILENCE));
+      } else if (peer.isSlow()
+          && peer.getHealth().getSilenceNanos(nowNanos) < settings.failureTimeoutNanos()) {
+        servers.add(new SlowServer(serverId, peer.getLatency().getCause()));
+      }
+    }
+    return servers;
   }
 
   /**
@@ -182,6 +195,11 @@ public final class Peers {
       count += peer.getStatus().isAtLeast(minStatus) ? 1 : 0;
     }
     return count;
+  }
+
+  /** Returns whether the controllers are likely to decide a proposal, which peers can relay. */
+  public boolean isLeaderAvailable() {
+    return hasResponsiveLeader() || watchedPeers.stream().anyMatch(Peer::reachesLeader);
   }
 
   /** Sends {@code message} to a random healthy peer, if there is one. */
@@ -361,11 +379,15 @@ public final class Peers {
   }
 
   void addClockReading(Peer peer, long clockMillis) {
-    clock.addReading(peer.getAddress(), clockMillis);
+    controllers.getClock().addReading(peer.getAddress(), clockMillis);
   }
 
   long getLocalClockMillis() {
     return node.loop().getClockMillis();
+  }
+
+  boolean hasResponsiveLeader() {
+    return controllers.hasResponsiveLeader();
   }
 
   int getFeatureLevel() {

@@ -36,7 +36,7 @@ class VerdictsTest {
             settings,
             new ReadmissionBackoff(1, 1));
     peer.probing.lastReceived =
-        new LatencyProbe(0, true, 0, 0, List.of(slowId), List.of(slowId), 0);
+        new LatencyProbe(0, true, 0, 0, List.of(slowId), List.of(slowId), true, 0);
     return peer;
   }
 }

@@ -1,0 +1,61 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.verification.cluster.ClusterNode;
+import org.junit.jupiter.api.Test;
+
+/** A proposal that the controllers cannot decide must not block a shard with healthy members. */
+final class ControllerOutageScenarioTest extends ShardScenario {
+  private final ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+
+  ControllerOutageScenarioTest() {
+    super(/* serverCount= */ 4, SERVER_SETTINGS);
+  }
+
+  @Test
+  void learnerReturnsAndFailsAgain() {
+    backup2.getMachine().getProcess().pause();
+    waitForMembers(primary, backup1);
+    runFor(ofSeconds(1));
+    powerOff(controllers);
+    runFor(ofSeconds(2));
+    backup2.getMachine().getProcess().resume();
+    runFor(ofSeconds(5));
+    powerOff(backup2);
+
+    assertServing();
+  }
+
+  @Test
+  void onlyTheLinksBetweenServersRecover() {
+    cluster.getServers().forEach(server -> cutLinks(server, listOtherServers(server)));
+    powerOff(controllers);
+    runFor(ofSeconds(3));
+    network.healAllLinks();
+
+    assertServing();
+  }
+
+  @Test
+  void learnerJoinsPrimaryThatIsCutOffFromTheControllers() {
+    removeBackup2();
+    cutLinks(primary, cluster.getControllers());
+    runFor(ofSeconds(5));
+    restart(backup2);
+    runFor(ofSeconds(10));
+
+    assertThat(getMembers()).containsExactly(primary, backup1, backup2);
+  }
+
+  private void assertServing() {
+    runFor(ofSeconds(3));
+    var append = client.append(LOG, encode("b"));
+    var read = client.read(LOG, 1, 1);
+    runFor(ofSeconds(3));
+
+    assertThat(append).isCompleted();
+    assertThat(read).isCompleted();
+  }
+}
