@@ -74,12 +74,18 @@ public final class Backup implements ReplicaRole {
     Member successor = Survivors.selectSuccessor(configuration);
     long nowNanos = context.loop().getNanoTime();
     waitStartNanos = Math.min(waitStartNanos, nowNanos);
-    // Servers share a verdict of slowness at once, but notice silence up to a heartbeat apart.
+    // Servers share a verdict of slowness at once, but notice silence up to a heartbeat and a tick
+    // apart.
     boolean suspected =
         context.peers().getStatus(configuration.getPrimary()) == PeerStatus.SUSPECTED;
+    ReplicationSettings settings = context.settings();
+    long maxWaitNanos =
+        suspected
+            ? settings.getHeartbeatIntervalNanos() + settings.getDetectorTickNanos()
+            : ReplicationSettings.TICK_NANOS / 2;
     return !successor.equals(context.self())
         && context.peers().getStatus(successor) == PeerStatus.HEALTHY
-        && nowNanos - waitStartNanos < ReplicationSettings.TICK_NANOS / (suspected ? 1 : 2);
+        && nowNanos - waitStartNanos <= maxWaitNanos;
   }
 
   @Override
