@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
@@ -159,12 +160,16 @@ final class ReconfigurationScenarioTest extends ShardScenario {
   void removalSurvivesControllerFailover() {
     ClusterNode leader = findController(ControllerRole.LEADER);
     ClusterNode lagging = findController(ControllerRole.FOLLOWER);
-    network.partition(List.of(lagging.getMachine(), backup1.getMachine()));
+    network.partition(List.of(lagging.getMachine()));
+    cutLinks(backup1, listOtherServers(backup1));
+    messages.select(ViewUpdate.class).to(backup1).drop();
+    var staleProposals = selectProposals(backup1).drop();
     waitForMembers(primary, backup2);
     append("n");
-    waitUntil(selectProposals(backup1)::wasSent);
+    waitUntil(staleProposals::wasSent);
 
     powerOff(leader, primary);
+    messages.stopDropping();
     network.healAllLinks();
     waitUntil(() -> !getMembers().contains(primary));
 
