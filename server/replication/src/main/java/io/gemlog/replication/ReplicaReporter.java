@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.shard.Position;
+import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,13 +105,27 @@ final class ReplicaReporter {
     return replica.isRepairStalled() ? createDamageAlert(replica, server) : null;
   }
 
-  private static BlockedShard createDamageAlert(Replica replica, String server) {
-    return new BlockedShard(
-        replica.getShard(),
-        "data on "
-            + server
-            + " failed its checksum, and no server has supplied a copy: start the"
-            + " servers that held the shard, or stop it for good to give up its disk",
-        "gemlog admin declare-lost " + server);
+  /** Advises giving up the damaged disk only if no stopped server of the shard may have a copy. */
+  private BlockedShard createDamageAlert(Replica replica, String server) {
+    String damage = "data on " + server + " failed its checksum, and no server has supplied a copy";
+    List<String> absent =
+        replica.getConfiguration().getServerIds().stream()
+            .map(context.peers()::findLatestPeer)
+            .filter(peer -> peer != null && peer.getStatus() == PeerStatus.FAILED)
+            .map(peer -> ServerInfo.formatId(peer.getMember().serverId()))
+            .toList();
+    return absent.isEmpty()
+        ? new BlockedShard(
+            replica.getShard(),
+            damage
+                + ": start the servers that held the shard, or stop it for good to give up its disk",
+            "gemlog admin declare-lost " + server)
+        : new BlockedShard(
+            replica.getShard(),
+            damage
+                + ": start "
+                + String.join(" and ", absent)
+                + ", or declare destroyed disks lost",
+            "gemlog admin wait");
   }
 }

@@ -190,6 +190,11 @@ final class RecoveryScenarioTest extends ShardScenario {
     waitUntil(() -> !getConfiguration().targets().contains(backup1.getId()));
     damageFirstRun(primary);
 
+    assertThat(waitForBlockedShard().reason()).contains(primary + " failed its checksum");
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin wait");
+    declareLost(backup1);
+    declareLost(backup2);
+    runFor(ofSeconds(2));
     assertThat(waitForBlockedShard().command()).endsWith("declare-lost " + primary);
 
     restart(backup1);
