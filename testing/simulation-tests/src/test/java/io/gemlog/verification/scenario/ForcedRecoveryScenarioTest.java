@@ -52,6 +52,21 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
   }
 
   @Test
+  void soleMemberReopensUnsealedAlthoughItsFloorIsLost() {
+    listOtherServers(primary).forEach(this::powerOff);
+    waitForMembers(primary);
+    append("b");
+    wipe(controllers);
+    restartServers();
+    restart(controllers);
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+
+    append("c");
+    assertEveryReplicaHolds("a", "b", "c");
+  }
+
+  @Test
   void oldControllersRefuseRestartedServersUntilTheRecoveryIsForced() {
     List<Snapshot> oldDisks =
         Stream.of(controllers).map(controller -> controller.getDisk().takeSnapshot()).toList();
