@@ -107,7 +107,7 @@ public final class FaultInjector implements AutoCloseable {
 
     String description = fault + " " + faultyNodes;
     if (fault.effect == Effect.WIPE && hasShardWithin(during, faultyNodeIds)) {
-      description += " (disks kept: they held the only members of a shard)";
+      description += " (disks kept: they held every copy of a shard)";
     } else {
       replaceDisks(fault.effect, faultyNodes);
     }
@@ -226,9 +226,16 @@ public final class FaultInjector implements AutoCloseable {
         .collect(toSet());
   }
 
+  /** Returns whether {@code nodes} hold every copy of some entries, which P1 does not protect. */
   private static boolean hasShardWithin(ClusterView view, Set<NodeId> nodes) {
     return IntStream.range(0, view.getShardCount())
-        .anyMatch(shard -> nodes.containsAll(getMembers(view.getShard(shard))));
+        .mapToObj(view::getShard)
+        .filter(shard -> nodes.containsAll(getMembers(shard)))
+        .flatMap(shard -> shard.getCopySets().stream())
+        .anyMatch(
+            copySet ->
+                copySet.stream()
+                    .allMatch(member -> nodes.contains(NodeId.ofServer(member.serverId()))));
   }
 
   private static List<NodeId> getMembers(ClusterView view, String log) {

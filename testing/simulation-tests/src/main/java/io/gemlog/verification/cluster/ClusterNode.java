@@ -86,7 +86,10 @@ public final class ClusterNode {
     restartNanos = simulation.getNowNanos() + downtime.toNanos();
   }
 
-  /** Permits the node to stop itself. It must still recover by a restart alone. */
+  /**
+   * Permits the node to stop itself when it reads a corrupt file. It must still recover by a
+   * restart alone.
+   */
   public void markCorrupted() {
     corrupted = true;
   }
@@ -139,7 +142,7 @@ public final class ClusterNode {
     }
     LOGGER.debug("{} stopped itself: {}", this, failure.getMessage());
     NO_UNEXPECTED_STOP.check(
-        corrupted
+        (corrupted && isCausedByCorruption(failure))
             || isInjected(failure)
             || (diskLimitedSinceStart && isDiskFull(failure))
             || (declaredLost && isSuperseded(failure)),
@@ -151,6 +154,11 @@ public final class ClusterNode {
   /** The storage stops at its reserve, before a write fails. */
   private static boolean isDiskFull(NodeFailureException failure) {
     return String.valueOf(failure.getMessage()).contains("disk is full");
+  }
+
+  private static boolean isCausedByCorruption(Throwable failure) {
+    return failure.getClass().getSimpleName().equals("CorruptFileException")
+        || (failure.getCause() != null && isCausedByCorruption(failure.getCause()));
   }
 
   private static boolean isSuperseded(NodeFailureException failure) {

@@ -18,8 +18,12 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -44,6 +48,13 @@ final class RandomOperatorScenarioTest extends ShardScenario {
   private SplittableRandom random;
 
   private int appendCount;
+
+  /** The copy count of each acknowledged entry, and the servers wiped since its append began. */
+  private record Copies(int count, Set<ClusterNode> wipedServers) {}
+
+  private final Map<Long, Copies> copiesByEntryNumber = new HashMap<>();
+  private final List<Set<ClusterNode>> wipedServerSets = new ArrayList<>();
+  private final Set<ClusterNode> declaredServers = new HashSet<>();
 
   RandomOperatorScenarioTest() {
     super(
@@ -101,15 +112,37 @@ final class RandomOperatorScenarioTest extends ShardScenario {
     var read = client.read(LOG, 1, 1);
     waitUntil(read::isDone);
     if (read.isCompletedExceptionally()) {
-      checkAgreement(readSurvivingEntries(LOG), subscriber);
+      List<Entry> entries = readSurvivingEntries(LOG);
+      checkAgreement(entries, subscriber);
+      checkLossesAreJustified(entries);
     } else {
       // Nothing has survived, and the loss was accepted.
       assertThat(read.join().state().firstEntryNumber()).isGreaterThan(appendCount + 1L);
       checkAgreement(List.of(), subscriber);
+      checkLossesAreJustified(List.of());
     }
     if (!(subscriber.completion.exceptionNow() instanceof TrimmedException)) {
       assertSealed(subscriber.completion);
     }
+  }
+
+  /** An entry may be missing only if at least as many disks were lost as it had copies. */
+  private void checkLossesAreJustified(List<Entry> survivors) {
+    Set<Long> missingNumbers = new HashSet<>(copiesByEntryNumber.keySet());
+    survivors.forEach(entry -> missingNumbers.remove(entry.number()));
+    for (long entryNumber : missingNumbers) {
+      Copies copies = copiesByEntryNumber.get(entryNumber);
+      Set<ClusterNode> lostServers = new HashSet<>(declaredServers);
+      lostServers.addAll(copies.wipedServers());
+      assertThat(lostServers)
+          .as("entryNumber=%d", entryNumber)
+          .hasSizeGreaterThanOrEqualTo(copies.count());
+    }
+  }
+
+  private void wipeServer(ClusterNode server) {
+    wipe(server);
+    wipedServerSets.forEach(wipedServers -> wipedServers.add(server));
   }
 
   private void checkAgreement(List<Entry> entries, RecordingSubscriber subscriber) {
@@ -124,9 +157,17 @@ final class RandomOperatorScenarioTest extends ShardScenario {
   private void startAppends(int count) {
     for (int index = 0; index < count; index++) {
       String data = appendCount++ + ".".repeat(300);
+      Set<ClusterNode> wipedServers = new HashSet<>();
+      wipedServerSets.add(wipedServers);
       client
           .append(LOG, encode(data))
-          .thenAccept(acknowledgment -> recordEntry(acknowledgment.lastEntryNumber(), data));
+          .thenAccept(
+              acknowledgment -> {
+                recordEntry(acknowledgment.lastEntryNumber(), data);
+                copiesByEntryNumber.put(
+                    acknowledgment.lastEntryNumber(),
+                    new Copies(acknowledgment.copyCount(), wipedServers));
+              });
     }
   }
 
@@ -137,6 +178,7 @@ final class RandomOperatorScenarioTest extends ShardScenario {
       case 9, 10, 11, 12, 13, 14 -> admin.salvage(0);
       case 15 -> {
         server.markDeclaredLost();
+        declaredServers.add(server);
         admin.declareLost(server.getId());
       }
       case 16 -> admin.drain(server.getId());
@@ -159,7 +201,7 @@ final class RandomOperatorScenarioTest extends ShardScenario {
         restart(members);
       }
       case 27 -> {
-        wipe(server);
+        wipeServer(server);
         restart(server);
       }
       default -> loseSoleMember();
@@ -171,7 +213,7 @@ final class RandomOperatorScenarioTest extends ShardScenario {
     ClusterNode[] members = getMembers().toArray(ClusterNode[]::new);
     getMembers().stream().skip(1).forEach(this::powerOff);
     runFor(ofMillis(random.nextInt(1_500)));
-    wipe(members[0]);
+    wipeServer(members[0]);
     restart(members);
     runFor(ofMillis(random.nextInt(500)));
     admin.salvage(0);

@@ -69,9 +69,36 @@ final class RandomSalvageScenarioTest extends ShardScenario {
   void intactEntriesStayReadableAndMembersAgree(long seed) {
     random = new SplittableRandom(seed);
     loseSoleMemberAheadOfUnequalReplicas();
+    restart(cluster.getServers().toArray(ClusterNode[]::new));
+    salvageAsAdvised();
     injectFaults(/* losesDisks= */ seed % 2 == 1);
     messages.stopDropping();
 
+    recoverAndCompareMembers();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void membersAgreeAlthoughOneOfThemIsDamaged(long seed) {
+    random = new SplittableRandom(seed);
+    loseSoleMemberAheadOfUnequalReplicas();
+    recoverAsAdvised();
+    ClusterNode damaged = getMembers().get(random.nextInt(getMembers().size()));
+    for (String run : listRuns(damaged)) {
+      long bitCount = damaged.getDisk().getFileSize(run) * Byte.SIZE;
+      damaged.getDisk().flipBit(run, random.nextLong(Math.max(1, bitCount / 2)));
+    }
+    // From its next start, the scrub finds the damage that no read touches.
+    damaged.setSettings(damaged.getSettings().with(StorageSettings.SCRUB_INTERVAL, "2s"));
+    injectFaults(/* losesDisks= */ false);
+    messages.stopDropping();
+    powerOff(damaged);
+    recoverAsAdvised();
+
+    recoverAndCompareMembers();
+  }
+
+  private void recoverAndCompareMembers() {
     recoverAsAdvised();
 
     Set<List<LogState>> memberStates = new HashSet<>();
@@ -150,8 +177,6 @@ final class RandomSalvageScenarioTest extends ShardScenario {
   }
 
   private void injectFaults(boolean losesDisks) {
-    restart(cluster.getServers().toArray(ClusterNode[]::new));
-    salvageAsAdvised();
     for (int step = 0; step < STEP_COUNT; step++) {
       runFor(ofMillis(random.nextInt(random.nextBoolean() ? 5 : 2_500)));
       GemlogClient prober = client.withTimeout(ofMillis(300));
