@@ -8,8 +8,10 @@
 
 **Fix.** Each pass first verifies the metadata on the device (`MetadataScrubber`), and rewrites what is damaged from memory. The index in memory is ahead of its files, so `IndexCompactor` copies a damaged replica's index when a memtable is frozen, and merges it once that checkpoint is durable. A later copy would make the replay skip changes.
 
-**Not changed.** Damage that a start finds first still counts as the loss of that disk, whose files are kept. The identity's hash key and the checkpoint have no second copy on the disk.
+A start that finds a damaged footer of a property run, which an independent tester of the tools (a model) showed, rebuilds those runs.
+
+**Not changed.** Other damage that a start finds first still counts as the loss of that disk, whose files are kept. The identity's hash key and the checkpoint have no second copy on the disk.
 
 **Cost.** Each pass reads the index files once more. A repair encodes one replica's index on the event loop.
 
-**Tests.** `ScrubberTest.restoresMetadataBeforeARestartNeedsIt`, `mergeReplacesADamagedIndexWhileAppendsContinue`.
+**Tests.** `ScrubberTest.restoresMetadataBeforeARestartNeedsIt`, `mergeReplacesADamagedIndexWhileAppendsContinue`; `PropertyRunsTest.startRebuildsARunWhoseFooterIsDamaged`.

@@ -249,8 +249,6 @@ public final class Controller implements Node {
         case ControlMessage command when role == Role.SERVER -> {
           if (leader != null) {
             leader.handleCommand(command, connection);
-          } else if (command instanceof ControlMessage.SlowPeers) {
-            group.shortenLeaderTimeout();
           }
         }
         case ArbiterState arbiter when role == Role.SERVER ->

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs that repeat only the properties of the ordinary runs, as about one {@link PropertyPatch} per
@@ -15,13 +17,23 @@ import java.util.stream.Stream;
  * @param complete false if the oldest patches are missing, as after an upgrade from format 1
  */
 record PropertyRuns(List<Run> runs, boolean complete) {
+  private static final Logger LOG = LoggerFactory.getLogger(PropertyRuns.class);
+
   static final PropertyRuns EMPTY = new PropertyRuns(List.of(), true);
 
-  /** Opens what {@link #writeReferences} wrote. A checkpoint of format 1 ends before it. */
-  static PropertyRuns open(DataDirectory directory, ByteReader reader) throws IOException {
-    return reader.hasRemaining()
-        ? new PropertyRuns(Run.openAll(directory, reader), reader.readBoolean())
-        : new PropertyRuns(List.of(), false);
+  /**
+   * Opens what {@link #writeReferences} wrote, as the last field of a checkpoint. The result is
+   * incomplete if a run is damaged, or if the checkpoint has format 1 and so ends before it.
+   */
+  static PropertyRuns open(DataDirectory directory, ByteReader reader) {
+    try {
+      if (reader.hasRemaining()) {
+        return new PropertyRuns(Run.openAll(directory, reader), reader.readBoolean());
+      }
+    } catch (IOException e) {
+      LOG.warn("Rebuilding the property runs: {}", e.getMessage());
+    }
+    return new PropertyRuns(List.of(), false);
   }
 
   void writeReferences(ByteWriter writer) {

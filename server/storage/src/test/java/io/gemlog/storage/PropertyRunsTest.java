@@ -74,6 +74,22 @@ class PropertyRunsTest {
   }
 
   @Test
+  void startRebuildsARunWhoseFooterIsDamaged() {
+    commitUpdate("owner", "ann");
+    fixture.appendEntries(0, NAME, 200);
+    fixture.stop();
+    String name = fixture.listFiles(DataDirectory.PROPERTIES_PREFIX).getFirst();
+    fixture.disk.flipBit(name, 8 * fixture.disk.getFileSize(name) - 1);
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    fixture.runBackgroundWork();
+
+    assertThat(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX)).hasSize(1).doesNotContain(name);
+    assertThat(loadProperties()).isEqualTo(expected);
+    fixture.assertEntries(0, NAME, 1, 200);
+  }
+
+  @Test
   void erasureRemovesThePropertiesOfADeletedLog() {
     commitUpdate("owner", "ann");
     fixture.appendEntries(0, NAME, 200);

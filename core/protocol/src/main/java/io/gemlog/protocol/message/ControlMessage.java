@@ -156,8 +156,6 @@ public sealed interface ControlMessage extends Message {
 
   /**
    * The peers that {@code sender} finds slow. If there are any, it accompanies each {@link Report}.
-   * An empty one tells the other controllers that the leader may have failed together with a
-   * server.
    */
   record SlowPeers(Member sender, List<SlowServer> servers) implements ControlMessage {
     @Override

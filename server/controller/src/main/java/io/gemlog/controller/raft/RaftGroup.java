@@ -105,15 +105,6 @@ public final class RaftGroup<R> {
     return store.getSelf().equals(findLeader()) ? getLogEnd().generation() + store.getTerm() : 0;
   }
 
-  /**
-   * Halves the silence after which this follower starts an election, for the current silence only.
-   */
-  public void shortenLeaderTimeout() {
-    if (replica != null) {
-      replica.shortenLeaderTimeout();
-    }
-  }
-
   /** Passes the entry's result to {@code callback}, or nothing if its outcome is unknown. */
   public void replicateEntry(byte[] entry, Consumer<Optional<R>> callback) {
     requireNonNull(replica).replicateEntry(entry, callback);

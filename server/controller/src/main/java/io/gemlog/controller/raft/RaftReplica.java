@@ -104,10 +104,6 @@ final class RaftReplica<R> {
     scheduler.stop();
   }
 
-  void shortenLeaderTimeout() {
-    scheduler.skipHalfElectionTimeout();
-  }
-
   /** Returns whether the node has applied its own removal from the group. */
   boolean isTerminated() {
     return node.getStatus() == RaftNodeStatus.TERMINATED;

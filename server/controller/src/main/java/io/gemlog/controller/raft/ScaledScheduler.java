@@ -19,13 +19,9 @@ final class ScaledScheduler extends Clock implements RaftNodeExecutor {
    */
   static final int ELECTION_TIMEOUT_SECONDS = 6;
 
-  private static final long MIN_SKIP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final EventLoop loop;
   private final FrameFile file;
   private final double speed;
-  private long skippedMillis;
-  private long nextSkipNanos;
   private boolean stopped;
 
   ScaledScheduler(EventLoop loop, FrameFile file, long electionTimeoutNanos) {
@@ -37,14 +33,6 @@ final class ScaledScheduler extends Clock implements RaftNodeExecutor {
   /** Drops all current and future tasks. */
   void stop() {
     stopped = true;
-  }
-
-  /** Advances the clock by half an election timeout, which affects only the current silence. */
-  void skipHalfElectionTimeout() {
-    if (loop.getNanoTime() >= nextSkipNanos) {
-      nextSkipNanos = loop.getNanoTime() + MIN_SKIP_INTERVAL_NANOS;
-      skippedMillis += TimeUnit.SECONDS.toMillis(ELECTION_TIMEOUT_SECONDS) / 2;
-    }
   }
 
   boolean isStopped() {
@@ -87,7 +75,6 @@ final class ScaledScheduler extends Clock implements RaftNodeExecutor {
   @Override
   public long millis() {
     return TimeUnit.SECONDS.toMillis(ELECTION_TIMEOUT_SECONDS)
-        + skippedMillis
         + (long) (loop.getNanoTime() * speed / 1e6);
   }
 
