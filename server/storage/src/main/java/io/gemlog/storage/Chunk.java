@@ -34,8 +34,7 @@ record Chunk(Run run, Run.Section section, int index) {
   }
 
   /** Returns the summaries of the blocks. */
-  SummaryList readDirectory() throws IOException {
-    return SummaryList.parse(
-        getSummary().extent().readBytes(run.name(), run.file(), /* cached= */ true));
+  SummaryList readDirectory(boolean cached) throws IOException {
+    return SummaryList.parse(getSummary().extent().readBytes(run.name(), run.file(), cached));
   }
 }

@@ -25,7 +25,7 @@ final class DirectoryCache {
     ChunkId id = chunk.getId();
     SummaryList directory = findDirectory(id);
     if (directory == null) {
-      directory = chunk.readDirectory();
+      directory = chunk.readDirectory(/* cached= */ true);
       addDirectory(id, directory);
     }
     return directory;

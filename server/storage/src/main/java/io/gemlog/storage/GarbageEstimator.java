@@ -50,7 +50,7 @@ final class GarbageEstimator {
     int chunkCount = section.chunks().size();
     for (int index = 0; index < chunkCount; index += Math.ceilDiv(chunkCount, maxSampledChunks)) {
       try {
-        for (Summary block : new Chunk(run, section, index).readDirectory()) {
+        for (Summary block : new Chunk(run, section, index).readDirectory(/* cached= */ true)) {
           sampledBytes += block.extent().length();
           liveBytes +=
               isRemovable(block.lastKey(), run, section, resets) ? 0 : block.extent().length();

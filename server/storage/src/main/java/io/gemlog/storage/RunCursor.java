@@ -49,7 +49,9 @@ final class RunCursor implements ChangeCursor {
     }
 
     List<Summary> loadDirectory(Chunk chunk) throws IOException {
-      return directories == null ? chunk.readDirectory() : directories.getDirectory(chunk);
+      return directories == null
+          ? chunk.readDirectory(/* cached= */ !isScan())
+          : directories.getDirectory(chunk);
     }
 
     boolean isScan() {

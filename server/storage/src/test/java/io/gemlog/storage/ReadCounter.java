@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Counts the reads of a disk's files. Thread-safe. */
 final class ReadCounter {
   final AtomicLong readCount = new AtomicLong();
+  final AtomicLong cachedReadCount = new AtomicLong();
   final AtomicLong uncachedBytes = new AtomicLong();
 
   Disk wrapDisk(Disk disk) {
@@ -22,6 +23,9 @@ final class ReadCounter {
         (_, method, arguments) -> {
           if (method.getName().startsWith("read")) {
             readCount.incrementAndGet();
+          }
+          if (method.getName().equals("read")) {
+            cachedReadCount.incrementAndGet();
           }
           if (method.getName().equals("readUncached")) {
             uncachedBytes.addAndGet(((ByteBuffer) arguments[1]).remaining());

@@ -61,9 +61,9 @@ class ScrubberTest {
     assertThat(fixture.storage.openShard(0).getDamagedRanges()).hasSize(3);
   }
 
-  /** A cached block would hide damage on the disk, and displace those that queries have read. */
+  /** A cached page would hide damage on the disk, and displace those that queries have read. */
   @Test
-  void blockReadsBypassThePageCache() {
+  void readsBypassThePageCache() {
     StorageFixture fixture =
         new StorageFixture(
             1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.RECLAIM_INTERVAL, "1h"));
@@ -73,9 +73,12 @@ class ScrubberTest {
     ReadCounter counter = new ReadCounter();
     fixture.diskWrapper = counter::wrapDisk;
     fixture.restartAfterPowerLoss();
+    fixture.runBackgroundWork();
+    counter.cachedReadCount.set(0);
 
     fixture.simulation.runFor(Duration.ofSeconds(2));
 
+    assertThat(counter.cachedReadCount).hasValue(0);
     assertThat(counter.uncachedBytes.get()).isGreaterThan(fixture.getRunBytes() / 2);
   }
 
