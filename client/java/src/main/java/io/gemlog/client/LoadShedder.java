@@ -81,7 +81,7 @@ final class LoadShedder {
     int limit = limitCount;
     return limit != UNLIMITED
         && requestCount >= limit
-        && queueLength >= limit / Math.max(1, nonEmptyQueueCount)
+        && queueLength >= Math.max(1, limit / Math.max(1, nonEmptyQueueCount))
         && nanoClock.getAsLong() < limitExpiryNanos;
   }
 

@@ -77,6 +77,16 @@ class LoadShedderTest {
   }
 
   @Test
+  void emptyQueuePassesAnyNumberOfOthers() {
+    runQueue(10_000, 2, 1);
+    for (int queue = 0; queue < 1000; queue++) {
+      shedder.recordQueueLength(0, 1);
+    }
+    assertThat(shedder.rejectsRequest(1)).isTrue();
+    assertThat(shedder.rejectsRequest(0)).isFalse();
+  }
+
+  @Test
   void slightOverloadIsShedLongBeforeTheTimeout() {
     runQueue(20_000, 6, 5);
     assertThat(longestQueue).isLessThan(2000 * 5);
