@@ -145,7 +145,7 @@ public final class ClientBuilder {
     NettyRuntime runtime = new NettyRuntime("gemlog-client", loopFailure::complete);
     ClientEngine engine = new ClientEngine(runtime, runtime, options);
     loopFailure.thenAccept(engine::abort);
-    return new DefaultClient(engine, timeout, runtime::close);
+    return new DefaultClient(engine, timeout, runtime::closeWithTimeout);
   }
 
   /**

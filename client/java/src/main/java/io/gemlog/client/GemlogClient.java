@@ -209,7 +209,7 @@ public interface GemlogClient extends AutoCloseable {
   /**
    * Closes the connections without waiting for answers. An incomplete write that may have reached a
    * server fails with {@link OutcomeUnknownException}, everything else with {@link
-   * RejectedException}.
+   * RejectedException}. It waits at most a second for their callbacks.
    */
   @Override
   void close();

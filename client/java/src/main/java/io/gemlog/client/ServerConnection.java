@@ -418,6 +418,9 @@ final class ServerConnection implements ConnectionHandler {
     openAlarm.cancel();
     if (socket != null) {
       socket.close();
+      if (!ready && !relayed) {
+        pool.network.rotateAddress(address);
+      }
     }
     writeScheduler.clear();
     socket = null;

@@ -40,4 +40,10 @@ public interface Network {
 
   /** Hints that {@code address} does not respond, so its host may have a new IP address. */
   default void refreshAddress(Address address) {}
+
+  /**
+   * Makes later connections to {@code address} use another IP address of its host, if there is one.
+   * It is for clients, whose bootstrap name may stand for several servers.
+   */
+  default void rotateAddress(Address address) {}
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId.Role;
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Limits;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that write and read logs, against a real cluster. */
 @Timeout(120)
@@ -239,6 +243,23 @@ final class LogCommandsTest {
         .put("GEMLOG_BOOTSTRAP", CLUSTER.getCluster().getServer(2).getAddress() + "");
 
     assertThat(CommandResult.runProcess(builder).assertSuccess()).isEqualTo("1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read absent", "admin status"})
+  void bootstrapNameNeedsOnlyOneAddressThatAnswers(String command, @TempDir Path directory)
+      throws Exception {
+    Address server = CLUSTER.getCluster().getServer(1).getAddress();
+    Path hosts =
+        Files.writeString(
+            directory.resolve("hosts"),
+            "127.0.0.2 servers.test\n127.0.0.3 servers.test\n" + server.host() + " servers.test\n");
+    ProcessBuilder builder =
+        CommandResult.createProcess(
+            (command + " --timeout=60 --bootstrap=servers.test:" + server.port()).split(" "));
+    builder.command().add(1, "-Djdk.net.hosts.file=" + hosts);
+
+    CommandResult.runProcess(builder).assertSuccess();
   }
 
   private static String runCommand(String... arguments) {

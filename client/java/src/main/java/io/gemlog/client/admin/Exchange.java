@@ -52,6 +52,7 @@ final class Exchange {
   private final Map<Address, Connection> pending = new LinkedHashMap<>();
   private final Result result =
       new Result(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+  private Consumer<Address> failureListener = address -> {};
   private boolean finished;
 
   /** Creates an exchange that ends when all nodes have replied, or one reply {@code isFinal}. */
@@ -74,6 +75,7 @@ final class Exchange {
       Collection<Address> addresses,
       Hello hello,
       Message request) {
+    failureListener = network::rotateAddress;
     for (Address address : new LinkedHashSet<>(addresses)) {
       Connection connection = network.connect(address, tls, new ReplyHandler(address, request));
       connection.send(hello);
@@ -99,6 +101,7 @@ final class Exchange {
           connection.close();
           result.failures().put(address, "no reply");
         });
+    result.failures().keySet().forEach(failureListener);
     callback.accept(result);
   }
 

@@ -9,8 +9,10 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +28,10 @@ final class AddressResolver {
   /** A blocking lookup. */
   @FunctionalInterface
   interface HostLookup {
-    InetAddress lookUpHost(String host) throws UnknownHostException;
+    InetAddress[] lookUpHost(String host) throws UnknownHostException;
   }
 
-  static final HostLookup SYSTEM_LOOKUP = InetAddress::getByName;
+  static final HostLookup SYSTEM_LOOKUP = InetAddress::getAllByName;
 
   static {
     DnsCache.shortenDefaultTtl();
@@ -49,7 +51,13 @@ final class AddressResolver {
 
   private static final class Host {
     final List<Runnable> waiters = new ArrayList<>();
-    @Nullable InetAddress address;
+
+    /** Empty until a lookup has succeeded. */
+    List<InetAddress> addresses = List.of();
+
+    /** By port, the IP addresses that clients have tried in vain since they last tried all. */
+    final Map<Integer, Set<InetAddress>> skippedAddresses = new HashMap<>();
+
     boolean lookupRunning;
     long nextLookupNanos;
     long freshUntilNanos;
@@ -75,10 +83,36 @@ final class AddressResolver {
 
   /** Returns the last known socket address or null, and starts a lookup if one is due. */
   @Nullable InetSocketAddress findResolvedAddress(Address address) {
-    InetAddress hostAddress = refreshHost(address.host()).address;
+    InetAddress hostAddress = selectAddress(refreshHost(address.host()), address.port());
     return hostAddress == null || address.port() > MAX_PORT
         ? null
         : new InetSocketAddress(hostAddress, address.port());
+  }
+
+  /** Makes {@code address} resolve to the next IP address of its host, if that has several. */
+  void rotateAddress(Address address) {
+    Host host = refreshHost(address.host());
+    if (host.addresses.size() > 1) {
+      InetAddress current = selectAddress(host, address.port());
+      Set<InetAddress> skipped =
+          host.skippedAddresses.computeIfAbsent(address.port(), port -> new HashSet<>());
+      skipped.add(current);
+      skipped.retainAll(host.addresses);
+      if (skipped.containsAll(host.addresses)) {
+        skipped.clear();
+      }
+    }
+  }
+
+  /** Does not depend on an index, since a name server may reorder its answers. */
+  private static @Nullable InetAddress selectAddress(Host host, int port) {
+    Set<InetAddress> skipped = host.skippedAddresses.getOrDefault(port, Set.of());
+    for (InetAddress candidate : host.addresses) {
+      if (!skipped.contains(candidate)) {
+        return candidate;
+      }
+    }
+    return host.addresses.isEmpty() ? null : host.addresses.get(0);
   }
 
   /** Calls one of the callbacks: at once, unless it waits for a lookup. */
@@ -95,7 +129,7 @@ final class AddressResolver {
         };
     refreshAddress(address);
     Host host = refreshHost(address.host());
-    boolean mayWait = host.address == null || loop.getNanoTime() < host.refreshDeadlineNanos;
+    boolean mayWait = host.addresses.isEmpty() || loop.getNanoTime() < host.refreshDeadlineNanos;
     if (mayWait && host.lookupRunning && host.waiters.size() < MAX_WAITERS_PER_HOST) {
       host.waiters.add(completion);
     } else {
@@ -116,7 +150,7 @@ final class AddressResolver {
       return;
     }
     host.lookupRunning = true;
-    if (host.address != null) {
+    if (!host.addresses.isEmpty()) {
       host.refreshDeadlineNanos = loop.getNanoTime() + REFRESH_TIMEOUT_NANOS;
       loop.schedule(REFRESH_TIMEOUT_NANOS, () -> runWaiters(host));
     }
@@ -127,28 +161,29 @@ final class AddressResolver {
 
   private static Host createHost(String name) {
     Host host = new Host();
-    host.address = NetUtil.createInetAddressFromIpAddressString(name);
-    host.nextLookupNanos = host.address == null ? 0 : Long.MAX_VALUE;
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(name);
+    host.addresses = literal == null ? List.of() : List.of(literal);
+    host.nextLookupNanos = literal == null ? 0 : Long.MAX_VALUE;
     host.freshUntilNanos = host.nextLookupNanos;
     return host;
   }
 
   private void runLookup(String name, Host host) {
     try {
-      InetAddress answer = lookup.lookUpHost(name);
+      List<InetAddress> answer = List.of(lookup.lookUpHost(name));
       loop.execute(() -> completeLookup(host, answer));
     } catch (UnknownHostException | RuntimeException e) {
       loop.execute(() -> completeLookup(host, null));
     }
   }
 
-  private void completeLookup(Host host, @Nullable InetAddress answer) {
+  private void completeLookup(Host host, @Nullable List<InetAddress> answer) {
     host.lookupRunning = false;
     host.nextLookupNanos =
         loop.getNanoTime() + (answer == null ? RETRY_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS);
     host.freshUntilNanos = loop.getNanoTime() + FRESH_NANOS;
     if (answer != null) {
-      host.address = answer;
+      host.addresses = answer;
     }
     runWaiters(host);
   }

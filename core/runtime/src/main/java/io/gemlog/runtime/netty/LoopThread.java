@@ -164,10 +164,10 @@ final class LoopThread implements FairExecutor {
   }
 
   /** Any thread may call this. */
-  void close() {
+  void close(long timeoutNanos) {
     execute(() -> closeRequested = true);
     if (!isCurrentThread()) {
-      termination.join();
+      termination.copy().completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join();
     }
   }
 

@@ -25,6 +25,7 @@ import java.security.SecureRandom;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -241,6 +242,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void rotateAddress(Address address) {
+    resolver.rotateAddress(address);
+  }
+
+  @Override
   public void sendDatagram(Address address, Message message) {
     loop.checkCurrentThread();
     var socketAddress = resolver.findResolvedAddress(address);
@@ -290,6 +296,14 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
    */
   @Override
   public void close() {
-    loop.close();
+    loop.close(Long.MAX_VALUE);
+  }
+
+  /**
+   * Closes like {@link #close}, but stops waiting after a second. It is for a loop that runs the
+   * callbacks of an application, which may be waiting for the caller.
+   */
+  public void closeWithTimeout() {
+    loop.close(TimeUnit.SECONDS.toNanos(1));
   }
 }

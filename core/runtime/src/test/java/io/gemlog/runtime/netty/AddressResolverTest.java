@@ -26,7 +26,8 @@ final class AddressResolverTest {
   @Test
   void aBlockedLookupDelaysNoOtherAddress() throws Exception {
     CompletableFuture<InetAddress> answer = new CompletableFuture<>();
-    AddressResolver resolver = new AddressResolver(fixture.runtime, host -> answer.join());
+    AddressResolver resolver =
+        new AddressResolver(fixture.runtime, host -> new InetAddress[] {answer.join()});
     resolve(resolver, new Address("slow", 1));
     resolve(resolver, new Address("127.0.0.1", 2));
     assertThat(takeNext(results)).isEqualTo(new InetSocketAddress(NetUtil.LOCALHOST4, 2));
@@ -57,7 +58,10 @@ final class AddressResolverTest {
     AddressResolver resolver =
         new AddressResolver(
             fixture.runtime,
-            host -> lookupCount.incrementAndGet() == 1 ? NetUtil.LOCALHOST4 : secondAnswer.join());
+            host ->
+                new InetAddress[] {
+                  lookupCount.incrementAndGet() == 1 ? NetUtil.LOCALHOST4 : secondAnswer.join()
+                });
     Address address = new Address("server", 1);
 
     for (int attempt = 0; lookupCount.get() < 2; attempt++) {
