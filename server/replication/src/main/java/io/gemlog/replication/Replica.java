@@ -14,6 +14,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.Position;
+import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class Replica {
   private @Nullable Position proposedFloor;
   private int copyCount;
 
+  private long installedViewIndex;
   private long installedNanos;
   private long nextFenceNanos;
 
@@ -121,6 +123,19 @@ final class Replica {
 
   boolean isRunningMember() {
     return roleType == ReplicaRole.Type.PRIMARY || roleType == ReplicaRole.Type.BACKUP;
+  }
+
+  /**
+   * Returns whether this is one of two members, and the primary has installed the configuration. At
+   * feature level 1, only a member that has reported this may recover without the other's disk.
+   */
+  boolean isSettledPair() {
+    if (configuration.members().size() != 2 || !isRunningMember()) {
+      return false;
+    }
+    Peer primary = context.peers().findPeer(configuration.getPrimary());
+    return roleType == ReplicaRole.Type.PRIMARY
+        || (primary != null && primary.getViewIndex() >= installedViewIndex);
   }
 
   ShardStorage getStorage() {
@@ -209,6 +224,7 @@ final class Replica {
         previous);
     configuration = next;
     predecessor = next.version() == previous.version() + 1 ? previous : null;
+    installedViewIndex = context.view().getIndex();
     installedNanos = context.loop().getNanoTime();
     undecidedProposal = null;
     proposedFloor = null;

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
+import io.gemlog.protocol.message.ControlMessage.ShardVersion;
 import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.PeerStatus;
@@ -53,10 +54,13 @@ final class ReplicaReporter {
   }
 
   private void sendReport(List<Replica> replicas, long nowNanos) {
-
+    List<ShardVersion> settledShards = new ArrayList<>();
     List<ShardLoad> loads = new ArrayList<>();
     for (Replica replica : replicas) {
-
+      if (context.view().getFeatureLevel() < 2 && replica.isSettledPair()) {
+        settledShards.add(
+            new ShardVersion(replica.getShard(), replica.getConfiguration().version()));
+      }
       long recordCount =
           replica.getRole() instanceof Primary primary ? primary.takeRecordCount() : 0;
       if (recordCount > 0) {
@@ -74,7 +78,7 @@ final class ReplicaReporter {
                 context.self(),
                 storage.getDurableLogPosition(),
                 context.detector().isQuarantined(),
-                List.of(),
+                settledShards,
                 loads));
   }
 

@@ -108,6 +108,11 @@ public final class ClusterState {
     return shard < view.getShardCount() ? view.getShard(shard) : null;
   }
 
+  /** Returns why the latest recovery of {@code shard} was refused or incomplete, or "". */
+  public String getIncompleteReason(int shard) {
+    return shards.get(shard).incompleteReason;
+  }
+
   ShardDetails getShardDetails(int shard) {
     return shards.get(shard);
   }

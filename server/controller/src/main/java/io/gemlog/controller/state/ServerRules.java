@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.IncarnationRange;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ProcessStart;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import java.util.ArrayList;
@@ -125,7 +126,17 @@ public final class ServerRules {
   /** Returns whether {@code report}, from a current incarnation, changes more than its position. */
   public static boolean isUrgent(ClusterState state, Report report) {
     return !state.isReady(report.sender())
-        || report.quarantined() != state.getServerDetails(report.sender().serverId()).quarantined;
+        || report.quarantined() != state.getServerDetails(report.sender().serverId()).quarantined
+        || (state.getView().getFeatureLevel() < 2
+            && report.settledShards().stream()
+                .anyMatch(settled -> isNewlySettled(state, report.sender(), settled.shard())));
+  }
+
+  private static boolean isNewlySettled(ClusterState state, Member sender, int shard) {
+    ShardConfiguration configuration = state.findShard(shard);
+    return configuration != null
+        && configuration.members().contains(sender)
+        && !state.getShardDetails(shard).settledServerIds.contains(sender.serverId());
   }
 
   /** Returns whether {@code report}, from a current incarnation, raises its position. */

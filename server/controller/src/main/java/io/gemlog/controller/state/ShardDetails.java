@@ -4,6 +4,7 @@ import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
+import java.util.List;
 
 /** What the configuration log keeps about a shard, and publishes only in a {@link Fence}. */
 final class ShardDetails {
@@ -18,6 +19,9 @@ final class ShardDetails {
 
   /** Why the latest recovery was incomplete, or empty. */
   String incompleteReason = "";
+
+  /** At feature level 1, the members that have reported the configuration as settled. */
+  List<Integer> settledServerIds = List.of();
 
   Fence createFence(Fence.State state) {
     return new Fence(state, floor, raisedFloor, floorExact);
@@ -48,7 +52,7 @@ final class ShardDetails {
     } else {
       reader.readVarLong();
       details.raiseFloor(Position.readFrom(reader));
-      reader.readList(ByteReader::readVarInt);
+      details.settledServerIds = reader.readList(ByteReader::readVarInt);
     }
     details.floorExact = reader.readBoolean();
     details.incompleteReason = reader.readString();

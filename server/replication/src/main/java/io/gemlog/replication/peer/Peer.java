@@ -59,6 +59,7 @@ public final class Peer {
   private long requestedRound;
   private long requestNanos;
   private long watchedNanos;
+  private long viewIndex;
   private long confirmedRound;
   private long confirmedRequestNanos;
   private long answeredRound;
@@ -99,6 +100,11 @@ public final class Peer {
   /** Returns false if the peer has failed, or has had no link since its links stalled. */
   public boolean isPossiblyReachable() {
     return status != PeerStatus.FAILED && !linksStalled;
+  }
+
+  /** Returns an index that the peer's view is known to have reached. */
+  public long getViewIndex() {
+    return viewIndex;
   }
 
   public boolean isConnected() {
@@ -340,6 +346,10 @@ public final class Peer {
     if (isConnected()) {
       links.getFirst().requestClockReading();
     }
+  }
+
+  void onViewMarker(long index) {
+    viewIndex = Math.max(viewIndex, index);
   }
 
   void announceView() {

@@ -188,8 +188,8 @@ final class PeerLink implements ConnectionHandler {
   }
 
   private void deliver(Message message) {
-    if (message instanceof ViewMarker) {
-      onViewMarker();
+    if (message instanceof ViewMarker marker) {
+      onViewMarker(marker);
     } else if (established) {
       requireNonNull(peer).onMessage(message);
     } else {
@@ -198,7 +198,7 @@ final class PeerLink implements ConnectionHandler {
   }
 
   /** The first marker completes the handshake, since only then must the view know the sender. */
-  private void onViewMarker() {
+  private void onViewMarker(ViewMarker marker) {
     if (!established) {
       Peer sender = remoteMember == null ? null : peers.findPeer(remoteMember);
       if (sender == null || (peer != null && !peer.equals(sender))) {
@@ -209,6 +209,7 @@ final class PeerLink implements ConnectionHandler {
       established = true;
       sender.onLinkEstablished(this);
     }
+    requireNonNull(peer).onViewMarker(marker.viewIndex());
   }
 
   @Override

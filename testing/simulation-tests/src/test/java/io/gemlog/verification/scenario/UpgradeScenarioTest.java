@@ -3,12 +3,16 @@ package io.gemlog.verification.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario.Caller;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes start with protocol version 1. */
 final class UpgradeScenarioTest extends ShardScenario {
@@ -43,6 +47,49 @@ final class UpgradeScenarioTest extends ShardScenario {
     oldCaller.machine().setMaxProtocolVersion(1);
     network.cutLink(oldCaller.machine(), getMembers().getFirst().getMachine());
     assertEntryNumber(oldCaller.client().append(LOG, encode("b")), 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneOfTwoMembersRecoversAloneBeforeTheLevelRises(int survivorIndex) {
+    removeBackup2();
+    append("b");
+    runFor(Duration.ofSeconds(3));
+
+    loseOtherDisk(survivorIndex);
+    recoverCluster();
+
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).featureLevel()).isEqualTo(1);
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void statusNamesTheUpgradeForARecoveryThatNeedsIt() {
+    var reports = messages.select(Report.class).drop();
+    removeBackup2();
+    append("b");
+    loseOtherDisk(0);
+    reports.stopDropping();
+    restart(primary, backup1, backup2);
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(getBlockedShards())
+        .singleElement()
+        .satisfies(blocked -> assertThat(blocked.reason()).contains("upgrade every node"));
+
+    for (ClusterNode node : cluster.getNodes()) {
+      node.getMachine().crash();
+      node.getMachine().setMaxProtocolVersion(2);
+      runFor(Duration.ofSeconds(5));
+    }
+    recoverCluster();
+    assertEntries("a", "b");
+  }
+
+  private void loseOtherDisk(int survivorIndex) {
+    List<ClusterNode> members = getMembers();
+    powerOff(members.get(survivorIndex));
+    wipe(members.get(1 - survivorIndex));
   }
 
   private void upgradeNode(ClusterNode node) {
