@@ -139,7 +139,7 @@ public sealed interface WriteOperation {
     private static final int TAG = 4;
 
     /** Keeps later entry numbers within an HTTP offset, and exact in JavaScript. */
-    private static final long MAX_FIRST_ENTRY_NUMBER = 1L << 52;
+    public static final long MAX_FIRST_ENTRY_NUMBER = 1L << 52;
 
     @Override
     public void validate() {

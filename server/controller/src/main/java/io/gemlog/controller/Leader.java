@@ -29,6 +29,7 @@ import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
 import io.gemlog.protocol.message.AdminMessage.RemoveController;
+import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
@@ -196,7 +197,7 @@ final class Leader {
       case DeclareLost lost when liveness.isRunning(lost.server()) ->
           connection.send(
               AdminResult.ofRefusal(lost.server() + " is running: stop it first, or drain it"));
-      case DeclareLost _, SetDrainState _, Salvage _, AcceptLoss _ ->
+      case DeclareLost _, SetDrainState _, Salvage _, AcceptLoss _, ReserveEntryNumbers _ ->
           submitRequest(request, connection);
       case RemoveController removal ->
           respondAfterBarrier(connection, () -> group.removeController(removal.controllerId()));

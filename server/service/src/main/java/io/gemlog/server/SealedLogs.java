@@ -24,11 +24,9 @@ import java.util.List;
  * deleted. Owned by the loop.
  */
 public final class SealedLogs {
-  /** More entries than one log receives between two salvages. */
-  private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
-
   private final EventLoop loop;
   private final ShardStorage storage;
+  private final RecoveryHistory recoveries;
   private final int salvageCount;
   private final long sealSequence;
   private final boolean lossAccepted;
@@ -36,6 +34,7 @@ public final class SealedLogs {
   SealedLogs(EventLoop loop, ShardStorage storage, RecoveryHistory recoveries) {
     this.loop = loop;
     this.storage = storage;
+    this.recoveries = recoveries;
     this.salvageCount = recoveries.getSalvages().size();
     this.sealSequence = recoveries.getSeal().sequence();
     this.lossAccepted = !recoveries.isSealed();
@@ -97,11 +96,8 @@ public final class SealedLogs {
         && write.condition().isSatisfiedBy(state);
   }
 
-  /** An imported log may have started at any number, and so may need more than the usual gap. */
   LogState getDeletedState(LogName name) {
-    long gap = salvageCount * ENTRY_NUMBER_GAP;
-    long surviving = storage.getLogState(name).lastEntryNumber();
-    long last = surviving < gap - ENTRY_NUMBER_GAP / 2 ? gap : surviving + gap;
+    long last = recoveries.computeEntryNumberAfterLoss(storage.getLogState(name).lastEntryNumber());
     return new LogState(false, last + 1, last, LogProperties.EMPTY);
   }
 

@@ -2,18 +2,30 @@ package io.gemlog.backup;
 
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.NamePage;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Writes a snapshot to an empty cluster, which may have any number of shards. */
-public record BackupRestore(BackupClient client, BackupDirectory directory, Progress progress) {
+public record BackupRestore(
+    BackupClient client,
+    AdminConnector adminConnector,
+    BackupDirectory directory,
+    Progress progress) {
+  /** Connects to the cluster's controllers, which only a backup from after a salvage needs. */
+  public interface AdminConnector {
+    AdminClient connectAdmin() throws IOException;
+  }
+
   /** A larger entry starts a write, which could otherwise exceed the limit of a batch. */
   private static final int MAX_BATCHED_ENTRY_BYTES = 1 << 20;
 
@@ -29,20 +41,35 @@ public record BackupRestore(BackupClient client, BackupDirectory directory, Prog
           "clusterId=%s is not empty; restore to a cluster that has never been written"
               .formatted(cluster.clusterId()));
     }
-    progress.runShards(snapshot.shards().size(), shard -> restoreShard(snapshot, shard));
+    AtomicLong reservedGapCount = new AtomicLong();
+    progress.runShards(
+        snapshot.shards().size(), shard -> restoreShard(snapshot, shard, reservedGapCount));
   }
 
-  private void restoreShard(Snapshot snapshot, int shard) throws IOException {
+  private void restoreShard(Snapshot snapshot, int shard, AtomicLong reservedGapCount)
+      throws IOException {
     RequestWindow window = new RequestWindow();
     try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
       for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
         String name = log.name().toString();
+        reserveEntryNumbers(log.state().lastEntryNumber(), reservedGapCount);
         reader.readEntries(log, entries -> importEntries(name, entries, window));
         restoreState(name, log.state(), window);
         progress.addLog();
       }
     }
     window.awaitAll();
+  }
+
+  private void reserveEntryNumbers(long lastEntryNumber, AtomicLong reservedGapCount)
+      throws IOException {
+    long gapCount = RecoveryHistory.countGaps(lastEntryNumber);
+    if (gapCount > reservedGapCount.get()) {
+      try (AdminClient admin = adminConnector.connectAdmin()) {
+        admin.reserveEntryNumbers(lastEntryNumber).join();
+      }
+      reservedGapCount.accumulateAndGet(gapCount, Math::max);
+    }
   }
 
   /** Sends one write for each run of entries with the same timestamp. */

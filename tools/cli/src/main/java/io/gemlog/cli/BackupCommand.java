@@ -89,7 +89,8 @@ final class BackupCommand {
         throws IOException, InterruptedException {
       Snapshot snapshot = readSnapshot(directory);
       try (BackupClient client = connect()) {
-        new BackupRestore(client, directory, progress).restoreSnapshot(snapshot);
+        new BackupRestore(client, clientOptions::connectAdmin, directory, progress)
+            .restoreSnapshot(snapshot);
       }
       return snapshot;
     }

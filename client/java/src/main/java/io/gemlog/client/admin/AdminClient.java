@@ -16,6 +16,7 @@ import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
 import io.gemlog.protocol.message.AdminMessage.RemoveController;
+import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
@@ -206,6 +207,14 @@ public final class AdminClient implements AutoCloseable {
   public CompletableFuture<String> acceptLoss(int shard) {
     return runShardCommand(
         shard, current -> new AcceptLoss(shard, current.recoveries().getLatestPoint().epoch()));
+  }
+
+  /**
+   * Must precede an import of numbers up to {@code lastEntryNumber}. A shard that loses the
+   * imported log could otherwise issue them again after {@link #acceptLoss}.
+   */
+  public CompletableFuture<String> reserveEntryNumbers(long lastEntryNumber) {
+    return runCommand(new ReserveEntryNumbers(lastEntryNumber));
   }
 
   private CompletableFuture<String> runShardCommand(

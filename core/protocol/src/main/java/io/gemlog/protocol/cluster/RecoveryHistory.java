@@ -9,9 +9,16 @@ import java.util.List;
 /**
  * The recovery points of a shard, oldest first, against which a returning replica is tested, and
  * the lineage, against which a returning client is.
+ *
+ * @param importedGapCount the highest {@link #countGaps} of the entry numbers of a restored backup
  */
-public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) {
-  public static final RecoveryHistory EMPTY = new RecoveryHistory(List.of(), ShardLineage.INITIAL);
+public record RecoveryHistory(
+    List<RecoveryPoint> points, ShardLineage lineage, long importedGapCount) {
+  public static final RecoveryHistory EMPTY =
+      new RecoveryHistory(List.of(), ShardLineage.INITIAL, 0);
+
+  /** More than twice the entries that one log receives between two salvages. */
+  private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
 
   /** Beyond this count, the oldest two consecutive points without a seal are merged. */
   private static final int MAX_POINTS = 16;
@@ -20,7 +27,7 @@ public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) 
   public static RecoveryHistory ofVersion1(RecoveryPoint latest) {
     return latest.equals(RecoveryPoint.NONE)
         ? EMPTY
-        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL);
+        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL, 0);
   }
 
   public RecoveryPoint getLatestPoint() {
@@ -73,12 +80,13 @@ public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) 
       }
     }
     next.add(added);
-    return new RecoveryHistory(List.copyOf(next), lineage);
+    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount);
   }
 
   /** Adds {@linkplain ShardLineage#withBranch a branch} to the lineage. */
   public RecoveryHistory withBranch(long epoch, long processId, Position tail) {
-    return new RecoveryHistory(points, lineage.withBranch(epoch, processId, tail));
+    return new RecoveryHistory(
+        points, lineage.withBranch(epoch, processId, tail), importedGapCount);
   }
 
   public RecoveryHistory withLossAccepted() {
@@ -86,13 +94,35 @@ public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) 
         points.stream()
             .map(point -> new RecoveryPoint(point.epoch(), point.tail(), point.seal(), true))
             .toList(),
-        lineage);
+        lineage,
+        importedGapCount);
+  }
+
+  /** Returns the number of salvages after which a log has about {@code entryNumber}. */
+  public static long countGaps(long entryNumber) {
+    return Math.round((double) entryNumber / ENTRY_NUMBER_GAP);
+  }
+
+  /** Returns a history in which a salvage continues above the imported {@code entryNumber}. */
+  public RecoveryHistory withImportedEntryNumber(long entryNumber) {
+    return new RecoveryHistory(points, lineage, Math.max(importedGapCount, countGaps(entryNumber)));
+  }
+
+  /**
+   * Returns an entry number above any that a log had before the latest salvage. A log that was
+   * imported without a reservation may need more than the usual gap.
+   */
+  public long computeEntryNumberAfterLoss(long survivingEntryNumber) {
+    long gapCount = importedGapCount + getSalvages().size();
+    long gap = gapCount * ENTRY_NUMBER_GAP;
+    return countGaps(survivingEntryNumber) < gapCount ? gap : survivingEntryNumber + gap;
   }
 
   void writeTo(ByteWriter writer) {
     if (writer.getVersion() >= 2) {
       writer.writeList(points, RecoveryPoint::writeTo);
       lineage.writeTo(writer);
+      writer.writeVarLong(importedGapCount);
     } else {
       getLatestPoint().writeTo(writer);
     }
@@ -101,7 +131,9 @@ public record RecoveryHistory(List<RecoveryPoint> points, ShardLineage lineage) 
   static RecoveryHistory readFrom(ByteReader reader) {
     return reader.getVersion() >= 2
         ? new RecoveryHistory(
-            List.copyOf(reader.readList(RecoveryPoint::readFrom)), ShardLineage.readFrom(reader))
+            List.copyOf(reader.readList(RecoveryPoint::readFrom)),
+            ShardLineage.readFrom(reader),
+            reader.readVarLong())
         : ofVersion1(RecoveryPoint.readFrom(reader));
   }
 }

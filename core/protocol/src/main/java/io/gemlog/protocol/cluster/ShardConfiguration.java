@@ -54,6 +54,20 @@ public record ShardConfiguration(
         fence);
   }
 
+  /** Returns the next version, with {@code nextRecoveries}. */
+  public ShardConfiguration withRecoveries(RecoveryHistory nextRecoveries) {
+    return new ShardConfiguration(
+        shard,
+        version + 1,
+        epoch,
+        members,
+        targets,
+        nextRecoveries,
+        witnesses,
+        formerCopySets,
+        fence);
+  }
+
   /** Returns the next version, with {@code nextFence}. A new fence begins an epoch. */
   public ShardConfiguration withFence(Fence nextFence) {
     long nextEpoch = fence == null ? epoch + 1 : epoch;

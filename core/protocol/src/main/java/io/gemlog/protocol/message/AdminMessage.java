@@ -75,6 +75,23 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
+  /** Makes every shard continue above {@code lastEntryNumber} after a later loss. */
+  record ReserveEntryNumbers(long lastEntryNumber) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(lastEntryNumber);
+    }
+
+    @Override
+    public int getMinVersion() {
+      return 2;
+    }
+
+    static ReserveEntryNumbers readFrom(ByteReader reader) {
+      return new ReserveEntryNumbers(reader.readVarLong());
+    }
+  }
+
   /** Lets a shard that no replica can prove complete reopen with its logs sealed. */
   record Salvage(int shard, long expectedVersion) implements AdminMessage {
     @Override

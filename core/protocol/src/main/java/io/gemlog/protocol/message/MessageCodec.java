@@ -98,6 +98,8 @@ public final class MessageCodec {
     registerType(134, AdminMessage.AdminResult.class, AdminMessage.AdminResult::readFrom);
     registerType(143, AdminMessage.AcceptLoss.class, AdminMessage.AcceptLoss::readFrom);
     registerType(135, AdminMessage.StatusResult.class, AdminMessage.StatusResult::readFrom);
+    registerType(
+        151, AdminMessage.ReserveEntryNumbers.class, AdminMessage.ReserveEntryNumbers::readFrom);
     registerType(150, AdminMessage.RemoveController.class, AdminMessage.RemoveController::readFrom);
   }
 

@@ -1,14 +1,17 @@
 package io.gemlog.controller.state;
 
+import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import java.util.stream.IntStream;
@@ -106,6 +109,23 @@ public final class OperatorRules {
             state.getShardDetails(current.shard()).createFence(Fence.State.SALVAGING)),
         "an operator asked for a salvage");
     return AdminResult.ofDone("shard=" + current.shard() + " reopens with its logs sealed");
+  }
+
+  static AdminResult reserveEntryNumbers(ClusterState state, ReserveEntryNumbers request) {
+    long number = request.lastEntryNumber();
+    int shardCount = state.getView().getShardCount();
+    if (number < 0 || number > WriteOperation.Import.MAX_FIRST_ENTRY_NUMBER || shardCount == 0) {
+      return AdminResult.ofRefusal(
+          "cannot import lastEntryNumber=%d to shardCount=%d".formatted(number, shardCount));
+    }
+    for (int shard = 0; shard < shardCount; shard++) {
+      ShardConfiguration current = state.getView().getShard(shard);
+      RecoveryHistory next = current.recoveries().withImportedEntryNumber(number);
+      if (!next.equals(current.recoveries())) {
+        state.publishShard(current.withRecoveries(next));
+      }
+    }
+    return AdminResult.ofDone("reserved the numbers through lastEntryNumber=" + number);
   }
 
   static AdminResult acceptLoss(ClusterState state, AcceptLoss request) {

@@ -1,0 +1,69 @@
+package io.gemlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.BackupClient;
+import io.gemlog.cluster.ClusterLayout;
+import io.gemlog.cluster.Directories;
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.TemporaryCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restored cluster loses a log whose numbers come from a salvage of the exported cluster. */
+@Timeout(180)
+final class SalvageAfterRestoreTest {
+  private static final long RESTORED_NUMBER = 1_000_000_000_001L;
+
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(1, 1);
+
+  @TempDir private Path directory;
+
+  @Test
+  void reusesNoRestoredNumber() throws IOException, InterruptedException {
+    String backup = exportSalvagedLog().toString();
+    CLUSTER.runCommand("backup", "restore", backup, "--timeout=60").assertSuccess();
+
+    LocalNode server = CLUSTER.getCluster().getServer(1);
+    server.kill();
+    Directories.deleteTree(server.getDataDirectory());
+    CLUSTER.getCluster().startNode(server.getId());
+    CLUSTER.waitForStatus("gemlog admin salvage ");
+    String allSealed = "\"sealedShardCount\":" + CLUSTER.getCluster().getLayout().shardCount();
+    while (!CLUSTER.runCommand("admin", "status", "--json").assertSuccess().contains(allSealed)) {
+      CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess();
+    }
+    CLUSTER.runCommand("admin", "accept-loss", "--all", "--yes").assertSuccess();
+
+    assertThat(CLUSTER.runCommand("append", "doc", "new", "--timeout=60").assertSuccess())
+        .isEqualTo("2000000000001\n");
+  }
+
+  private Path exportSalvagedLog() throws IOException {
+    Path backup = directory.resolve("backup");
+    ClusterLayout layout = ClusterLayout.onFreePorts(1, 1).withShardCount(1);
+    try (TemporaryCluster source = TemporaryCluster.start(directory, layout, new LaunchOptions());
+        BackupClient client =
+            source
+                .getCluster()
+                .createClientBuilder()
+                .timeout(ClusterExtension.TIMEOUT)
+                .buildBackupClient()) {
+      client.importEntries("doc", RESTORED_NUMBER, 0, List.of(new byte[1])).join();
+      CommandResult.runCommand(
+              "backup",
+              "export",
+              backup.toString(),
+              "--timeout=60",
+              "--directory=" + source.getCluster().getDirectory())
+          .assertSuccess();
+    }
+    return backup;
+  }
+}
