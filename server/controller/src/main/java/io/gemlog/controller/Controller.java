@@ -102,9 +102,13 @@ public final class Controller implements Node {
             electionTimeoutNanos,
             this::updateRole);
     ConfigurationLog stored = new ConfigurationLog(() -> {});
-    group.restoreSnapshot(stored);
-    storedBootstrapId = stored.getState().getView().getMetadata().bootstrapId();
-    group.replayLog(stored);
+    try {
+      group.restoreSnapshot(stored);
+      storedBootstrapId = stored.getState().getView().getMetadata().bootstrapId();
+      group.replayLog(stored);
+    } catch (RuntimeException e) {
+      throw new IOException("the stored configuration log is malformed: " + e.getMessage(), e);
+    }
     group.addAddresses(stored.getState().getView().getControllers());
     formation = new GroupFormation(context.loop(), group, versions, this::sendToServers);
     placementWorker = context.disk().createWorker("placement", 1);
