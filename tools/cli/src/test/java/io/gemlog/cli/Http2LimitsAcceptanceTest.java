@@ -150,6 +150,26 @@ final class Http2LimitsAcceptanceTest {
   }
 
   @Test
+  void readersWithOpenWindowsAllGetALargeEntry() throws Exception {
+    List<Integer> readers = new ArrayList<>();
+    while (readers.size() < 60) {
+      readers.add(connection.sendHeaders("GET", eventsPath, true));
+      connection.extendWindow(readers.getLast(), 6 << 20);
+      connection.readUntil(readers.getLast(), response -> response.status == 200);
+    }
+
+    var append = api.sendAsync("POST", path, LARGE_ENTRY, "Content-Type", "text/plain");
+
+    for (int reader : readers) {
+      Response response =
+          connection.readUntil(
+              reader, part -> part.reset || part.body.length() > LARGE_ENTRY.length());
+      assertThat(response.reset).isFalse();
+    }
+    assertThat(append.join().statusCode()).isEqualTo(204);
+  }
+
+  @Test
   void readersWithoutWindowDoNotExhaustMemory() throws Exception {
     appendLargeEntry();
     for (int round = 0; round < 3; round++) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
@@ -246,18 +247,41 @@ final class HttpPositionAcceptanceTest {
   @Test
   void yjsUpdateIsStoredWhenThePropertiesAreFull() {
     String document = UUID.randomUUID() + "/docs/a";
-    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
-      for (int index = 0; index < 17; index++) {
-        var properties = LogProperties.of(Map.of("filler" + index, "x".repeat(250_000)));
-        client.appendBatchIf(document, WriteCondition.NONE, List.of(), properties).join();
-      }
-    }
     String documentPath = "/v1/stream/" + document;
+    api.send("PUT", documentPath, "");
+    sendAsYjsProvider(documentPath, "\2ab", 9);
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      for (int index = 0; index < 19; index++) {
+        setProperty(client, document, "filler" + index, index < 18 ? 250_000 : 100_000);
+      }
+      int usedBytes = client.getState(document).join().properties().estimateBytes();
+      setProperty(
+          client, document, "filler18", 100_000 + Limits.MAX_LOG_PROPERTIES_BYTES - usedBytes);
+    }
+
+    // The position cannot gain a digit, and the log then has no room for a new producer.
+    sendAsYjsProvider(documentPath, "\2cd", 10);
+    sendAsYjsProvider(documentPath, "\2ef", 11);
+
+    assertThat(api.send("GET", documentPath, "").body()).isEqualTo("\2ab\2cd\2ef");
+  }
+
+  private static void setProperty(GemlogClient client, String name, String key, int valueBytes) {
+    var properties = LogProperties.of(Map.of(key, "x".repeat(valueBytes)));
+    client.appendBatchIf(name, WriteCondition.NONE, List.of(), properties).join();
+  }
+
+  @Test
+  void lateYjsDisconnectDoesNotHideTheUpdatesOfTheNextProvider() {
+    String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
+    api.send("PUT", documentPath, "");
 
     sendAsYjsProvider(documentPath, "\2ab", 0);
-    sendAsYjsProvider(documentPath, "\2cd", 1);
+    sendAsYjsProvider(documentPath, "\2cd", 0);
+    sendAsYjsProvider(documentPath, "", 1);
+    sendAsYjsProvider(documentPath, "\2ef", 1);
 
-    assertThat(api.send("GET", documentPath, "").body()).isEqualTo("\2ab\2cd");
+    assertThat(api.send("GET", documentPath, "").body()).isEqualTo("\2ab\2cd\2ef");
   }
 
   @Test

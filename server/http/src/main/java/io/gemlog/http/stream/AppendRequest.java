@@ -47,6 +47,9 @@ final class AppendRequest extends WriteRequest {
   private final EpochWait epochWait;
   private @Nullable Producer producer;
 
+  /** Whether the write removes a position that it cannot advance, which would cause a gap. */
+  private boolean forgetsProducer;
+
   AppendRequest(
       GemlogClient client,
       Exchange exchange,
@@ -201,6 +204,8 @@ final class AppendRequest extends WriteRequest {
   private void submitWrite(Map<String, String> expected, Map<String, String> updates) {
     if (producer != null) {
       getProducerProperties().addUpdates(updates);
+    } else if (forgetsProducer) {
+      updates.put(getProducerProperties().getUpdatedKey(), "");
     }
     if (closing) {
       updates.put(LifecycleProperties.CLOSED, "true");
@@ -234,6 +239,7 @@ final class AppendRequest extends WriteRequest {
         && rejection.getReason() == RejectedException.Reason.INVALID
         && producer != null
         && isYjsUpdate()) {
+      forgetsProducer = true;
       restartWithoutProducer();
     } else {
       super.handleFailure(failure);
