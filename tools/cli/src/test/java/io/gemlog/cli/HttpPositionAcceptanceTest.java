@@ -214,6 +214,36 @@ final class HttpPositionAcceptanceTest {
   }
 
   @Test
+  void startOfAnEpochOvertakesAWaitingAppendWithStreamSeq() throws Exception {
+    appendAsProducer("7", 0);
+    try (var connection = new RawHttp2Connection(api.baseUrl())) {
+      List<Integer> streamIds = new ArrayList<>();
+      for (String sequence : List.of("1", "0")) {
+        streamIds.add(
+            connection.sendHeaders(
+                "POST",
+                path,
+                false,
+                "content-type",
+                "application/json",
+                "stream-seq",
+                sequence,
+                "producer-id",
+                "a-1",
+                "producer-epoch",
+                "1",
+                "producer-seq",
+                sequence));
+        connection.sendData(streamIds.getLast(), sequence.getBytes(UTF_8), true);
+      }
+      for (int streamId : streamIds) {
+        assertThat(connection.readResponse(streamId).status).isEqualTo(200);
+      }
+    }
+    assertThat(api.send("GET", path, "").body()).isEqualTo("[7,0,1]");
+  }
+
+  @Test
   void appendsWithStreamSeqOnOneConnectionKeepTheirOrder() throws Exception {
     List<Integer> values = IntStream.range(100, 200).boxed().toList();
     try (var connection = new RawHttp2Connection(api.baseUrl())) {

@@ -154,7 +154,7 @@ final class AppendRequest extends WriteRequest {
     return producer != null
         && contentType != null
         && producer.skipsEpochStart(accepted)
-        && epochWait.scheduleRetry(exchange, producer, this::pollState);
+        && epochWait.scheduleRetry(exchange, log, producer, this::pollState);
   }
 
   private void submitWriteIfValid(LogState state, @Nullable Producer accepted) {

@@ -18,21 +18,28 @@ final class EpochWait {
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final long operationTimeoutNanos;
+  private final SequencedAppends sequencedAppends;
   private long waitedNanos;
 
-  EpochWait(long operationTimeoutNanos) {
+  EpochWait(long operationTimeoutNanos, SequencedAppends sequencedAppends) {
+    this.sequencedAppends = sequencedAppends;
     this.operationTimeoutNanos = operationTimeoutNanos;
   }
 
   /** Schedules {@code retry}, or returns false if the append of {@code producer} has timed out. */
-  boolean scheduleRetry(Exchange exchange, Producer producer, Runnable retry) {
+  boolean scheduleRetry(Exchange exchange, String log, Producer producer, Runnable retry) {
     int divisor = producer.sequence() < USUAL_CONCURRENT_BATCHES ? 1 : HIGH_SEQUENCE_DIVISOR;
     if (waitedNanos >= operationTimeoutNanos / divisor || !exchange.isConnected()) {
       return false;
     }
     long delayNanos = Math.clamp(waitedNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     waitedNanos += delayNanos;
-    var _ = exchange.schedule(delayNanos, retry);
+    // Sequence 0 may be queued behind this append.
+    sequencedAppends.removeAppend(exchange, log);
+    var _ =
+        exchange.schedule(
+            delayNanos,
+            () -> sequencedAppends.submitAppend(exchange, log, operationTimeoutNanos, retry));
     return true;
   }
 }

@@ -24,10 +24,17 @@ final class SequencedAppends {
     this.loop = loop;
   }
 
-  /** Runs {@code append} after the earlier ones have responses, or refuses it at the timeout. */
+  /**
+   * Runs {@code append} in its turn, or refuses it at the timeout. Without Stream-Seq it runs at
+   * once.
+   */
   void submitAppend(Exchange exchange, String log, long timeoutNanos, Runnable append) {
+    if (exchange.findHeader(StreamHeaders.SEQUENCE) == null) {
+      append.run();
+      return;
+    }
     var queue = queuesByLog.computeIfAbsent(log, _ -> new LinkedHashMap<>());
-    exchange.setResponseHandler(() -> loop.execute(() -> removeAppend(exchange, log, queue)));
+    exchange.setResponseHandler(() -> loop.execute(() -> removeAppend(exchange, log)));
     if (queue.isEmpty()) {
       queue.put(exchange, append);
       append.run();
@@ -49,7 +56,12 @@ final class SequencedAppends {
         });
   }
 
-  private void removeAppend(Exchange exchange, String log, SequencedMap<Exchange, Runnable> queue) {
+  /** Ends the turn of an append, which may be submitted again. */
+  void removeAppend(Exchange exchange, String log) {
+    var queue = queuesByLog.get(log);
+    if (queue == null || !queue.containsKey(exchange)) {
+      return;
+    }
     boolean wasRunning = queue.firstEntry().getKey().equals(exchange);
     queue.remove(exchange);
     if (queue.isEmpty()) {

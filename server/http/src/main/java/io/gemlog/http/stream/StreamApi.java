@@ -176,13 +176,9 @@ public final class StreamApi {
                             exchange,
                             log,
                             splitter,
-                            new EpochWait(operationTimeoutNanos))
+                            new EpochWait(operationTimeoutNanos, sequencedAppends))
                         .start());
-    if (exchange.findHeader(StreamHeaders.SEQUENCE) == null) {
-      append.run();
-    } else {
-      sequencedAppends.submitAppend(exchange, log, getTimeoutNanos(exchange), append);
-    }
+    sequencedAppends.submitAppend(exchange, log, getTimeoutNanos(exchange), append);
   }
 
   private long getTimeoutNanos(Exchange exchange) {
