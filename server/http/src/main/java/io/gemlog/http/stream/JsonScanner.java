@@ -5,8 +5,8 @@ import java.util.BitSet;
 
 /**
  * Finds the bounds of JSON values (RFC 8259) in UTF-8, whose validity it does not check. It decodes
- * and retains no token, so its result depends on the input alone, and it needs one bit per level of
- * nesting. Jackson's byte parser has neither property: see journal/N11-json-symbol-table.md.
+ * and retains no token, so its result depends on the input alone, and it needs one bit per byte at
+ * any nesting. Jackson's byte parser has neither property: see journal/N11-json-symbol-table.md.
  */
 final class JsonScanner {
   private static final int END = -1;
@@ -24,6 +24,8 @@ final class JsonScanner {
   JsonScanner(byte[] json, int maxDepth) {
     this.json = json;
     this.maxDepth = maxDepth;
+    // Without this bit above every level, each clearing would search for the highest one.
+    objectLevels.set(Math.min(maxDepth, json.length));
   }
 
   int getIndex() {

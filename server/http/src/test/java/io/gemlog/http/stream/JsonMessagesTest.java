@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +61,17 @@ final class JsonMessagesTest {
     assertThatThrownBy(() -> JsonMessages.splitMessages(createNestedObject(1001)))
         .hasMessageContaining("1000 levels");
     assertThat(JsonMessages.isValue(createNestedObject(1_000_000))).isTrue();
+  }
+
+  /** In quadratic time, this takes minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deepMessageWithAlternatingContainersTakesLinearTime() {
+    int depth = 10_000_000;
+    String message =
+        "[".repeat(depth) + "{\"\":0},[0],".repeat(2_000_000) + "0" + "]".repeat(depth);
+
+    assertThat(JsonMessages.isValue(message.getBytes(UTF_8))).isTrue();
   }
 
   @Test
