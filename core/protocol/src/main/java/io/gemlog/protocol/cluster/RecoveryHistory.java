@@ -21,7 +21,7 @@ public record RecoveryHistory(
   private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
 
   /** Beyond this count, the oldest two consecutive points without a seal are merged. */
-  private static final int MAX_POINTS = 16;
+  private static final int MAX_POINTS = 256;
 
   /** Returns the history of a configuration of version 1, which has only its {@code latest}. */
   public static RecoveryHistory ofVersion1(RecoveryPoint latest) {

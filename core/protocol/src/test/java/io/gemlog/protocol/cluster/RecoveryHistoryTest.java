@@ -37,13 +37,23 @@ class RecoveryHistoryTest {
   @Test
   void commitBeyondARecoveryRevealsALossAfterAnyNumberOfLaterOnes() {
     RecoveryHistory history = RECOVERED;
+    for (int epoch = 7; epoch < 1_000; epoch += 2) {
+      Position tail = new Position(epoch - 2, 10L * epoch);
+      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false));
+    }
+    assertThat(history.points()).hasSize(256);
+    assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
+    assertThat(List.of(TAIL, new Position(997, 9_990))).allMatch(history::admitsPosition);
+  }
+
+  @Test
+  void replicaThatMissesACrashLoopIsAdmitted() {
+    RecoveryHistory history = RECOVERED;
     for (int epoch = 7; epoch < 100; epoch += 2) {
       Position tail = new Position(epoch - 2, 10L * epoch);
       history = history.withPoint(new RecoveryPoint(epoch, tail, null, false));
     }
-    assertThat(history.points()).hasSize(16);
-    assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
-    assertThat(List.of(TAIL, new Position(97, 990))).allMatch(history::admitsPosition);
+    assertThat(history.admitsPosition(new Position(5, 20))).isTrue();
   }
 
   @Test
@@ -60,12 +70,12 @@ class RecoveryHistoryTest {
   @Test
   void sealOutlivesAnyNumberOfRecoveries() {
     RecoveryHistory history = SALVAGED;
-    for (int epoch = 10; epoch < 100; epoch++) {
+    for (int epoch = 10; epoch < 1_000; epoch++) {
       history =
           history.withPoint(
               new RecoveryPoint(epoch, new Position(5, SEAL.sequence() + 1), null, false));
     }
-    assertThat(history.points()).hasSize(16);
+    assertThat(history.points()).hasSize(256);
     assertThat(history.getSeal()).isEqualTo(SEAL);
     assertThat(history.isSealed()).isTrue();
     assertThat(history.withLossAccepted().isSealed()).isFalse();
