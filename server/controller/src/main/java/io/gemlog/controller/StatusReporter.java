@@ -162,7 +162,7 @@ final class StatusReporter {
             shard.shard(),
             reason + ", unless that disk is destroyed",
             "gemlog admin declare-lost " + ServerInfo.formatId(absent.getFirst()))
-        : new BlockedShard(shard.shard(), reason, "gemlog admin wait");
+        : new BlockedShard(shard.shard(), reason, BlockedShard.WAIT_COMMAND);
   }
 
   /** Feature level 1 recovers a shard only from its members' disks, and has no salvage. */

@@ -3,6 +3,7 @@ package io.gemlog.cli;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.ClientOptions;
 import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
@@ -33,7 +34,7 @@ final class AdminWaitCommand extends Subcommand {
       ClusterStatus status =
           new StatusPoller(admin, streams, Duration.ofSeconds(limitSeconds))
               .waitUntil(
-                  polled -> isComplete(polled) || !polled.blockedShards().isEmpty(),
+                  polled -> isComplete(polled) || needsOperator(polled),
                   AdminWaitCommand::describeProgress);
       if (!status.blockedShards().isEmpty()) {
         throw new IOException(
@@ -46,6 +47,11 @@ final class AdminWaitCommand extends Subcommand {
       }
       streams.printLine("all " + status.shardCount() + " shards are at full strength");
     }
+  }
+
+  private static boolean needsOperator(ClusterStatus status) {
+    return status.blockedShards().stream()
+        .anyMatch(blocked -> !blocked.command().equals(BlockedShard.WAIT_COMMAND));
   }
 
   /** A drain waits for a spare server that is down, but cannot end without one. */

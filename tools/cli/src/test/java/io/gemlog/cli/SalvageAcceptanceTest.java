@@ -49,6 +49,7 @@ final class SalvageAcceptanceTest {
         .asString()
         .contains("\"log\":\"doc\"", "\"number\":2", "on one disk");
     CLUSTER.waitForStatus("waiting for the disk of " + primary);
+    CLUSTER.runCommand("admin", "wait", "--limit=1").assertFailure(1, "shards degraded");
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .isEqualTo("salvaged 0 shards\n");
     CLUSTER.waitForStatus("and [0-9]+ more +waiting for the disk of " + primary);

@@ -142,9 +142,12 @@ public record ClusterStatus(
   /**
    * A shard that its members cannot recover, or cannot bring to full strength.
    *
-   * @param command the operator command that gives up on the missing data
+   * @param command the operator command that gives up on the missing data, or {@link #WAIT_COMMAND}
    */
   public record BlockedShard(int shard, String reason, String command) {
+    /** The command for a shard that resumes by itself once its stopped servers return. */
+    public static final String WAIT_COMMAND = "gemlog admin wait";
+
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeString(reason).writeString(command);
     }
