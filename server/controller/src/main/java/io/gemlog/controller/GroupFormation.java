@@ -1,5 +1,6 @@
 package io.gemlog.controller;
 
+import static io.gemlog.protocol.cluster.ClusterView.GENERATION_STEP;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -40,9 +41,6 @@ final class GroupFormation {
 
   /** Without a leader the servers keep reconnecting, so a single request may reach none. */
   private static final long VIEW_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-  /** A generation is its first view index: a multiple of this, which no earlier index reaches. */
-  static final long GENERATION_STEP = 1L << 32;
 
   /** Keeps generations apart that two controllers form at the same time. */
   private static final int MAX_DISTINCT_COORDINATORS = 256;

@@ -42,7 +42,8 @@ final class ViewCollection {
         serverView.applyDelta(delta);
       }
       respondingServerIds.add(serverId);
-      if (running) {
+      // A restarted server of protocol version 1 responds like a running one, but without shards.
+      if (running && delta.shardCount() > 0) {
         runningServerIds.add(serverId);
       }
     }
@@ -70,8 +71,8 @@ final class ViewCollection {
         serverView.getIndex() >= logView.getIndex()
             || (serverView.getFeatureLevel() >= 2
                 && serverView.getMetadata().decisionCount() >= logView.getMetadata().decisionCount()
-                && serverView.getIndex() / GroupFormation.GENERATION_STEP
-                    == logView.getIndex() / GroupFormation.GENERATION_STEP);
+                && serverView.getIndex() / ClusterView.GENERATION_STEP
+                    == logView.getIndex() / ClusterView.GENERATION_STEP);
     return serverView.getShardCount() > 0 && (serversAreLater || logView.getShardCount() == 0)
         ? serverView
         : logView;

@@ -148,7 +148,10 @@ final class Recovering implements ReplicaRole {
             || (proof.hasTwoBounds()
                 && (proof.hasAllCopies()
                     || waitedNanos >= context.settings().coldRecoveryWaitNanos()));
-    if (!proven || !replica.isUsable()) {
+    if (!isLatestConfiguration && proof.getRequiredTail().equals(Position.ZERO)) {
+      reportIfIncomplete(
+          proof, "none of its servers has a replica: it may have moved before the forced recovery");
+    } else if (!proven || !replica.isUsable()) {
       reportIfIncomplete(proof, "every disk that could have acknowledged some records is lost");
     } else if (!proof.getRequiredTail().isAfter(storage.getLastPosition())) {
       boolean leavesNothingOut =

@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -105,10 +106,17 @@ final class RestartedMember implements ReplicaRole {
 
   private boolean canRecover() {
     return context.view().getFeatureLevel() < 2
+        && !mayHaveDroppedReplica()
         && hasTrustedDisk(
             requireNonNull(replica.getConfiguration().findMember(context.self().serverId())))
         && getOtherMembers()
             .allMatch(member -> context.peers().getStatus(member) == PeerStatus.FAILED);
+  }
+
+  /** A forced recovery may have adopted a configuration from before the shard moved away. */
+  private boolean mayHaveDroppedReplica() {
+    return context.view().getIndex() >= ClusterView.GENERATION_STEP
+        && replica.getDurablePosition().equals(Position.ZERO);
   }
 
   private Stream<Member> getOtherMembers() {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * each keep one on their event loop, and any of them can bring another up to date.
  */
 public final class ClusterView {
+  /** A forced recovery raises the index to a multiple of this or above. No other change does. */
+  public static final long GENERATION_STEP = 1L << 32;
+
   private static final int SHARDS_PER_BLOCK = 128;
 
   private record Versioned<T>(T value, long index) {}

@@ -84,7 +84,7 @@ public record ShardConfiguration(
   }
 
   /** Returns this configuration with {@code nextFence}, {@code count} versions and epochs later. */
-  public ShardConfiguration withFenceAfter(long count, Fence nextFence) {
+  public ShardConfiguration withFenceAfter(long count, @Nullable Fence nextFence) {
     return new ShardConfiguration(
         shard,
         version + count,

@@ -1,5 +1,7 @@
 package io.gemlog.controller.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.IncarnationRange;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -23,17 +25,20 @@ record AbsentDisk(
     List<IncarnationRange> incarnations) {
   private static final int MAX_RANGE_COUNT = 8;
 
+  /** Stands for an id that a forced recovery has lost. The incarnation then identifies the disk. */
+  private static final long UNKNOWN_ID = 0;
+
   /**
    * Describes the disk of the latest incarnation of {@code server}, or returns null if it is lost.
    */
   static @Nullable AbsentDisk of(ServerInfo server, ServerDetails details) {
-    if (details.diskId == null || !server.hasDiskOf(server.toMember())) {
+    if (!server.hasDiskOf(server.toMember())) {
       return null;
     }
     IncarnationRange latest =
         new IncarnationRange(server.trustedSinceIncarnation(), server.incarnation());
     return new AbsentDisk(
-        details.diskId,
+        requireNonNullElse(details.diskId, UNKNOWN_ID),
         details.reportedIncarnation,
         details.reportedPosition,
         Stream.concat(Stream.of(latest), server.restoredIncarnations().stream())
@@ -41,9 +46,15 @@ record AbsentDisk(
             .toList());
   }
 
+  boolean identifiesDisk(DiskState disk) {
+    return diskId == UNKNOWN_ID
+        ? incarnations.getFirst().contains(disk.incarnation())
+        : diskId == disk.diskId();
+  }
+
   /** Returns whether {@code disk} is this one, neither damaged, rolled back nor used since. */
   boolean isIntact(DiskState disk) {
-    return disk.diskId() == diskId
+    return identifiesDisk(disk)
         && !disk.damaged()
         && disk.incarnation() >= reportedIncarnation
         && disk.incarnation() <= incarnations.getFirst().last()

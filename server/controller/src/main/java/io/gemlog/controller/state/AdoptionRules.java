@@ -3,6 +3,7 @@ package io.gemlog.controller.state;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -21,7 +22,7 @@ public final class AdoptionRules {
       ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
     ClusterView view = state.getView();
     lostServerIds.forEach(id -> OperatorRules.declareLost(state, view.getServer(id).toMember()));
-    for (int shard = 0; view.getFeatureLevel() >= 2 && shard < view.getShardCount(); shard++) {
+    for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardConfiguration adopted = view.getShard(shard);
       ShardDetails details = state.getShardDetails(shard);
       Fence fence = adopted.fence();
@@ -29,7 +30,12 @@ public final class AdoptionRules {
         details.raiseFloor(fence.raisedFloor());
         details.floor = fence.floor();
       }
-      if (runningServerIds.containsAll(adopted.getServerIds())) {
+      if (view.getFeatureLevel() < 2) {
+        // There is no fence, but a later recovery point must still cover every lost epoch.
+        if (Collections.disjoint(runningServerIds, adopted.getServerIds())) {
+          state.publishShard(adopted.withFenceAfter(LOST_VERSION_LIMIT, null));
+        }
+      } else if (runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact = adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
         Fence.State fenceState = fence == null ? Fence.State.RECOVERING : fence.state();

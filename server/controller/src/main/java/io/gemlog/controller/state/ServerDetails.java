@@ -67,7 +67,7 @@ public final class ServerDetails {
   @Nullable AbsentDisk removeAbsentDisk(DiskState disk) {
     AbsentDisk intact =
         absentDisks.stream().filter(absent -> absent.isIntact(disk)).findFirst().orElse(null);
-    absentDisks.removeIf(absent -> absent.diskId() == disk.diskId());
+    absentDisks.removeIf(absent -> absent.identifiesDisk(disk));
     return intact;
   }
 

@@ -109,14 +109,18 @@ public final class ServerRules {
       ServerInfo previous, ServerDetails details, DiskState disk) {
     AbsentDisk returned = details.removeAbsentDisk(disk);
     AbsentDisk replaced = AbsentDisk.of(previous, details);
-    if (replaced != null && replaced.diskId() != disk.diskId()) {
+    if (replaced != null && !isRegisteredDisk(details, disk)) {
       details.addAbsentDisk(replaced);
     }
     return returned;
   }
 
+  private static boolean isRegisteredDisk(ServerDetails details, DiskState disk) {
+    return details.diskId == null ? disk.incarnation() > 0 : details.diskId == disk.diskId();
+  }
+
   private static boolean isTrusted(ServerInfo previous, ServerDetails details, DiskState disk) {
-    return (details.diskId == null ? disk.incarnation() > 0 : details.diskId == disk.diskId())
+    return isRegisteredDisk(details, disk)
         && !disk.damaged()
         && previous.hasDiskOf(previous.toMember())
         && disk.incarnation() >= details.reportedIncarnation

@@ -39,6 +39,48 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
         .hasSize(3);
   }
 
+  /** The disks of release 0.1.0 have no view. */
+  @Test
+  void staleControllerWithoutStoredViewsBlocksTheMovedShardAndDeletesNothing() {
+    powerOff(controllers[2]);
+    moveShardAndAppend("b");
+    List<ClusterNode> holders = getMembers();
+    powerOff(controllers[0], controllers[1]);
+    powerOff(servers);
+    Snapshot withoutView = controllers[0].getDisk().takeSnapshot();
+    Stream.of(servers).forEach(server -> replaceStoredView(server, withoutView));
+    restart(servers);
+    restart(controllers[2]);
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+    runFor(ofSeconds(10));
+
+    assertThat(waitForBlockedShard().reason()).contains("none of its servers has a replica");
+    assertThat(holders).allSatisfy(holder -> assertThat(readDisk(holder)).contains("a", "b"));
+  }
+
+  @Test
+  void intactDisksAreTrustedAfterAStartOnEmptyOnesAlthoughTheirIdsAreLost() {
+    wipe(controllers);
+    restart(controllers);
+    awaitResult(cluster.getAdmin().forceRecovery());
+    append("b");
+    powerOff(servers);
+    List<Snapshot> intactDisks =
+        Stream.of(servers).map(server -> server.getDisk().takeSnapshot()).toList();
+    wipe(servers);
+    restart(servers);
+    runFor(ofSeconds(10));
+    powerOff(servers);
+
+    for (int index = 0; index < servers.length; index++) {
+      servers[index].getDisk().restoreSnapshot(intactDisks.get(index));
+    }
+    restart(servers);
+
+    assertEntries("a", "b");
+  }
+
   @Test
   void emptyControllersAdoptTheViewOfRestartedServers() {
     wipe(controllers);
@@ -124,9 +166,7 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     wipe(controllers);
     powerOff(servers);
     for (int index = 0; index < servers.length; index++) {
-      var disk = servers[index].getDisk();
-      disk.restoreSnapshot(
-          disk.takeSnapshot().withFileFrom(oldDisks.get(index), ViewStore.FILE_NAME));
+      replaceStoredView(servers[index], oldDisks.get(index));
     }
     restart(servers);
     restart(controllers);
@@ -157,6 +197,11 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     waitUntil(() -> spares.containsAll(getMembers()));
     append(data);
     runFor(ofSeconds(5));
+  }
+
+  private static void replaceStoredView(ClusterNode server, Snapshot source) {
+    Snapshot current = server.getDisk().takeSnapshot();
+    server.getDisk().restoreSnapshot(current.withFileFrom(source, ViewStore.FILE_NAME));
   }
 
   private void restartServers() {
