@@ -91,7 +91,11 @@ public final class Controller implements Node {
     long electionTimeoutNanos = settings.get(ControllerSettings.ELECTION_TIMEOUT);
     clusterId = settings.get(NodeSettings.CLUSTER_ID);
     publisher =
-        new ViewPublisher(context.loop(), this::getView, settings.get(NodeSettings.CONTROLLERS));
+        new ViewPublisher(
+            context.loop(),
+            this::getView,
+            settings.get(NodeSettings.ADDRESS),
+            settings.get(NodeSettings.CONTROLLERS));
     log = new ConfigurationLog(this::handleStateChange);
     group =
         new RaftGroup<>(
@@ -109,7 +113,7 @@ public final class Controller implements Node {
     } catch (RuntimeException e) {
       throw new IOException("the stored configuration log is malformed: " + e.getMessage(), e);
     }
-    group.addAddresses(stored.getState().getView().getControllers());
+    group.addAddresses(publisher.selectControllers(stored.getState().getView()));
     formation = new GroupFormation(context.loop(), group, versions, this::sendToServers);
     placementWorker = context.disk().createWorker("placement", 1);
   }
@@ -154,7 +158,7 @@ public final class Controller implements Node {
   }
 
   private void handleStateChange() {
-    group.addAddresses(getView().getControllers());
+    group.addAddresses(publisher.selectControllers(getView()));
     List.copyOf(outdatedSessions).forEach(Session::checkVersion);
     publisher.requestPush();
   }
@@ -285,7 +289,9 @@ public final class Controller implements Node {
               context.network(),
               connection,
               target,
-              hello -> hello.role() == Role.SERVER && getView().getControllers().contains(target));
+              hello ->
+                  hello.role() == Role.SERVER
+                      && publisher.selectControllers(getView()).contains(target));
     }
 
     private void handleHello(Message message) {

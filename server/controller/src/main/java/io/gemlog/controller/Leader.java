@@ -47,6 +47,7 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -354,13 +355,17 @@ final class Leader {
         !plan.isEmpty() && commands.submitCommand(new SetTargets(plan), _ -> planInFlight = false);
   }
 
-  /** Publishes the members' addresses. While one is unknown, every published address stays. */
+  /**
+   * Publishes the members' addresses. While one is unknown, the published ones stay, unless every
+   * known member has moved.
+   */
   private void publishControllers() {
     List<ControllerStatus> members = group.getMemberStatuses();
     List<Address> published = state.getView().getControllers();
     List<Address> addresses =
         members.stream().map(ControllerStatus::address).filter(Objects::nonNull).toList();
-    List<Address> retained = addresses.size() == members.size() ? List.of() : published;
+    boolean allMoved = Collections.disjoint(addresses, published);
+    List<Address> retained = addresses.size() == members.size() || allMoved ? List.of() : published;
     List<Address> distinct =
         Stream.concat(retained.stream(), addresses.stream()).distinct().toList();
     if (!distinct.equals(published)) {

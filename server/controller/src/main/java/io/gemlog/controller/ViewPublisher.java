@@ -1,6 +1,7 @@
 package io.gemlog.controller;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -35,6 +36,7 @@ final class ViewPublisher {
 
   private final EventLoop loop;
   private final Supplier<ClusterView> views;
+  private final Address ownAddress;
   private final List<Address> configuredControllers;
 
   /** The index up to which each follower is known to be current, least recently served first. */
@@ -43,9 +45,14 @@ final class ViewPublisher {
   private boolean pushScheduled;
   private long nextPushNanos;
 
-  ViewPublisher(EventLoop loop, Supplier<ClusterView> views, List<Address> configuredControllers) {
+  ViewPublisher(
+      EventLoop loop,
+      Supplier<ClusterView> views,
+      Address ownAddress,
+      List<Address> configuredControllers) {
     this.loop = loop;
     this.views = views;
+    this.ownAddress = ownAddress;
     this.configuredControllers = configuredControllers;
   }
 
@@ -56,13 +63,35 @@ final class ViewPublisher {
       requestPush();
       return;
     }
-    connection.send(
-        new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
+    connection.send(createUpdate(view, request.afterIndex()));
     if (request.follow()) {
       followers.put(connection, request.afterIndex());
     } else {
       removeFollower(connection);
     }
+  }
+
+  /**
+   * Returns the published controllers if this is one of them, and otherwise the configured ones. A
+   * copy of the disks that runs elsewhere must lead nobody to the original cluster.
+   */
+  List<Address> selectControllers(ClusterView view) {
+    return view.getControllers().contains(ownAddress)
+        ? view.getControllers()
+        : configuredControllers;
+  }
+
+  private ViewUpdate createUpdate(ClusterView view, long afterIndex) {
+    ClusterDelta delta = view.getDeltaAfter(afterIndex);
+    return new ViewUpdate(
+        new ClusterDelta(
+            delta.afterIndex(),
+            delta.index(),
+            delta.metadata(),
+            delta.shardCount(),
+            selectControllers(view),
+            delta.servers(),
+            delta.shards()));
   }
 
   void removeFollower(Connection connection) {
@@ -95,8 +124,7 @@ final class ViewPublisher {
           && follower.getValue() < view.getIndex()
           && connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
         ViewUpdate update =
-            updates.computeIfAbsent(
-                follower.getValue(), index -> new ViewUpdate(view.getDeltaAfter(index)));
+            updates.computeIfAbsent(follower.getValue(), index -> createUpdate(view, index));
         connection.send(update);
         served.add(connection);
         changeCount += update.delta().servers().size() + update.delta().shards().size();

@@ -3,6 +3,7 @@ package io.gemlog.controller;
 import static io.gemlog.protocol.message.SessionMessage.PROTOCOL_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -27,7 +28,8 @@ class ViewPublisherTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.addMachine("controller").startProcess();
   private final ClusterView view = new ClusterView();
-  private final ViewPublisher publisher = new ViewPublisher(process, () -> view, List.of());
+  private final ViewPublisher publisher =
+      new ViewPublisher(process, () -> view, new Address("controller", 1), List.of());
 
   @Test
   void spreadsLargeDeltasOverTimeAndServesEveryFollowerInTurn() {

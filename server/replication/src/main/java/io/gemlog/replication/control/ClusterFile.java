@@ -7,6 +7,7 @@ import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.NodeSettings;
 import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,16 +22,24 @@ final class ClusterFile {
   private static final String FILE_NAME = "cluster";
 
   private final FrameFile file;
+  private final List<Address> configuredControllers;
   private long bootstrapId;
   private List<Address> controllers = List.of();
 
-  /** Loads the file, blocking. A missing or corrupt file names no cluster. */
+  /**
+   * Loads the file, blocking. A missing or corrupt file names no cluster. A changed {@code
+   * controllers} setting overrides the stored addresses, since the disk may be a copy that must
+   * stay away from the original cluster.
+   */
   ClusterFile(NodeContext node) {
     file = new FrameFile(node.loop(), node.disk(), FILE_NAME);
+    configuredControllers = node.settings().get(NodeSettings.CONTROLLERS);
     try {
       for (ByteReader frame : FrameFile.readFrames(node.disk(), FILE_NAME)) {
         bootstrapId = frame.readLong();
-        controllers = frame.readList(Address::readFrom);
+        if (frame.readList(Address::readFrom).equals(configuredControllers)) {
+          controllers = frame.readList(Address::readFrom);
+        }
       }
     } catch (MalformedDataException e) {
       LOGGER.error("{}; the controllers must recognize this disk by its id", e.getMessage());
@@ -55,7 +64,11 @@ final class ClusterFile {
       bootstrapId = nextId;
       controllers = view.getControllers();
       file.replaceContents(
-          writer -> writer.writeLong(bootstrapId).writeList(controllers, Address::writeTo));
+          writer ->
+              writer
+                  .writeLong(bootstrapId)
+                  .writeList(configuredControllers, Address::writeTo)
+                  .writeList(controllers, Address::writeTo));
     }
   }
 

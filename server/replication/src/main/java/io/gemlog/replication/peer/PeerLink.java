@@ -113,6 +113,10 @@ final class PeerLink implements ConnectionHandler {
     ClusterClock.requestReading(connection);
   }
 
+  boolean isEstablished() {
+    return established;
+  }
+
   void fetchView() {
     connection.send(new FetchView(view.getIndex(), false));
   }

@@ -333,14 +333,22 @@ public final class Peers {
       onStatusChanged();
     }
     deliverHeldMessages();
-    if (!blockedLinks.isEmpty() && (fetchingLink == null || nowNanos >= fetchDeadlineNanos)) {
-      PeerLink link = blockedLinks.iterator().next();
+    PeerLink link = blockedLinks.stream().filter(this::mayFetchView).findFirst().orElse(null);
+    if (link != null && (fetchingLink == null || nowNanos >= fetchDeadlineNanos)) {
       link.fetchView();
       fetchingLink = link;
       fetchDeadlineNanos = nowNanos + FETCH_TIMEOUT_NANOS;
       blockedLinks.remove(link);
       blockedLinks.add(link);
     }
+  }
+
+  /**
+   * A process that the view does not name yet may belong to a copy of the cluster. While the leader
+   * responds, only the leader introduces it.
+   */
+  private boolean mayFetchView(PeerLink link) {
+    return link.isEstablished() || !controllers.hasResponsiveLeader();
   }
 
   PeerLink dial(Peer peer) {

@@ -1,0 +1,13 @@
+# V2: a copy of all disks joined the original cluster
+
+**Found by** an independent tester of the fix for [N24](N24-moved-controller.md) (a model).
+
+**Symptom.** Copies of all disks, started on other addresses and with their own `controllers` setting, reached the running original. Its controllers then halted at every start.
+
+**Cause.** That fix made nodes connect to the addresses on their disks, and a copy has the original's bootstrap id and Raft identities.
+
+**Fix.** A controller uses and hands out the published addresses only if its own is among them. A server uses its stored addresses only while its `controllers` setting is unchanged. While the leader responds, a server fetches no view from a process that its own view does not name yet.
+
+**Limit.** The copied servers still dial the original ones until those have registered as copies. An original that has no leader at that moment would take their view, so the runbook asks for separate networks.
+
+**Test.** `CopiedClusterScenarioTest`.

@@ -1,0 +1,64 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.controller.Controller;
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.server.DataServer;
+import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Copies of all disks start on other addresses, with settings that name no original node. */
+final class CopiedClusterScenarioTest extends ShardScenario {
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 3", "2, 3"})
+  void copyAndOriginalRunIndependently(int controllerCount, int serverDelaySeconds) {
+    network.removeObserver(cluster.getMonitor());
+    Map<ClusterNode, SimulatedMachine> copies = new LinkedHashMap<>();
+    for (ClusterNode node : cluster.getNodes()) {
+      copies.put(node, simulation.addMachine("copy-of-" + node));
+      copies.get(node).getDisk().restoreSnapshot(node.getDisk().takeSnapshot());
+    }
+    append("original");
+    ClusterView before = awaitResult(cluster.getAdmin().getView());
+
+    for (ClusterNode controller : cluster.getControllers().subList(0, controllerCount)) {
+      startCopy(controller, copies.get(controller));
+    }
+    for (ClusterNode server : cluster.getServers()) {
+      startCopy(server, copies.get(server));
+      runFor(ofSeconds(serverDelaySeconds));
+    }
+    runFor(ofSeconds(10));
+
+    GemlogClient copyClient = createCaller(List.of(getAddress(copies.get(primary)))).client();
+    assertEntryNumber(copyClient.append(LOG, encode("copy")), 2);
+    assertThat(append("later").copyCount()).isEqualTo(3);
+    assertEntries("a", "original", "later");
+    assertThat(awaitResult(cluster.getAdmin().getView()).getIndex()).isEqualTo(before.getIndex());
+  }
+
+  private static void startCopy(ClusterNode original, SimulatedMachine machine) {
+    String controllers =
+        "copy-of-controller-1:7400,copy-of-controller-2:7400,copy-of-controller-3:7400";
+    machine.startNode(
+        original.isServer() ? DataServer::start : Controller::start,
+        original
+            .getSettings()
+            .with(NodeSettings.ADDRESS, getAddress(machine))
+            .with(NodeSettings.CONTROLLERS, controllers));
+  }
+
+  private static Address getAddress(SimulatedMachine machine) {
+    return new Address(machine.getName(), 7400);
+  }
+}
