@@ -13,6 +13,7 @@ import io.gemlog.protocol.cluster.RecoveryHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Writes a snapshot to an empty cluster, which may have any number of shards. */
@@ -51,10 +52,12 @@ public record BackupRestore(
     RequestWindow window = new RequestWindow();
     try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
       for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
-        String name = log.name().toString();
         reserveEntryNumbers(log.state().lastEntryNumber(), reservedGapCount);
-        reader.readEntries(log, entries -> importEntries(name, entries, window));
-        restoreState(name, log.state(), window);
+        for (Map.Entry<String, LogImage> part : progress.splitLog(log, snapshot).entrySet()) {
+          String name = part.getKey();
+          reader.readEntries(part.getValue(), entries -> importEntries(name, entries, window));
+          restoreState(name, part.getValue().state(), window);
+        }
         progress.addLog();
       }
     }

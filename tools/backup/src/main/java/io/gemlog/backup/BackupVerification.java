@@ -9,6 +9,7 @@ import io.gemlog.protocol.LogState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 
 /** Checks a snapshot. The first damaged frame or difference fails with an {@link IOException}. */
 public record BackupVerification(BackupDirectory directory, Snapshot snapshot, Progress progress) {
@@ -34,11 +35,9 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     NamePage cluster = client.listNames(0, null).join();
     boolean exact = !cluster.clusterId().equals(snapshot.clusterId());
     progress.runShards(snapshot.shards().size(), shard -> compareShard(client, shard, exact));
-    if (exact
-        && NameScanner.countNames(client, cluster.shardCount(), snapshot.countLogs() + 1)
-            > snapshot.countLogs()) {
-      throw new IOException(
-          "the cluster has more logs than the backup's logCount=" + snapshot.countLogs());
+    long logCount = snapshot.countLogs() + progress.getPartNames().size();
+    if (exact && NameScanner.countNames(client, cluster.shardCount(), logCount + 1) > logCount) {
+      throw new IOException("the cluster has more logs than the backup's logCount=" + logCount);
     }
   }
 
@@ -46,34 +45,48 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     RequestWindow window = new RequestWindow();
     try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
       for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
-        String name = log.name().toString();
-        LogState expected = log.state();
-        window.addRequest(
-            progress
-                .acceptSealed(name, client.readWithProperties(name, 0, 0, 1))
-                .thenAccept(actual -> compareStates(name, expected, actual.state(), exact)),
-            expected.properties().estimateBytes());
-        reader.readEntries(
-            log,
-            entries -> {
-              window.addRequest(
-                  progress
-                      .acceptSealed(
-                          name,
-                          client.peekEntries(
-                              name,
-                              entries.getFirst().number(),
-                              entries.size(),
-                              Integer.MAX_VALUE,
-                              /* includeProperties= */ false))
-                      .thenAccept(slice -> compareEntries(name, entries, slice)),
-                  Entry.getCostBytes(entries));
-              progress.addEntries(entries);
-            });
+        Map<String, LogImage> parts =
+            exact ? progress.splitLog(log, snapshot) : Map.of(log.name().toString(), log);
+        for (Map.Entry<String, LogImage> part : parts.entrySet()) {
+          compareLog(client, part.getKey(), part.getValue(), exact, reader, window);
+        }
         progress.addLog();
       }
     }
     window.awaitAll();
+  }
+
+  private void compareLog(
+      BackupClient client,
+      String name,
+      LogImage log,
+      boolean exact,
+      ShardReader reader,
+      RequestWindow window)
+      throws IOException {
+    LogState expected = log.state();
+    window.addRequest(
+        progress
+            .acceptSealed(name, client.readWithProperties(name, 0, 0, 1))
+            .thenAccept(actual -> compareStates(name, expected, actual.state(), exact)),
+        expected.properties().estimateBytes());
+    reader.readEntries(
+        log,
+        entries -> {
+          window.addRequest(
+              progress
+                  .acceptSealed(
+                      name,
+                      client.peekEntries(
+                          name,
+                          entries.getFirst().number(),
+                          entries.size(),
+                          Integer.MAX_VALUE,
+                          /* includeProperties= */ false))
+                  .thenAccept(slice -> compareEntries(name, entries, slice)),
+              Entry.getCostBytes(entries));
+          progress.addEntries(entries);
+        });
   }
 
   private static void compareStates(String log, LogState expected, LogState actual, boolean exact) {

@@ -125,9 +125,17 @@ final class LogCopier {
           page.entries().stream().filter(entry -> entry.number() <= lastEntryNumber).toList();
       long expectedNumber = Math.max(copiedEntryNumber + 1, state.firstEntryNumber());
       if (entries.isEmpty() || entries.getFirst().number() != expectedNumber) {
-        throw new IOException(
-            "entryNumber=%d of the sealed log=%s is lost: save the log with `gemlog read`, and delete it"
-                .formatted(expectedNumber, name));
+        if (!progress.isSealed(name.toString())) {
+          throw new IOException(
+              "a read of log=%s omitted entryNumber=%d".formatted(name, expectedNumber));
+        }
+        if (data.getOffset() > offset) {
+          extents.add(new LogImage.Extent(offset, copiedEntryNumber));
+          offset = data.getOffset();
+        }
+        copiedEntryNumber = entries.isEmpty() ? lastEntryNumber : entries.getFirst().number() - 1;
+        extents.add(LogImage.Extent.ofGap(copiedEntryNumber));
+        continue;
       }
       copiedEntryNumber = entries.getLast().number();
       if (copiedEntryNumber == lastEntryNumber && data.getOffset() > offset) {

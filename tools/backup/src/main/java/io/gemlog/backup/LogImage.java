@@ -1,20 +1,82 @@
 package io.gemlog.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * One log in a snapshot.
  *
  * @param extents hold every entry that {@code state} retains, in order. The first may start with
- *     trimmed entries
+ *     trimmed entries. A gap stands for entries that a salvage did not find
  */
 record LogImage(LogName name, LogState state, List<Extent> extents) {
   /** Adjacent frames of a data file, from {@code offset} to the one that ends with the entry. */
-  record Extent(long offset, long lastEntryNumber) {}
+  record Extent(long offset, long lastEntryNumber) {
+    private static final long GAP_OFFSET = Long.MAX_VALUE;
+
+    static Extent ofGap(long lastEntryNumber) {
+      return new Extent(GAP_OFFSET, lastEntryNumber);
+    }
+
+    boolean isGap() {
+      return offset == GAP_OFFSET;
+    }
+  }
+
+  /**
+   * Returns the logs that a restore writes for this one, by name. A log cannot have a gap, so it
+   * ends at its first, and the entries after each gap form another log. None of these is closed.
+   *
+   * @param clusterId that of the snapshot, which keeps the names of two restores distinct
+   */
+  SequencedMap<String, LogImage> splitAtGaps(String clusterId) {
+    SequencedMap<String, LogImage> parts = new LinkedHashMap<>();
+    String partName = name.toString();
+    long firstEntryNumber = state.firstEntryNumber();
+    int start = 0;
+    for (int end = 0; end < extents.size(); end++) {
+      if (extents.get(end).isGap()) {
+        if (start == 0 || end > start) {
+          parts.put(partName, createPart(firstEntryNumber, extents.subList(start, end)));
+        }
+        firstEntryNumber = extents.get(end).lastEntryNumber() + 1;
+        partName = formatPartName(clusterId, firstEntryNumber);
+        start = end + 1;
+      }
+    }
+    if (start == 0) {
+      parts.put(partName, this);
+    } else if (start < extents.size()) {
+      parts.put(partName, createPart(firstEntryNumber, extents.subList(start, extents.size())));
+    }
+    return parts;
+  }
+
+  private LogImage createPart(long firstEntryNumber, List<Extent> partExtents) {
+    long lastEntryNumber =
+        partExtents.isEmpty() ? firstEntryNumber - 1 : partExtents.getLast().lastEntryNumber();
+    LogProperties properties =
+        state.properties().merge(LogProperties.of(Map.of(LifecycleProperties.CLOSED, "")));
+    return new LogImage(
+        name, new LogState(true, firstEntryNumber, lastEntryNumber, properties), partExtents);
+  }
+
+  private String formatPartName(String clusterId, long firstEntryNumber) {
+    String suffix = "." + clusterId + ".from-" + firstEntryNumber;
+    boolean fits = (name + suffix).getBytes(UTF_8).length <= Limits.MAX_NAME_BYTES;
+    return (fits ? name.toString() : Long.toHexString(name.getHash())) + suffix;
+  }
 
   void writeTo(ByteWriter writer) {
     name.writeTo(writer);

@@ -5,9 +5,11 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what an operation has processed. Thread-safe. */
@@ -17,6 +19,7 @@ public final class Progress {
   private final LongAdder dataBytes = new LongAdder();
   private final LongAdder finishedShardCount = new LongAdder();
   private final Set<String> sealedLogs = ConcurrentHashMap.newKeySet();
+  private final Set<String> partNames = new ConcurrentSkipListSet<>();
   private volatile int shardCount;
 
   /** Runs and counts {@code task} for each of {@code count} shards. */
@@ -35,6 +38,22 @@ public final class Progress {
    */
   CompletableFuture<LogSlice> acceptSealed(String log, CompletableFuture<LogSlice> read) {
     return IncompleteLogException.acceptSurviving(read, _ -> sealedLogs.add(log));
+  }
+
+  boolean isSealed(String log) {
+    return sealedLogs.contains(log);
+  }
+
+  /** Returns {@link LogImage#splitAtGaps}, and records the names of the additional logs. */
+  Map<String, LogImage> splitLog(LogImage log, Snapshot snapshot) {
+    Map<String, LogImage> parts = log.splitAtGaps(snapshot.clusterId());
+    parts.keySet().stream().skip(1).forEach(partNames::add);
+    return parts;
+  }
+
+  /** Returns the names of the restored logs that hold the entries after a gap in another. */
+  public Set<String> getPartNames() {
+    return partNames;
   }
 
   /** Returns the number of logs read that may have lost entries in the cluster. */

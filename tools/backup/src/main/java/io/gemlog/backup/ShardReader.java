@@ -38,6 +38,10 @@ final class ShardReader implements Closeable {
     long firstEntryNumber = log.state().firstEntryNumber();
     long nextEntryNumber = firstEntryNumber;
     for (LogImage.Extent extent : log.extents()) {
+      if (extent.isGap()) {
+        nextEntryNumber = extent.lastEntryNumber() + 1;
+        continue;
+      }
       data.seek(extent.offset());
       while (nextEntryNumber <= extent.lastEntryNumber()) {
         EntryPage page = data.readFrame(EntryPage::readFrom);
@@ -59,9 +63,9 @@ final class ShardReader implements Closeable {
     }
   }
 
-  /** Returns the last entry of {@code log}, or null if it retains none. */
+  /** Returns the last entry of {@code log}, or null if it retains none or has lost that one. */
   @Nullable Entry readLastEntry(LogImage log) throws IOException {
-    if (log.extents().isEmpty()) {
+    if (log.extents().isEmpty() || log.extents().getLast().isGap()) {
       return null;
     }
     long lastEntryNumber = log.state().lastEntryNumber();

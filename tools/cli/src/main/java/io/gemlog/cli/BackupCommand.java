@@ -45,6 +45,10 @@ final class BackupCommand {
         streams.printLine(
             "snapshot=%d clusterId=%s %s"
                 .formatted(snapshot.number(), snapshot.clusterId(), progress));
+        for (String name : progress.getPartNames()) {
+          streams.printDiagnostic(
+              "log=" + name + " has the entries that follow a gap in a salvaged log");
+        }
         if (progress.getSealedLogCount() > 0) {
           streams.printDiagnostic(
               "sealedLogCount=%d: the cluster may have lost entries of these logs, and the backup does not mark them"

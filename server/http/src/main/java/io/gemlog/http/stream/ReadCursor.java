@@ -2,6 +2,7 @@ package io.gemlog.http.stream;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
+import static io.netty.handler.codec.http.HttpResponseStatus.LOCKED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -140,15 +141,26 @@ final class ReadCursor {
         failure ->
             failure instanceof IncompleteLogException sealed
                     && fromEntryNumber > 0
-                    && startsAt(sealed.getSurvivingSlice(), fromEntryNumber)
-                ? CompletableFuture.completedFuture(extendEnd(sealed.getSurvivingSlice()))
+                    && !sealed.getSurvivingSlice().entries().isEmpty()
+                ? continueSealedLog(sealed.getSurvivingSlice(), fromEntryNumber)
                 : read);
   }
 
-  private static boolean startsAt(LogSlice slice, long fromEntryNumber) {
-    return !slice.entries().isEmpty()
-        && slice.entries().getFirst().number()
-            == Math.max(fromEntryNumber, slice.state().firstEntryNumber());
+  /** Fails at a gap, so that only a reader that asks for the offset after it skips entries. */
+  private CompletableFuture<LogSlice> continueSealedLog(LogSlice slice, long fromEntryNumber) {
+    long expectedNumber = Math.max(fromEntryNumber, slice.state().firstEntryNumber());
+    long survivingNumber = slice.entries().getFirst().number();
+    if (survivingNumber == expectedNumber) {
+      return CompletableFuture.completedFuture(extendEnd(slice));
+    }
+    String nextOffset = exchange.getOffsets().formatOffset(survivingNumber - 1);
+    return CompletableFuture.failedFuture(
+        new HttpError(
+                LOCKED,
+                "sealed",
+                "the sealed log=%s has lost entries %d to %d: later ones survive at offset=%s"
+                    .formatted(log, expectedNumber, survivingNumber - 1, nextOffset))
+            .withHeader(StreamHeaders.NEXT_OFFSET, nextOffset));
   }
 
   /** No page of a sealed log is up to date, so its reader goes on to the error. */
