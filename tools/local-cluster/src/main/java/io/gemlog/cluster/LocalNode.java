@@ -10,11 +10,11 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * One node of a {@link LocalCluster}. All state is in the node's directory, so any process can
@@ -70,7 +70,9 @@ public final class LocalNode {
    * a zombie and an unrelated process that has reused the pid.
    */
   public Optional<ProcessHandle> findProcess() {
-    return readPid().flatMap(ProcessHandle::of).filter(this::hasMarker);
+    return readPid()
+        .flatMap(ProcessHandle::of)
+        .filter(process -> getCommandLine(process).contains(getMarker() + " "));
   }
 
   public boolean isRunning() {
@@ -194,18 +196,24 @@ public final class LocalNode {
   }
 
   private static List<ProcessHandle> findProcesses(List<LocalNode> nodes) {
-    return nodes.stream()
-        .flatMap(node -> node.findProcess().map(Stream::of).orElseGet(node::findStartingProcesses))
-        .toList();
+    List<ProcessHandle> processes = new ArrayList<>();
+    List<String> missingCommands = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      node.findProcess()
+          .ifPresentOrElse(
+              processes::add, () -> missingCommands.add("/java " + node.getMarker() + " "));
+    }
+    // A node that does not listen yet has written no pid file.
+    if (!missingCommands.isEmpty()) {
+      ProcessHandle.allProcesses()
+          .filter(process -> missingCommands.stream().anyMatch(getCommandLine(process)::contains))
+          .forEach(processes::add);
+    }
+    return processes;
   }
 
-  /** Searches all processes, since a node that does not listen yet has written no pid file. */
-  private Stream<ProcessHandle> findStartingProcesses() {
-    return ProcessHandle.allProcesses().filter(this::hasMarker);
-  }
-
-  private boolean hasMarker(ProcessHandle process) {
-    return process.info().commandLine().orElse("").contains("/java " + getMarker() + " ");
+  private static String getCommandLine(ProcessHandle process) {
+    return process.info().commandLine().orElse("");
   }
 
   private static boolean waitForExit(List<ProcessHandle> processes) throws IOException {

@@ -98,7 +98,8 @@ public final class AdminClient implements AutoCloseable {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     NettyRuntime runtime = new NettyRuntime("gemlog-admin", failure::complete);
     AdminClient client =
-        new AdminClient(runtime, runtime, seeds, timeout, tls, tokenSupplier, runtime::close);
+        new AdminClient(
+            runtime, runtime, seeds, timeout, tls, tokenSupplier, runtime::closeWithTimeout);
     failure.thenAccept(cause -> client.failOperations("the client failed: " + cause));
     return client;
   }
