@@ -286,6 +286,7 @@ public final class Primary implements ReplicaRole {
   @Override
   public void onTick(long nowNanos) {
     replicaSet.onTick();
+    reads.onTick(context.settings().soleStallTimeoutNanos());
     listener.onTick(nowNanos);
   }
 

@@ -5,11 +5,13 @@ import java.util.Deque;
 
 /** The reads of one shard that wait for confirmation, in the order of their rounds. */
 final class ReadQueue {
-  private record WaitingRead(long round, ReadCallback callback) {}
+  private record WaitingRead(long round, long arrivalTick, ReadCallback callback) {}
 
   private final ReadConfirmer confirmer;
   private final ReplicaSet replicaSet;
   private final Deque<WaitingRead> reads = new ArrayDeque<>();
+  private long tickCount;
+  private boolean registered;
 
   ReadQueue(ReadConfirmer confirmer, ReplicaSet replicaSet) {
     this.confirmer = confirmer;
@@ -17,10 +19,11 @@ final class ReadQueue {
   }
 
   void addRead(ReadCallback callback) {
-    if (reads.isEmpty()) {
+    if (!registered) {
+      registered = true;
       confirmer.addQueue(this);
     }
-    reads.add(new WaitingRead(confirmer.getNextRound(), callback));
+    reads.add(new WaitingRead(confirmer.getNextRound(), tickCount, callback));
     confirmer.requestProgress();
   }
 
@@ -39,7 +42,19 @@ final class ReadQueue {
         reads.removeFirst().callback().onConfirmed();
       }
     }
-    return !reads.isEmpty();
+    registered = !reads.isEmpty();
+    return registered;
+  }
+
+  /**
+   * Aborts the reads that have waited for {@code timeoutNanos}, which their clients repeat. They
+   * would otherwise accumulate, and exhaust the quotas that they share with other shards.
+   */
+  void onTick(long timeoutNanos) {
+    long expiredTick = ++tickCount - timeoutNanos / ReplicationSettings.TICK_NANOS;
+    while (!reads.isEmpty() && reads.getFirst().arrivalTick() < expiredTick) {
+      reads.removeFirst().callback().onAborted();
+    }
   }
 
   void abortReads() {
