@@ -42,12 +42,17 @@ final class Layout {
       ShardConfiguration configuration = view.getShard(shard);
       List<Server> shardTargets = new ArrayList<>(REPLICATION_FACTOR);
       for (int serverId : configuration.targets()) {
-        Server server = getServer(serverId);
-        shardTargets.add(server);
-        server.learnerCount += configuration.findMember(serverId) == null ? 1 : 0;
+        shardTargets.add(getServer(serverId));
       }
       replaceTargets(shard, shardTargets);
     }
+  }
+
+  /**
+   * Counts the learners of {@code shard}, which must be able to supply them, against their limit.
+   */
+  void countLearners(ShardConfiguration shard) {
+    shard.getLearners().forEach(serverId -> getServer(serverId).learnerCount++);
   }
 
   Server getServer(int serverId) {

@@ -128,6 +128,7 @@ public final class Planner {
       ShardConfiguration shard = view.getShard((start + offset) % shardCount);
       if (inputs.runningMembers().contains(shard.getPrimary()) || isDeclaredLost(shard, view)) {
         serving.add(shard);
+        layout.countLearners(shard);
         if (isSettled(shard, layout)) {
           settled.add(shard);
         }
