@@ -28,7 +28,8 @@ public final class TransferSource {
   /** A page doubles each time that the shard has gained this part of the range being copied. */
   private static final int LAG_DIVISOR = 8;
 
-  private static final int MAX_PAGE_DOUBLINGS = 4;
+  /** Enough for a page of any size to reach an eighth of a frame. */
+  private static final int MAX_PAGE_DOUBLINGS = 21;
 
   /** Finds the replica that may answer a request. */
   public interface Sources {
