@@ -249,8 +249,8 @@ test("a compaction does not make other editors load the log again", async () => 
   const client = openClient(url);
   const first = await loadEditor(client, "compacted");
   await first.saveText("one");
-  const states: string[] = [];
-  first.provider.on("save-state", ({ state }) => states.push(state));
+  const syncEvents: boolean[] = [];
+  first.provider.on("sync", (synced) => syncEvents.push(synced));
   for (const word of ["two", "three"]) {
     const other = await loadEditor(client, "compacted");
     await other.provider.compact();
@@ -258,7 +258,7 @@ test("a compaction does not make other editors load the log again", async () => 
     await pollValue(first.getText).toContain(word);
     await first.saveText(" ");
   }
-  expect(new Set(states)).toEqual(new Set(["saving", "saved"]));
+  expect(syncEvents).toEqual([]);
 });
 
 test("a provider follows a log that was closed, deleted and written again", async () => {
