@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class LogCopier {
   private static final int MAX_PENDING_LOGS = 32;
   private static final int FIRST_PAGE_BYTES = 64 << 10;
+
+  /** A page ends with a whole entry. Beyond this size, one log is fetched at a time. */
+  private static final int LARGE_PAGE_BYTES = 4 * FIRST_PAGE_BYTES;
+
   private static final int PAGE_BYTES = 2 << 20;
   private static final int PAGE_ENTRIES = 10_000;
 
@@ -32,6 +36,9 @@ final class LogCopier {
   private final FrameWriter index;
   private final Progress progress;
   private final Deque<PendingLog> pendingLogs = new ArrayDeque<>();
+
+  /** Grows by one with each small first page. */
+  private int pendingLimit = 1;
 
   LogCopier(BackupClient client, FrameWriter data, FrameWriter index, Progress progress) {
     this.client = client;
@@ -73,7 +80,10 @@ final class LogCopier {
                           : CompletableFuture.completedFuture(slice);
                     });
     pendingLogs.add(new PendingLog(previous, firstPage));
-    if (pendingLogs.size() == MAX_PENDING_LOGS) {
+    if (lastExportedEntry != null && lastExportedEntry.getCostBytes() > LARGE_PAGE_BYTES) {
+      finishLogs();
+    }
+    while (pendingLogs.size() >= pendingLimit) {
       copyLog(pendingLogs.remove());
     }
   }
@@ -113,6 +123,8 @@ final class LogCopier {
     LogName name = pending.previous().name();
     long copiedEntryNumber = pending.previous().state().lastEntryNumber();
     LogSlice page = pending.firstPage().join();
+    boolean large = Entry.getCostBytes(page.entries()) > LARGE_PAGE_BYTES;
+    pendingLimit = large ? 1 : Math.min(pendingLimit + 1, MAX_PENDING_LOGS);
     LogState state = page.state();
     if (isBehind(state, pending.previous().state())) {
       throw createRegressionError(pending.previous(), state);

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.backup.BackupDirectory;
+import io.gemlog.backup.BackupExport;
+import io.gemlog.backup.Progress;
+import io.gemlog.backup.Snapshot;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
@@ -97,7 +101,7 @@ class BackupCommandTest {
         .contains("entries=5025 ");
 
     LocalCluster target = startCluster(3, 5);
-    runBackup(target, "verify", "--compare").assertFailure(1, "in the backup");
+    runBackup(target, "verify").assertFailure(1, "in the backup");
     runBackup(target, "restore").assertSuccess();
     runBackup(target, "verify", "--compare").assertSuccess();
     target.kill();
@@ -151,6 +155,25 @@ class BackupCommandTest {
     } finally {
       stopped.set(true);
       writer.join();
+    }
+  }
+
+  @Test
+  void exportFetchesOneLargeEntryPerShardAtATime() throws Exception {
+    IntStream.range(0, 24)
+        .forEach(index -> client.append("log/" + index, new byte[1 << 20]).join());
+    // Each of the two shards has a thread, and the client rejects a third request.
+    try (BackupClient limited =
+        source
+            .createClientBuilder()
+            .timeout(ClusterExtension.TIMEOUT)
+            .maxPendingRequests(2)
+            .buildBackupClient()) {
+      for (int export = 0; export < 2; export++) {
+        Snapshot snapshot =
+            new BackupExport(limited, new BackupDirectory(backup), new Progress()).exportCluster();
+        assertThat(snapshot.countLogs()).isEqualTo(24);
+      }
     }
   }
 
