@@ -2,6 +2,6 @@
 
 **Found by** a review of the documented limits (a model). Without `--compare` the command ignored the cluster, printed a warning and exited with 0.
 
-**Fix.** `--bootstrap` implies `--compare`. `--directory` does not, because existing callers pass it to every command.
+**Fix.** `--bootstrap` and `--directory` imply `--compare`. The first version omitted `--directory`, which a tester of that change (a model) reported.
 
 **Test.** `BackupCommandTest.exportRefusesAClusterThatHasReusedNumbers`, which replaces the assertion on the warning.

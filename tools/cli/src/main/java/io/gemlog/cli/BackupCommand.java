@@ -104,7 +104,8 @@ final class BackupCommand {
   static final class Verify extends SnapshotCommand {
     @Option(
         names = "--compare",
-        description = "Also compare every log with the cluster. --bootstrap implies it.")
+        description =
+            "Also compare every log with the cluster. --bootstrap and --directory imply it.")
     private boolean compare;
 
     @Override
@@ -112,7 +113,9 @@ final class BackupCommand {
         throws IOException, InterruptedException {
       Snapshot snapshot = readSnapshot(directory);
       BackupVerification verification = new BackupVerification(directory, snapshot, progress);
-      if (compare || getSpec().commandLine().getParseResult().hasMatchedOption("--bootstrap")) {
+      if (compare
+          || clientOptions.getDirectory() != null
+          || getSpec().commandLine().getParseResult().hasMatchedOption("--bootstrap")) {
         try (BackupClient client = connect()) {
           verification.verifyCluster(client);
         }

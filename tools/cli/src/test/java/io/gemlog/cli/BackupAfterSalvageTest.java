@@ -41,7 +41,10 @@ final class BackupAfterSalvageTest {
     CLUSTER.waitForStatus(" 0 blocked");
 
     CommandResult export = runBackup("export", "old");
-    assertThat(runBackup("verify", "old").assertSuccess()).contains("snapshot=1 ");
+    assertThat(
+            CommandResult.runCommand("backup", "verify", directory.resolve("old").toString())
+                .assertSuccess())
+        .contains("snapshot=1 ");
     export.assertFailure(1, "log=doc has firstEntryNumber=1", "export to a new directory");
     assertThat(runBackup("export", "new").assertSuccess()).contains("entries=3 ");
     runBackup("verify", "new").assertSuccess();

@@ -192,15 +192,24 @@ final class LogCommandsTest {
   }
 
   @Test
-  void closedStandardInputAppendsNothing(@TempDir Path directory) throws Exception {
-    List<String> command = new ArrayList<>(List.of("bash", "-c", "exec bash \"$@\" <&-", "bash"));
-    command.add(CommandResult.installLauncher(directory).toString());
-    command.addAll(List.of(CLUSTER.addDirectoryOption("append", "no-input")));
+  void closedStandardInputOrOutputIsAFailure(@TempDir Path directory) throws Exception {
+    Path launcher = CommandResult.installLauncher(directory);
+    appendInput("descriptors", "a\n").assertSuccess();
+
+    runRedirected(launcher, "<&-", "append", "descriptors").assertFailure(1, "Bad file descriptor");
+    runRedirected(launcher, ">&-", "read", "descriptors").assertFailure(1, "Bad file descriptor");
+    assertThat(runCommand("read", "descriptors")).isEqualTo("a\n");
+  }
+
+  private static CommandResult runRedirected(Path launcher, String redirection, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of("bash", "-c", "exec bash \"$@\" " + redirection, "bash", launcher.toString()));
+    command.addAll(List.of(CLUSTER.addDirectoryOption(arguments)));
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-
-    CommandResult.runProcess(builder).assertFailure(1, "Bad file descriptor");
-    assertThat(runCommand("list", "no-input")).isEmpty();
+    return CommandResult.runProcess(builder);
   }
 
   @Test
