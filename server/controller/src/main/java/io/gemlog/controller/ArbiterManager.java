@@ -4,7 +4,6 @@ import static java.util.function.Predicate.not;
 
 import io.gemlog.controller.placement.ArbiterPlacement;
 import io.gemlog.controller.placement.ArbiterPlacement.Candidate;
-import io.gemlog.controller.placement.Availability;
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.protocol.cluster.ArbiterId;
@@ -115,7 +114,6 @@ final class ArbiterManager {
     ArbiterState announced = group.getArbiterDirectory().findState(arbiter.serverId());
     return announced != null
         && announced.sender().equals(arbiter)
-        && liveness.getAvailability(state.getView().getServer(arbiter.serverId()))
-            == Availability.AVAILABLE;
+        && liveness.getAvailability(state.getView().getServer(arbiter.serverId())).isAvailable();
   }
 }

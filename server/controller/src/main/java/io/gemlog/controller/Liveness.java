@@ -47,6 +47,7 @@ final class Liveness {
   private final long repairDelayNanos;
   private final long startNanos;
   private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Map<Integer, Long> lowDiskNanosByServerId = new HashMap<>();
   private final Map<Integer, ReceivedAlerts> alertsByServerId = new TreeMap<>();
 
   Liveness(EventLoop loop, ClusterState state, long repairDelayNanos) {
@@ -66,6 +67,9 @@ final class Liveness {
             : nowNanos;
     contacts.put(
         serverId, new Contact(report.sender().incarnation(), nowNanos, healthyNanos, connection));
+    if (report.lowDisk()) {
+      lowDiskNanosByServerId.put(serverId, nowNanos);
+    }
   }
 
   /** Ignores the servers that are down, which their peers cannot tell from unreachable ones. */
@@ -81,6 +85,16 @@ final class Liveness {
   /** Returns why several peers find {@code serverId} slow, or null if they do not. */
   SlowServer.@Nullable Cause findSlowCause(int serverId) {
     return slowServers.findCause(serverId, loop.getNanoTime());
+  }
+
+  /**
+   * Holds for {@code repair-delay} after the last report, since a cancelled move frees the space
+   * whose lack has cancelled it, and would otherwise start again at once.
+   */
+  private boolean hasLowDisk(int serverId) {
+    Long reportNanos = lowDiskNanosByServerId.get(serverId);
+    return reportNanos != null
+        && loop.getNanoTime() - reportNanos < Math.max(repairDelayNanos, REPORT_TIMEOUT_NANOS);
   }
 
   void recordAlerts(ShardAlerts alerts) {
@@ -140,7 +154,7 @@ final class Liveness {
         && !details.isQuarantined()
         && (findSlowCause(server.id()) == null
             || nowNanos - getHealthyNanos(server.id()) < REPORT_TIMEOUT_NANOS)) {
-      return Availability.AVAILABLE;
+      return hasLowDisk(server.id()) ? Availability.LOW_DISK : Availability.AVAILABLE;
     } else if (nowNanos - getHealthyNanos(server.id()) >= repairDelayNanos) {
       return Availability.EVICTED;
     }

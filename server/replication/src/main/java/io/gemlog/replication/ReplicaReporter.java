@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.SlowServer;
@@ -79,7 +80,8 @@ final class ReplicaReporter {
                 storage.getDurableLogPosition(),
                 context.detector().isQuarantined(),
                 settledShards,
-                loads));
+                loads,
+                storage.getDiskSpace() != DiskSpace.AMPLE));
   }
 
   private void sendAlerts(List<Replica> replicas) {

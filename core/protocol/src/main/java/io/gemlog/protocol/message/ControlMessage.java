@@ -114,14 +114,25 @@ public sealed interface ControlMessage extends Message {
    * @param settledShards two-member configurations that their primary had installed before {@code
    *     logPosition} was read
    * @param loads the load of the shards whose primary this server is, if it is not zero
+   * @param lowDisk whether the server has too little disk space for a planned move. From version 2
    */
   record Report(
       Member sender,
       long logPosition,
       boolean quarantined,
       List<ShardVersion> settledShards,
-      List<ShardLoad> loads)
+      List<ShardLoad> loads,
+      boolean lowDisk)
       implements ControlMessage {
+    /** Creates a report with only the fields of version 1. */
+    public Report(
+        Member sender,
+        long logPosition,
+        boolean quarantined,
+        List<ShardVersion> settledShards,
+        List<ShardLoad> loads) {
+      this(sender, logPosition, quarantined, settledShards, loads, false);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -129,6 +140,9 @@ public sealed interface ControlMessage extends Message {
       writer.writeVarLong(logPosition).writeBoolean(quarantined);
       writer.writeList(settledShards, ShardVersion::writeTo);
       writer.writeList(loads, ShardLoad::writeTo);
+      if (writer.getVersion() >= 2) {
+        writer.writeBoolean(lowDisk);
+      }
     }
 
     static Report readFrom(ByteReader reader) {
@@ -137,7 +151,8 @@ public sealed interface ControlMessage extends Message {
           reader.readVarLong(),
           reader.readBoolean(),
           reader.readList(ShardVersion::readFrom),
-          reader.readList(ShardLoad::readFrom));
+          reader.readList(ShardLoad::readFrom),
+          reader.getVersion() >= 2 && reader.readBoolean());
     }
   }
 

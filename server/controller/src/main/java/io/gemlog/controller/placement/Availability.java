@@ -4,10 +4,16 @@ package io.gemlog.controller.placement;
 public enum Availability {
   /** It may receive replicas and primaries. */
   AVAILABLE,
+  /** It is available, but has little disk space, and receives only replicas that restore a copy. */
+  LOW_DISK,
   /** It has not reported to a new leader yet, and keeps its replicas. */
   UNKNOWN,
   /** It is absent or quarantined, and keeps its replicas unless a shard is down to one member. */
   SUSPECT,
   /** Its replicas must move: it is draining, lost, or suspect for longer than the repair delay. */
-  EVICTED
+  EVICTED;
+
+  public boolean isAvailable() {
+    return this == AVAILABLE || this == LOW_DISK;
+  }
 }

@@ -3,6 +3,7 @@ package io.gemlog.controller.placement;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +38,8 @@ final class ReplicaPlanner {
     for (int memberCount = 1; memberCount <= Layout.REPLICATION_FACTOR; memberCount++) {
       for (ShardConfiguration shard : shards) {
         if (Math.min(shard.members().size(), Layout.REPLICATION_FACTOR) == memberCount
-            && !restoreReturnedServer(shard)) {
+            && !restoreReturnedServer(shard)
+            && !cancelStalledMove(shard)) {
           repairShard(shard);
         }
       }
@@ -64,10 +66,29 @@ final class ReplicaPlanner {
     return false;
   }
 
+  /**
+   * Gives a replica back to its member if the learner has a low disk, and so refuses to copy it.
+   * That learner then drops what it holds of the shard.
+   */
+  private boolean cancelStalledMove(ShardConfiguration shard) {
+    List<Server> targets = layout.getTargets(shard.shard());
+    for (int index = 0; index < targets.size() && !shard.lacksCopies(); index++) {
+      if (targets.get(index).hasLowDisk() && shard.findMember(targets.get(index).id) == null) {
+        for (Member member : shard.members()) {
+          if (!shard.targets().contains(member.serverId())) {
+            layout.setTarget(shard.shard(), index, layout.getServer(member.serverId()));
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   private void repairShard(ShardConfiguration shard) {
     List<Server> targets = layout.getTargets(shard.shard());
     int index = findTargetToReplace(shard, targets);
-    Server server = index < Layout.REPLICATION_FACTOR ? chooseServer(shard.shard(), index) : null;
+    Server server = index < Layout.REPLICATION_FACTOR ? chooseServer(shard, index) : null;
     if (server != null) {
       if (index < targets.size()) {
         replacements.putIfAbsent(shard.shard(), new Replacement(targets.get(index).id, server.id));
@@ -104,7 +125,7 @@ final class ReplicaPlanner {
           index >= 0 && layout.hasAvoidableConflict(targets) && !layout.isChanged(shard);
           index--) {
         List<Server> others = layout.getOtherTargets(shard, index);
-        Server server = chooseServer(shard, index);
+        Server server = chooseServer(configuration, index);
         if (server != null
             && server.getConflictCost(others) < targets.get(index).getConflictCost(others)) {
           layout.setTarget(shard, index, server);
@@ -117,17 +138,19 @@ final class ReplicaPlanner {
    * Returns the best new target at {@code index}, or null if there is none, or if the best ones
    * have too many learners for now.
    */
-  private @Nullable Server chooseServer(int shard, int index) {
+  private @Nullable Server chooseServer(ShardConfiguration configuration, int index) {
     if (evaluationCount > MAX_EVALUATIONS) {
       return null;
     }
     evaluationCount += layout.getAvailableServers().size();
+    int shard = configuration.shard();
     List<Server> targets = layout.getTargets(shard);
+    boolean restoresCopy = configuration.lacksCopies() || index == targets.size();
     List<Server> others = layout.getOtherTargets(shard, index);
     Server best = null;
     long bestScore = Long.MAX_VALUE;
     for (Server server : layout.getAvailableServers()) {
-      if (!targets.contains(server)) {
+      if (!targets.contains(server) && (restoresCopy || !server.hasLowDisk())) {
         long score =
             combineRanks(
                 server.getConflictCost(others),
@@ -147,6 +170,7 @@ final class ReplicaPlanner {
   void balanceReplicas(List<ShardConfiguration> shards, List<Server> receivers) {
     // If every shard has one replica in each zone, only the servers of a zone can be equal.
     receivers.stream()
+        .filter(server -> !server.hasLowDisk())
         .collect(
             groupingBy(
                 server -> layout.hasZonePerReplica() ? server.zone : "",

@@ -31,7 +31,11 @@ final class Server {
   }
 
   boolean isAvailable() {
-    return availability == Availability.AVAILABLE;
+    return availability.isAvailable();
+  }
+
+  boolean hasLowDisk() {
+    return availability == Availability.LOW_DISK;
   }
 
   /** Counts one more shard, or one fewer, with the given {@code targets}, this server included. */

@@ -133,6 +133,24 @@ class PlannerTest {
   }
 
   @Test
+  void lowDiskCancelsAMoveButStillRestoresACopy() {
+    placeShards(3, 1, 1);
+    addServers(4, 4);
+    List<Integer> members = view.getShard(0).targets();
+    List<Integer> moved = List.of(members.get(0), members.get(1), 4);
+    availabilities.put(4, Availability.LOW_DISK);
+    setShard(0, members, moved);
+    assertThat(planRound().getFirst().targets()).isEqualTo(members);
+
+    setShard(0, members, members);
+    availabilities.put(members.get(2), Availability.EVICTED);
+    assertThat(planRound()).isEmpty();
+
+    setShard(0, members.subList(0, 2), members);
+    assertThat(planRound().getFirst().targets()).isEqualTo(moved);
+  }
+
+  @Test
   void limitsLearnersAndLeavesShardsWithoutAPrimary() {
     placeShards(3, 100, 1);
     addServers(4, 4);

@@ -12,10 +12,13 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that fill up to {@code disk-reserve}. */
 final class FullDiskScenarioTest {
@@ -165,6 +168,53 @@ final class FullDiskScenarioTest {
       assertThat(append("b").copyCount()).isEqualTo(3);
       assertThat(getConfiguration().version()).isEqualTo(version);
       assertEntries("a", "b");
+    }
+  }
+
+  @Nested
+  final class WithLowDisk extends ShardScenario {
+    /** {@code disk-reserve}, and half as much headroom. */
+    private static final int LOW_SPARE_BYTES = 3 << 19;
+
+    WithLowDisk() {
+      super(/* serverCount= */ 5, SETTINGS);
+      for (int count = 0; count < CAPACITY_ENTRIES; count++) {
+        awaitResult(client.append(BULK_LOG, Incompressible.createBytes(count, ENTRY_BYTES)));
+      }
+      runFor(ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void drainAvoidsALowServer(int spareIndex) {
+      makeDiskLow(listSpareServers().get(spareIndex));
+      ClusterNode ample = listSpareServers().get(1 - spareIndex);
+      runFor(ofSeconds(3));
+
+      awaitResult(cluster.getAdmin().drain(backup2.getId()));
+
+      waitForMembers(primary, backup1, ample);
+    }
+
+    @Test
+    void serverThatMissedADeleteDropsItsReplicaAndRejoins() {
+      List<ClusterNode> spares = listSpareServers();
+      makeDiskLow(backup2);
+      removeBackup2();
+      awaitResult(client.delete(BULK_LOG));
+      waitUntil(() -> getMembers().size() == 3);
+      spares.forEach(spare -> awaitResult(cluster.getAdmin().drain(spare.getId())));
+
+      restart(backup2);
+
+      waitForMembers(primary, backup1, backup2);
+      assertEntries("a");
+    }
+
+    private void makeDiskLow(ClusterNode server) {
+      SimulatedDisk disk = server.getDisk();
+      long largestRunBytes = listRuns(server).stream().mapToLong(disk::getFileSize).max().orElse(0);
+      disk.setCapacityBytes(disk.getUsedBytes() + largestRunBytes + LOW_SPARE_BYTES);
     }
   }
 
