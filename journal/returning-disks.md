@@ -14,8 +14,8 @@ The controllers kept one disk id per server. After one start on empty directorie
 
 If a configuration still names an incarnation, every commit under it needed that incarnation, and its disk has not been written since. That equals a server that was down. If the shard went on meanwhile, its configuration no longer names the incarnation, and the trust has no effect.
 
-A disk that is found damaged or rolled back, or is declared lost, is not remembered: a later start on it would pass the same check.
+A copy of a disk has its id, and is told apart by its incarnation: see [V6](V6-start-on-an-older-copy.md).
 
 A container that restarts without its volume formats a new disk each time. Dropping the oldest of the eight records would drop the real disk, so the one with the lowest position goes.
 
-`testing/model/disks.pml` passes with two disks, six starts and any rollbacks (2,630,945 states). It was written after the code, and covers the trust rule alone, not its combination with replication. For that, `RandomDiskExchangeScenarioTest` passed 300 seeds (`-Dscenario.seeds=300`).
+`testing/model/disks.pml` passes with two disks and a copy of each, five starts and any rollbacks (1,607,335 states). It was written after the code, and covers the trust rule alone, not its combination with replication. For that, `RandomDiskExchangeScenarioTest` passed 300 seeds (`-Dscenario.seeds=300`).

@@ -12,6 +12,7 @@
 /* -DWITHOUT=NAME removes one rule. */
 #define RESTORED_RANGES 1 /* A returning disk stands only for the incarnations that used it. */
 #define RETURN_CHECK 2    /* A returning disk must reach its last reported position. */
+#define LINEAGE_CHECK 3   /* A copy that another incarnation has written to is another disk. */
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -19,19 +20,24 @@
 
 /* `writers` and `trusted` are sets of incarnations. */
 typedef Contents { byte incarnation; byte position; byte writers }
-typedef Record { byte incarnation; byte position; byte trusted }
+typedef Record { byte disk_id; byte incarnation; byte position; byte trusted }
 
 Contents disks[DISKS];
 Contents copies[DISKS];
-Record records[DISKS]; /* That of `mounted` is the server's; the others are absent disks. */
+Record records[STARTS]; /* That at `current` is the server's; the others are absent disks. */
+byte current;
 byte mounted;
 byte latest;
 byte reported_writers;
 bool running;
-hidden byte trust_holds;
+hidden byte trust_holds, candidate, matched;
+hidden Contents swapped;
 
-#define IS_INTACT(d) \
-  (disks[d].incarnation >= records[d].incarnation && disks[d].position >= records[d].position)
+#define IS_INTACT(d, r) \
+  (records[r].trusted != 0 && records[r].disk_id == d \
+   && ((records[r].trusted & 1 << disks[d].incarnation) != 0 || !HAS(LINEAGE_CHECK)) \
+   && ((disks[d].incarnation >= records[r].incarnation && disks[d].position >= records[r].position) \
+       || (r != current && !HAS(RETURN_CHECK))))
 
 inline copy_contents(source, target) {
   target.incarnation = source.incarnation;
@@ -40,20 +46,25 @@ inline copy_contents(source, target) {
 }
 
 inline register_disk(d) {
-  latest++;
+  matched = latest;
+  for (candidate : 0 .. STARTS - 1) {
+    if
+    :: IS_INTACT(d, candidate) -> matched = candidate
+    :: else -> skip
+    fi
+  }
   if
-  :: IS_INTACT(d) || (d != mounted && !HAS(RETURN_CHECK)) -> skip
-  :: else -> records[d].incarnation = 0; records[d].position = 0; records[d].trusted = 0
-  fi;
-  if
-  :: records[d].trusted != 0 && !HAS(RESTORED_RANGES) ->
-    records[d].trusted = records[d].trusted | records[mounted].trusted
+  :: matched != latest && !HAS(RESTORED_RANGES) ->
+    records[matched].trusted = records[matched].trusted | records[current].trusted
   :: else -> skip
   fi;
-  records[d].trusted = records[d].trusted | 1 << latest;
+  latest++;
+  current = matched;
+  records[current].disk_id = d;
+  records[current].trusted = records[current].trusted | 1 << latest;
   mounted = d;
   running = true;
-  trust_holds = (records[d].trusted & reported_writers & ~disks[d].writers) == 0;
+  trust_holds = (records[current].trusted & reported_writers & ~disks[d].writers) == 0;
   assert(trust_holds)
 }
 
@@ -64,8 +75,8 @@ inline write_record() {
 }
 
 inline report_position() {
-  records[mounted].incarnation = latest;
-  records[mounted].position = disks[mounted].position;
+  records[current].incarnation = latest;
+  records[current].position = disks[mounted].position;
   reported_writers = reported_writers | 1 << latest
 }
 
@@ -78,5 +89,11 @@ end:
   :: d_step { running; running = false }
   :: d_step { copy_contents(disks[_pid], copies[_pid]) }
   :: d_step { !running || mounted != _pid; copy_contents(copies[_pid], disks[_pid]) }
+  :: d_step {
+    !running || mounted != _pid;
+    copy_contents(disks[_pid], swapped);
+    copy_contents(copies[_pid], disks[_pid]);
+    copy_contents(swapped, copies[_pid])
+  }
   od
 }

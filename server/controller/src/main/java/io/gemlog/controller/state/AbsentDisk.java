@@ -46,18 +46,15 @@ record AbsentDisk(
             .toList());
   }
 
-  boolean identifiesDisk(DiskState disk) {
-    return diskId == UNKNOWN_ID
-        ? incarnations.getFirst().contains(disk.incarnation())
-        : diskId == disk.diskId();
-  }
-
-  /** Returns whether {@code disk} is this one, neither damaged, rolled back nor used since. */
+  /**
+   * Returns whether {@code disk} is this one, neither damaged, rolled back nor used since. A copy
+   * that another incarnation has written to is not.
+   */
   boolean isIntact(DiskState disk) {
-    return identifiesDisk(disk)
+    return (diskId == UNKNOWN_ID || diskId == disk.diskId())
         && !disk.damaged()
+        && incarnations.stream().anyMatch(range -> range.contains(disk.incarnation()))
         && disk.incarnation() >= reportedIncarnation
-        && disk.incarnation() <= incarnations.getFirst().last()
         && disk.logPosition() >= reportedPosition;
   }
 

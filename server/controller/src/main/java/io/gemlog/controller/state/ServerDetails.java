@@ -63,11 +63,11 @@ public final class ServerDetails {
     }
   }
 
-  /** Removes the record of {@code disk}, and returns it if the disk is intact. */
+  /** Removes and returns the record of {@code disk}, if the disk is intact. */
   @Nullable AbsentDisk removeAbsentDisk(DiskState disk) {
     AbsentDisk intact =
         absentDisks.stream().filter(absent -> absent.isIntact(disk)).findFirst().orElse(null);
-    absentDisks.removeIf(absent -> absent.identifiesDisk(disk));
+    absentDisks.remove(intact);
     return intact;
   }
 

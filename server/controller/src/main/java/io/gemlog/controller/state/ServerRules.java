@@ -10,7 +10,6 @@ import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,12 +62,17 @@ public final class ServerRules {
     List<IncarnationRange> restored = List.of();
     if (previous != null) {
       ServerDetails known = state.getServerDetails(serverId);
-      AbsentDisk returned = exchangeDisks(previous, known, disk);
+      AbsentDisk returned = known.removeAbsentDisk(disk);
+      boolean unchanged = returned == null && isTrusted(previous, known, disk);
+      AbsentDisk replaced = unchanged ? null : AbsentDisk.of(previous, known);
+      if (replaced != null) {
+        known.addAbsentDisk(replaced);
+      }
       if (returned != null) {
         restored = returned.incarnations();
         known.reportedIncarnation = returned.reportedIncarnation();
         known.reportedPosition = returned.reportedPosition();
-      } else if (isTrusted(previous, known, disk)) {
+      } else if (unchanged) {
         trustedSince = previous.trustedSinceIncarnation();
         restored = previous.restoredIncarnations();
       } else {
@@ -104,24 +108,11 @@ public final class ServerRules {
     }
   }
 
-  /** Remembers the disk that {@code disk} replaces, and returns the record of an intact return. */
-  private static @Nullable AbsentDisk exchangeDisks(
-      ServerInfo previous, ServerDetails details, DiskState disk) {
-    AbsentDisk returned = details.removeAbsentDisk(disk);
-    AbsentDisk replaced = AbsentDisk.of(previous, details);
-    if (replaced != null && !isRegisteredDisk(details, disk)) {
-      details.addAbsentDisk(replaced);
-    }
-    return returned;
-  }
-
-  private static boolean isRegisteredDisk(ServerDetails details, DiskState disk) {
-    return details.diskId == null ? disk.incarnation() > 0 : details.diskId == disk.diskId();
-  }
-
+  /** Copies of a disk share its id, and differ in the incarnations that have written to them. */
   private static boolean isTrusted(ServerInfo previous, ServerDetails details, DiskState disk) {
-    return isRegisteredDisk(details, disk)
+    return (details.diskId == null ? disk.incarnation() > 0 : details.diskId == disk.diskId())
         && !disk.damaged()
+        && previous.hasDiskOf(new Member(previous.id(), disk.incarnation()))
         && previous.hasDiskOf(previous.toMember())
         && disk.incarnation() >= details.reportedIncarnation
         && disk.logPosition() >= details.reportedPosition;

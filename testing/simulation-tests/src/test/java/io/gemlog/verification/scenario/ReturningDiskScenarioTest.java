@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers start without their disks, as with unmounted volumes, and get them back later. */
 final class ReturningDiskScenarioTest extends DiskExchangeScenario {
@@ -47,6 +48,25 @@ final class ReturningDiskScenarioTest extends DiskExchangeScenario {
     assertThat(readDisk(backup1)).containsExactly("a", "b");
     acceptLoss();
     assertEveryReplicaHolds("a", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void serviceResumesAfterStartsOnOlderCopiesOfTheDisks(int copyStartCount) {
+    var oldDisks = stopAndCopyDisks(servers);
+    recoverCluster();
+    append("b");
+    var intactDisks = restartOnDisks(servers, oldDisks);
+    for (int count = 1; count < copyStartCount; count++) {
+      stopAndCopyDisks(servers);
+      startNodes(servers);
+    }
+    assertUnavailable();
+
+    restartOnDisks(servers, intactDisks);
+
+    append("c");
+    assertEveryReplicaHolds("a", "b", "c");
   }
 
   @Test
