@@ -243,12 +243,12 @@ public final class Controller implements Node {
       switch (message) {
         case ControllerMessage raft when role == Role.CONTROLLER ->
             group.handleMessage(raft, connection);
-        case StoredView(ClusterDelta stored) when role == Role.SERVER -> {
+        case StoredView(ClusterDelta stored, long diskIncarnation) when role == Role.SERVER -> {
           long bootstrapId = stored.metadata().bootstrapId();
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.index());
           }
-          formation.handleView((int) peer.id(), stored, /* running= */ false);
+          formation.handleView((int) peer.id(), stored, diskIncarnation);
         }
         case Register register when role == Role.SERVER && isForeignDisk(register) ->
             refusePeer(
@@ -270,7 +270,7 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            formation.handleView((int) peer.id(), update.delta(), /* running= */ true);
+            formation.handleView((int) peer.id(), update.delta(), ViewCollection.RUNNING);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);

@@ -132,9 +132,9 @@ final class GroupFormation {
   }
 
   /** Takes the part of its view that a server sent; see {@link ViewCollection#addView}. */
-  void handleView(int serverId, ClusterDelta view, boolean running) {
+  void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
     if (collection != null) {
-      collection.addView(serverId, view, running);
+      collection.addView(serverId, view, diskIncarnation);
     }
   }
 

@@ -3,8 +3,10 @@ package io.gemlog.controller;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -14,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The views that one attempt at a forced recovery has received from the servers. */
 final class ViewCollection {
+  /** Stands for the disk's incarnation of a server that has not restarted since it was ready. */
+  static final long RUNNING = Long.MAX_VALUE;
+
   private final ClusterView logView;
   private final List<Integer> lostServerIds;
   private final ClusterView serverView = new ClusterView();
-  private final Set<Integer> respondingServerIds = new HashSet<>();
+  private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
@@ -31,8 +36,8 @@ final class ViewCollection {
     return serverView.getIndex();
   }
 
-  /** Adds a server's response. It is {@code running} if it has not restarted since it was ready. */
-  void addView(int serverId, ClusterDelta delta, boolean running) {
+  /** Adds a server's response, with the last incarnation on its disk or {@link #RUNNING}. */
+  void addView(int serverId, ClusterDelta delta, long diskIncarnation) {
     long bootstrapId = delta.metadata().bootstrapId();
     if (delta.shardCount() > 0
         && (isOtherBootstrap(logView, bootstrapId) || isOtherBootstrap(serverView, bootstrapId))) {
@@ -41,9 +46,9 @@ final class ViewCollection {
       if (delta.shardCount() > 0) {
         serverView.applyDelta(delta);
       }
-      respondingServerIds.add(serverId);
+      diskIncarnationsByServerId.put(serverId, diskIncarnation);
       // A restarted server of protocol version 1 responds like a running one, but without shards.
-      if (running && delta.shardCount() > 0) {
+      if (diskIncarnation == RUNNING && delta.shardCount() > 0) {
         runningServerIds.add(serverId);
       }
     }
@@ -88,7 +93,7 @@ final class ViewCollection {
           .formatted(formatIds(foreignServerIds.stream()));
     }
     ClusterView view = selectLatestView();
-    String running = formatIds(lostServerIds.stream().filter(respondingServerIds::contains));
+    String running = formatIds(lostServerIds.stream().filter(id -> hasRespondedFromDisk(view, id)));
     if (!running.isEmpty()) {
       return "--lost names " + running + ", which is running";
     }
@@ -102,12 +107,19 @@ final class ViewCollection {
                 .boxed()
                 .flatMap(shard -> view.getShard(shard).getServerIds().stream())
                 .distinct()
-                .filter(id -> !respondingServerIds.contains(id) && !lostServerIds.contains(id))
+                .filter(id -> !hasRespondedFromDisk(view, id) && !lostServerIds.contains(id))
                 .filter(id -> view.getServer(id).hasDiskOf(view.getServer(id).toMember())));
     return missing.isEmpty()
         ? null
-        : "waiting for %s, which may know later configurations: start them, or name those whose disks are gone for good in --lost"
+        : "waiting for %s, which may know later configurations: start them with their latest disks, or name those whose disks are gone for good in --lost"
             .formatted(missing);
+  }
+
+  /** An empty disk, or one from before the latest start, cannot show what the server knew. */
+  private boolean hasRespondedFromDisk(ClusterView view, int serverId) {
+    ServerInfo server = view.findServer(serverId);
+    long minIncarnation = server != null && server.ready() ? server.incarnation() : 1;
+    return diskIncarnationsByServerId.getOrDefault(serverId, 0L) >= minIncarnation;
   }
 
   private static String formatIds(Stream<Integer> serverIds) {

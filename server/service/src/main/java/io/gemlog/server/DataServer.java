@@ -62,7 +62,8 @@ public final class DataServer implements Node {
     this.controllers = new ControllerLink(node, views);
     this.shards =
         new ShardServices(node, storage, views.getView(), controllers.getClock(), metrics);
-    this.viewStore = new ViewStore(node, views, controllers);
+    this.viewStore =
+        new ViewStore(node, views, controllers, storage.getRecoveredState().incarnation());
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
   }
 

@@ -9,6 +9,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,8 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Pattern MISSING_SERVERS =
+      Pattern.compile("waiting for (\\S+), which may know");
   private static final Duration STOP_DETECTION_TIME = Duration.ofSeconds(5);
 
   /** How long the servers get to repair damage before the operator gives up a disk. */
@@ -172,10 +177,27 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     if (waitReason.contains("force-recovery")) {
       CONVERGENCE.check(
           budget.hasControllerLostData(), "intact controllers need an operator: %s", waitReason);
-      LOGGER.debug(
-          "Forced the controllers' recovery: {}",
-          awaitResult(cluster.getAdmin().forceRecovery().exceptionally(Throwable::toString)));
+      String result = tryForceRecovery(List.of());
+      Matcher missing = MISSING_SERVERS.matcher(result);
+      if (missing.find()) {
+        result = tryForceRecovery(selectLostServerIds(List.of(missing.group(1).split(","))));
+      }
+      LOGGER.debug("Forced the controllers' recovery: {}", result);
     }
+  }
+
+  private String tryForceRecovery(List<Integer> lostServerIds) {
+    return awaitResult(
+        cluster.getAdmin().forceRecovery(lostServerIds).exceptionally(Throwable::toString));
+  }
+
+  /** Returns those of {@code serverNames} whose disks have really lost data. */
+  private List<Integer> selectLostServerIds(List<String> serverNames) {
+    return cluster.getMonitor().getView().getServers().stream()
+        .filter(server -> serverNames.contains(ServerInfo.formatId(server.id())))
+        .filter(server -> budget.isLost(server.toMember()))
+        .map(ServerInfo::id)
+        .toList();
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

@@ -64,11 +64,14 @@ public sealed interface ControlMessage extends Message {
    * Part of the view on the disk of a server that is not yet ready. It answers a controller's
    * {@code FetchView}, and an empty one precedes a {@link Register}, to expose a log that is
    * behind.
+   *
+   * @param diskIncarnation the last incarnation written to that disk, or 0
    */
-  record StoredView(ClusterDelta delta) implements ControlMessage {
+  record StoredView(ClusterDelta delta, long diskIncarnation) implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       delta.writeTo(writer);
+      writer.writeVarLong(diskIncarnation);
     }
 
     @Override
@@ -77,7 +80,7 @@ public sealed interface ControlMessage extends Message {
     }
 
     static StoredView readFrom(ByteReader reader) {
-      return new StoredView(ClusterDelta.readFrom(reader));
+      return new StoredView(ClusterDelta.readFrom(reader), reader.readVarLong());
     }
   }
 

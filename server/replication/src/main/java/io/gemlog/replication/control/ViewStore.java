@@ -37,14 +37,16 @@ public final class ViewStore {
   private boolean started;
 
   /** Loads the file, blocking. Create it before the {@link Registration}, which it must precede. */
-  public ViewStore(NodeContext node, ViewTracker views, ControllerLink controllers) {
+  public ViewStore(
+      NodeContext node, ViewTracker views, ControllerLink controllers, long diskIncarnation) {
     this.loop = node.loop();
     this.views = views;
     this.file = new FrameFile(node.loop(), node.disk(), FILE_NAME, this::retryWrite);
     ClusterView stored = readView(node.disk());
-    views.setStoredView(stored);
+    views.setStoredView(stored, diskIncarnation);
     if (stored.getFeatureLevel() >= 2) {
-      StoredView announcement = new StoredView(stored.getDeltaAfter(stored.getIndex()));
+      StoredView announcement =
+          new StoredView(stored.getDeltaAfter(stored.getIndex()), diskIncarnation);
       controllers.addLeaderListener(
           () -> {
             if (!started) {
@@ -57,7 +59,7 @@ public final class ViewStore {
   /** Replaces the stored view, now that the controllers have accepted this server. */
   public void startWriting() {
     started = true;
-    views.setStoredView(null);
+    views.setStoredView(null, 0);
     views.addListener(_ -> writeChanges());
     writeChanges();
   }

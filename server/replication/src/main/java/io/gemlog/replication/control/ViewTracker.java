@@ -30,6 +30,8 @@ public final class ViewTracker {
   /** The view of an earlier process, or null once this one is ready. */
   private @Nullable ClusterView storedView;
 
+  private long storedIncarnation;
+
   public ViewTracker(List<Address> configuredControllers) {
     this.configuredControllers = configuredControllers;
   }
@@ -38,8 +40,9 @@ public final class ViewTracker {
     return view;
   }
 
-  void setStoredView(@Nullable ClusterView stored) {
+  void setStoredView(@Nullable ClusterView stored, long incarnation) {
     storedView = stored;
+    storedIncarnation = incarnation;
   }
 
   /** Adds a listener, which runs after each change and before any other event. */
@@ -82,7 +85,7 @@ public final class ViewTracker {
       connection.send(new Goodbye(refusal));
     } else if (storedView != null && connection.getVersion() >= 2) {
       ClusterView known = storedView.getShardCount() > 0 ? storedView : view;
-      connection.send(new StoredView(known.getDeltaAfter(request.afterIndex())));
+      connection.send(new StoredView(known.getDeltaAfter(request.afterIndex()), storedIncarnation));
     } else {
       respondToFetch(connection, request);
     }

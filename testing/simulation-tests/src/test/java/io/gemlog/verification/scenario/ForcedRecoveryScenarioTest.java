@@ -13,6 +13,8 @@ import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controllers lose decisions, and the servers restart before the operator intervenes. */
 final class ForcedRecoveryScenarioTest extends ShardScenario {
@@ -138,6 +140,35 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     restart(informed);
     awaitResult(cluster.getAdmin().forceRecovery());
     assertEveryReplicaHolds("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverOnAnEmptyOrOlderDiskDoesNotCountAsAsked(boolean isEmpty) {
+    Snapshot oldDisk = primary.getDisk().takeSnapshot();
+    powerOff(primary);
+    recoverCluster();
+    waitUntil(() -> getMembers().contains(primary));
+    listOtherServers(primary).forEach(this::powerOff);
+    waitForMembers(primary);
+    append("b");
+    wipe(controllers);
+    powerOff(primary);
+    Snapshot intactDisk = primary.getDisk().takeSnapshot();
+    primary.getDisk().restoreSnapshot(oldDisk);
+    if (isEmpty) {
+      wipe(primary);
+    }
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().forceRecovery()))
+        .hasMessageContaining("waiting for " + primary + ",");
+
+    powerOff(primary);
+    primary.getDisk().restoreSnapshot(intactDisk);
+    restart(primary);
+    awaitResult(cluster.getAdmin().forceRecovery());
+    assertEntries("a", "b");
   }
 
   @Test
