@@ -6,4 +6,8 @@
 
 **Fix.** The client of the backup commands sheds no load. They already limit their requests, and a retry would have had to restore the order of a log's imports.
 
-**Test.** `WriteTest.onlyAClientThatShedsLoadRejectsAGrowingBacklog`.
+That alone failed on a busy machine: eight threads each sent an entry of 8 MB, a small server refused most of them, and one timed out. The threads now share a `ByteBudget` of 8 MiB, so a write waits before its timeout starts.
+
+**Cost.** A restore has at most 8 MiB or one batch in flight, instead of 32 MiB or more.
+
+**Tests.** `WriteTest.onlyAClientThatShedsLoadRejectsAGrowingBacklog` and `BackupCommandTest.restoreSendsOneLargeEntryAtATime`.

@@ -43,11 +43,13 @@ public record BackupRestore(
               .formatted(cluster.clusterId()));
     }
     AtomicLong reservedGapCount = new AtomicLong();
+    ByteBudget budget = new ByteBudget();
     progress.runShards(
-        snapshot.shards().size(), shard -> restoreShard(snapshot, shard, reservedGapCount));
+        snapshot.shards().size(), shard -> restoreShard(snapshot, shard, reservedGapCount, budget));
   }
 
-  private void restoreShard(Snapshot snapshot, int shard, AtomicLong reservedGapCount)
+  private void restoreShard(
+      Snapshot snapshot, int shard, AtomicLong reservedGapCount, ByteBudget budget)
       throws IOException {
     RequestWindow window = new RequestWindow();
     try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
@@ -55,7 +57,8 @@ public record BackupRestore(
         reserveEntryNumbers(log.state().lastEntryNumber(), reservedGapCount);
         for (Map.Entry<String, LogImage> part : progress.splitLog(log, snapshot).entrySet()) {
           String name = part.getKey();
-          reader.readEntries(part.getValue(), entries -> importEntries(name, entries, window));
+          reader.readEntries(
+              part.getValue(), entries -> importEntries(name, entries, window, budget));
           restoreState(name, part.getValue().state(), window);
         }
         progress.addLog();
@@ -76,7 +79,8 @@ public record BackupRestore(
   }
 
   /** Sends one write for each run of entries with the same timestamp. */
-  private void importEntries(String log, List<Entry> entries, RequestWindow window) {
+  private void importEntries(
+      String log, List<Entry> entries, RequestWindow window, ByteBudget budget) {
     int start = 0;
     for (int end = 1; end <= entries.size(); end++) {
       Entry first = entries.get(start);
@@ -85,9 +89,12 @@ public record BackupRestore(
           || entries.get(end).data().length > MAX_BATCHED_ENTRY_BYTES) {
         List<Entry> batch = entries.subList(start, end);
         List<byte[]> payloads = batch.stream().map(Entry::data).toList();
+        long sizeBytes = Entry.getCostBytes(batch);
         window.addRequest(
-            client.importEntries(log, first.number(), first.timestampMillis(), payloads),
-            Entry.getCostBytes(batch));
+            budget.sendRequest(
+                sizeBytes,
+                () -> client.importEntries(log, first.number(), first.timestampMillis(), payloads)),
+            sizeBytes);
         start = end;
       }
     }

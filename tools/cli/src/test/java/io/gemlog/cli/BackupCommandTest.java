@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.backup.BackupDirectory;
 import io.gemlog.backup.BackupExport;
+import io.gemlog.backup.BackupRestore;
 import io.gemlog.backup.Progress;
 import io.gemlog.backup.Snapshot;
 import io.gemlog.client.BackupClient;
@@ -175,6 +176,26 @@ class BackupCommandTest {
         assertThat(snapshot.countLogs()).isEqualTo(24);
       }
     }
+  }
+
+  @Test
+  void restoreSendsOneLargeEntryAtATime() throws Exception {
+    IntStream.range(0, 8).forEach(index -> client.append("log/" + index, new byte[5 << 20]).join());
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+    BackupDirectory files = new BackupDirectory(backup);
+    // The client rejects a second entry.
+    try (BackupClient limited =
+        target
+            .createClientBuilder()
+            .timeout(ClusterExtension.TIMEOUT)
+            .maxPendingBytes(6 << 20)
+            .buildBackupClient()) {
+      new BackupRestore(
+              limited, () -> target.connectAdmin(ClusterExtension.TIMEOUT), files, new Progress())
+          .restoreSnapshot(files.readLatestSnapshot());
+    }
+    runBackup(target, "verify", "--compare").assertSuccess();
   }
 
   @Test
