@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What HTTP responses claim about the end of a log and the position of a producer. */
 @Timeout(120)
@@ -211,6 +212,46 @@ final class HttpPositionAcceptanceTest {
     assertThat(second.join().statusCode()).isEqualTo(200);
     assertThat(api.appendAsProducer(textPath, "d", "writer", 2, 5)).isEqualTo(400);
     assertThat(api.send("GET", textPath, "").body()).isEqualTo("abc");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wait for sequence 0 ends after http-operation-timeout, even during its upload",
+      withExceptions = AssertionError.class)
+  void appendOutlastsASlowUploadOfTheStartOfItsEpoch() throws Exception {
+    appendAsProducer("7", 0);
+    try (var connection = new RawHttp2Connection(api.baseUrl())) {
+      int start =
+          connection.sendHeaders(
+              "POST",
+              path,
+              false,
+              "content-type",
+              "application/json",
+              "producer-id",
+              "a-1",
+              "producer-epoch",
+              "1",
+              "producer-seq",
+              "0");
+      connection.sendData(start, "[".getBytes(UTF_8), false);
+
+      var second =
+          api.send(
+              "POST",
+              path,
+              "1",
+              "Content-Type",
+              "application/json",
+              "Producer-Id",
+              "a-1",
+              "Producer-Epoch",
+              "1",
+              "Producer-Seq",
+              "1");
+
+      assertThat(second.statusCode()).isNotEqualTo(400);
+    }
   }
 
   @Test
