@@ -6,8 +6,8 @@
 
 **Cause.** That fix made nodes connect to the addresses on their disks, and a copy has the original's bootstrap id and Raft identities.
 
-**Fix.** A controller uses and hands out the published addresses only if its own is among them. A server uses its stored addresses only while its `controllers` setting is unchanged. While the leader responds, a server fetches no view from a process that its own view does not name yet.
+**Fix.** A controller uses and hands out the published addresses only if its own is among them. A server uses its stored addresses only while its `controllers` setting is unchanged. A server fetches no view from a process that its own view does not name yet, while the leader or the previous process of that id responds.
 
-**Limit.** The copied servers still dial the original ones until those have registered as copies. An original that has no leader at that moment would take their view, so the runbook asks for separate networks.
+**Limit.** The copied servers still dial the original ones until those have registered as copies. An original that has no leader at that moment takes the view of the copy of a stopped server, which it cannot tell from that server after a restart. The runbook therefore asks for separate networks.
 
-**Test.** `CopiedClusterScenarioTest`.
+**Test.** `CopiedClusterScenarioTest`; the limit is expected to fail.

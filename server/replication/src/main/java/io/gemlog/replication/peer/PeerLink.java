@@ -117,6 +117,13 @@ final class PeerLink implements ConnectionHandler {
     return established;
   }
 
+  /** Returns whether the other end presents itself as a later incarnation of {@code member}. */
+  boolean claimsToSucceed(Member member) {
+    return remoteMember != null
+        && remoteMember.serverId() == member.serverId()
+        && remoteMember.incarnation() > member.incarnation();
+  }
+
   void fetchView() {
     connection.send(new FetchView(view.getIndex(), false));
   }

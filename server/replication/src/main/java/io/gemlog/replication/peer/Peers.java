@@ -345,10 +345,16 @@ public final class Peers {
 
   /**
    * A process that the view does not name yet may belong to a copy of the cluster. While the leader
-   * responds, only the leader introduces it.
+   * responds, only the leader introduces it, and a healthy process has no successor.
    */
   private boolean mayFetchView(PeerLink link) {
-    return link.isEstablished() || !controllers.hasResponsiveLeader();
+    return link.isEstablished()
+        || (!controllers.hasResponsiveLeader()
+            && watchedPeers.stream()
+                .noneMatch(
+                    peer ->
+                        peer.getStatus() == PeerStatus.HEALTHY
+                            && link.claimsToSucceed(peer.getMember())));
   }
 
   PeerLink dial(Peer peer) {

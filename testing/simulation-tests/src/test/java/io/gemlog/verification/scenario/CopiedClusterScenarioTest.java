@@ -7,6 +7,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.controller.Controller;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedMachine;
@@ -14,20 +15,28 @@ import io.gemlog.verification.cluster.ClusterNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of all disks start on other addresses, with settings that name no original node. */
 final class CopiedClusterScenarioTest extends ShardScenario {
-  @ParameterizedTest
-  @CsvSource({"3, 0", "3, 3", "2, 3"})
-  void copyAndOriginalRunIndependently(int controllerCount, int serverDelaySeconds) {
+  private final Map<ClusterNode, SimulatedMachine> copies = new LinkedHashMap<>();
+
+  @BeforeEach
+  void copyDisks() {
     network.removeObserver(cluster.getMonitor());
-    Map<ClusterNode, SimulatedMachine> copies = new LinkedHashMap<>();
     for (ClusterNode node : cluster.getNodes()) {
       copies.put(node, simulation.addMachine("copy-of-" + node));
       copies.get(node).getDisk().restoreSnapshot(node.getDisk().takeSnapshot());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 3", "2, 3"})
+  void copyAndOriginalRunIndependently(int controllerCount, int serverDelaySeconds) {
     append("original");
     ClusterView before = awaitResult(cluster.getAdmin().getView());
 
@@ -45,6 +54,32 @@ final class CopiedClusterScenarioTest extends ShardScenario {
     assertThat(append("later").copyCount()).isEqualTo(3);
     assertEntries("a", "original", "later");
     assertThat(awaitResult(cluster.getAdmin().getView()).getIndex()).isEqualTo(before.getIndex());
+  }
+
+  @Test
+  void originalWithoutALeaderIgnoresTheCopyOfARunningServer() {
+    assertThat(originalTakesViewOfCopy()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a leader, the copy of a stopped server equals that server after a restart",
+      withExceptions = AssertionError.class)
+  void originalWithoutALeaderIgnoresTheCopyOfAStoppedServer() {
+    powerOff(cluster.getServer(3));
+
+    assertThat(originalTakesViewOfCopy()).isFalse();
+  }
+
+  /** Stops the original controllers, and starts copies of them and of server 3. */
+  private boolean originalTakesViewOfCopy() {
+    cluster.getControllers().forEach(this::powerOff);
+    runFor(ofSeconds(1));
+    var updates = messages.select(ViewUpdate.class).to(cluster.getServer(1));
+    cluster.getControllers().forEach(controller -> startCopy(controller, copies.get(controller)));
+    startCopy(cluster.getServer(3), copies.get(cluster.getServer(3)));
+    runFor(ofSeconds(15));
+    return updates.wasSent();
   }
 
   private static void startCopy(ClusterNode original, SimulatedMachine machine) {
