@@ -13,7 +13,7 @@
 - No request waits for the file, so it can lag. Shards of restarted or lost servers are therefore fenced 65,536 epochs ahead, and reopen only when all holders have responded.
 - If none of those has a replica, the shard stays blocked.
 
-**Failed attempts.** The first version kept the stored decision count, and running clients took the recovery for a rollback. An independent reviewer (a model) then found that disk ids stayed unknown, which brought D5 back. Such a disk is now recognized by its incarnation. The same reviewer lost entries with a server on an empty directory, which had counted as asked. A response now counts only from a disk with the server's latest incarnation.
+**Failed attempts.** The first version kept the stored decision count, and running clients took the recovery for a rollback. An independent reviewer (a model) then found that disk ids stayed unknown, which brought D5 back. Such a disk is now recognized by its incarnation. The same reviewer lost entries with a server on an empty directory, which had counted as asked. A response now counts only from a disk with the server's latest incarnation and a readable view.
 
 **Cost.** One background sync per change of the view on each server. The command no longer proceeds without a stopped server unless `--lost` names it.
 

@@ -12,4 +12,4 @@
 
 **What remains.** After a salvage or a reopening without it, the returning disk only keeps its entries, and the status reports them.
 
-**Tests.** `ControllerTest.reportsBlockedShardsUntilTheirDisksAreDeclaredLost`, `RecoveryScenarioTest.soleMemberThatWasDeclaredLostReopensTheShardIfItReturnsBeforeASalvage`, `RulesTest.trustsADiskThatWasDeclaredLostOnlyIfItReturnsIntact`.
+**Tests.** `ControllerTest.reportsBlockedShardsUntilTheirDisksAreDeclaredLost`, `RecoveryScenarioTest.membersThatWereDeclaredLostReopenTheShardIfTheyReturnBeforeASalvage`, `RulesTest.trustsADiskThatWasDeclaredLostOnlyIfItReturnsIntact`.

@@ -12,7 +12,6 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
-import io.gemlog.runtime.NodeFailureException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -42,8 +41,9 @@ public final class ViewStore {
     this.loop = node.loop();
     this.views = views;
     this.file = new FrameFile(node.loop(), node.disk(), FILE_NAME, this::retryWrite);
-    ClusterView stored = readView(node.disk());
-    views.setStoredView(stored, diskIncarnation);
+    ClusterView stored = new ClusterView();
+    // Without its view, the server must not count as asked by a forced recovery.
+    views.setStoredView(stored, tryReadView(node.disk(), stored) ? diskIncarnation : 0);
     if (stored.getFeatureLevel() >= 2) {
       StoredView announcement =
           new StoredView(stored.getDeltaAfter(stored.getIndex()), diskIncarnation);
@@ -99,18 +99,16 @@ public final class ViewStore {
     delta.writeTo(writer.writeByte(version).setVersion(version));
   }
 
-  private static ClusterView readView(Disk disk) {
-    ClusterView view = new ClusterView();
+  private static boolean tryReadView(Disk disk, ClusterView view) {
     try {
       for (ByteReader frame : FrameFile.readFrames(disk, FILE_NAME)) {
         frame.setVersion(MessageCodec.checkVersion(frame.readByte()));
         view.applyDelta(ClusterDelta.readFrom(frame));
       }
-    } catch (MalformedDataException e) {
-      LOGGER.error("{}; continuing without a stored view", e.getMessage());
-    } catch (IOException e) {
-      throw new NodeFailureException("cannot read file=" + FILE_NAME, e);
+      return true;
+    } catch (MalformedDataException | IOException e) {
+      LOGGER.error("Cannot read file={}, and continuing without it: {}", FILE_NAME, e.getMessage());
+      return false;
     }
-    return view;
   }
 }

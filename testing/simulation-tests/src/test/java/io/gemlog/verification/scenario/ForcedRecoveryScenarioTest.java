@@ -172,6 +172,20 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
   }
 
   @Test
+  void serverWithACorruptViewDoesNotCountAsAskedAndKeepsItsEntries() {
+    wipe(controllers);
+    powerOff(servers);
+    primary.getDisk().flipBit(ViewStore.FILE_NAME, /* bitIndex= */ 100);
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().forceRecovery()))
+        .hasMessageContaining("waiting for " + primary + ",");
+
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    assertEveryReplicaHolds("a");
+  }
+
+  @Test
   void serverThatWasNamedLostKeepsItsEntriesAndTheStatusReportsThem() {
     ClusterNode[] informed = appendWithoutBackup2AndLoseControllers("b");
     awaitResult(

@@ -82,16 +82,13 @@ final class RecoveryScenarioTest extends ShardScenario {
   }
 
   @Test
-  void soleMemberThatWasDeclaredLostReopensTheShardIfItReturnsBeforeASalvage() {
-    powerOff(spare, backup1, backup2);
-    waitForMembers(primary);
+  void membersThatWereDeclaredLostReopenTheShardIfTheyReturnBeforeASalvage() {
     append("n");
-    powerOff(primary);
-    restart(spare, backup1, backup2);
-    declareLost(primary);
-    waitUntil(() -> waitForBlockedShard().command().contains("salvage"));
+    powerOff(primary, backup1, backup2);
+    List.of(primary, backup1, backup2).forEach(this::declareLost);
+    assertThat(waitForBlockedShard().command()).contains("salvage");
 
-    restart(primary);
+    restart(primary, backup1, backup2);
 
     append("o");
     assertEveryReplicaHolds("a", "n", "o");
