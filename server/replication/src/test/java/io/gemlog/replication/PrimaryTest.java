@@ -187,7 +187,7 @@ final class PrimaryTest extends ReplicatorFixture {
     simulation.runFor(Duration.ofMinutes(1));
 
     assertThat(getListener().committedLogs).isEmpty();
-    assertThat(readEvents).isEmpty();
+    assertThat(readEvents).containsExactly("read aborted");
   }
 
   private void startServing() {
