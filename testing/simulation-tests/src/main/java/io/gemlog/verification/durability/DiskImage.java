@@ -6,6 +6,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.LostEntries;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.Simulation;
@@ -90,10 +91,22 @@ public record DiskImage(ClusterNode server, Simulation simulation, Storage stora
       List<LogName> names =
           awaitQuery(callback -> replica.listNames("", null, MAX_LOG_COUNT, callback));
       for (LogName name : names) {
-        readEntries(replica, name).forEach(entry -> tags.addAll(Append.findTags(entry.data())));
+        if (!isPartlyCopied(replica, name)) {
+          readEntries(replica, name).forEach(entry -> tags.addAll(Append.findTags(entry.data())));
+        }
       }
     }
     return tags;
+  }
+
+  /**
+   * Returns whether a first transfer has stopped within the log {@code name}. Its source may have
+   * reclaimed entries whose trim or delete has not arrived yet.
+   */
+  private static boolean isPartlyCopied(ShardStorage replica, LogName name) {
+    ShardStorage.Transfer transfer = replica.getTransfer();
+    ChangeKey cursor = transfer == null ? null : transfer.remaining().afterKey();
+    return replica.getCommitSequence() == 0 && cursor != null && cursor.name().equals(name);
   }
 
   private <T> T awaitQuery(Consumer<ShardStorage.Callback<T>> query) {
