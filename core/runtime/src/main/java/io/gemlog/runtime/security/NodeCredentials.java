@@ -86,7 +86,7 @@ public final class NodeCredentials implements AutoCloseable {
             TlsContexts.createHttpContext(certificateFile, keyFile),
             TlsContexts.createTrustManager(authorities),
             CertificateExpiry.computeExpiry(chain, authorities),
-            CertificateExpiry.computeExpiry(chain, List.of()));
+            CertificateExpiry.computePathExpiry(chain, authorities));
     Throwable failure = HandshakeCheck.findFailure(loaded.connector(), loaded.acceptor(), address);
     if (failure != null) {
       throw new IOException(

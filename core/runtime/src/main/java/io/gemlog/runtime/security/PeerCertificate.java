@@ -33,7 +33,9 @@ public final class PeerCertificate {
     } catch (SSLPeerUnverifiedException e) {
       throw new IllegalArgumentException("the session has no peer certificate", e);
     }
-    this.expiry = CertificateExpiry.computeExpiry(List.of(chain), List.of());
+    this.expiry =
+        CertificateExpiry.computePathExpiry(
+            List.of(chain), List.of(credentials.getAuthorities().getAcceptedIssuers()));
   }
 
   /**

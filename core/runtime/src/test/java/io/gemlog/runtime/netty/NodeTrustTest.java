@@ -17,6 +17,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,9 +25,11 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The connections between two nodes whose certificates have different CAs. */
+@Timeout(120)
 final class NodeTrustTest {
   private static final String CLUSTER_ID = "production";
 
@@ -102,6 +105,29 @@ final class NodeTrustTest {
     acceptor.credentials.setClockMillis(earlierExpiry.plusSeconds(60).toEpochMilli());
 
     assertThat(takeNext(inbound.closeEvents).reason()).contains("of this node expired");
+  }
+
+  @Test
+  void expiredCertificateOutsideTheValidationPathEndsNothing() throws Exception {
+    RecordingHandler outbound = openAdmittedConnection(Role.SERVER);
+    X509Bundle crossSigned =
+        createBuilder("CN=second")
+            .setIsCertificateAuthority(true)
+            .publicKey(connector.authority.getKeyPair().getPublic())
+            .notAfter(Instant.now().minusSeconds(3600))
+            .buildIssuedBy(createAuthority("CN=earlier"));
+    var previousContext = connector.credentials.getConnectorContext();
+
+    Files.writeString(
+        directory.resolve("connector.pem"),
+        crossSigned.getCertificatePEM(),
+        StandardOpenOption.APPEND);
+    while (connector.credentials.getConnectorContext().equals(previousContext)) {
+      Thread.sleep(100);
+    }
+
+    openAdmittedConnection(Role.SERVER);
+    assertThat(outbound.closeEvents).isEmpty();
   }
 
   @Test
