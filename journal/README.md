@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each design decision, with the options, their measurements and the failures. An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
+One entry for each design decision, with the options, their measurements and the failures, and one for each bug, whose file is named after its row: `N11-*.md`. The decisions are listed here. An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
 
 ## Replication and recovery
 
