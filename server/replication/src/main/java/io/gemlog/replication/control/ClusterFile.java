@@ -6,7 +6,6 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
-import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import java.io.IOException;
 import java.util.List;
@@ -27,9 +26,9 @@ final class ClusterFile {
   private List<Address> controllers = List.of();
 
   /**
-   * Loads the file, blocking. A missing or corrupt file names no cluster. A changed {@code
-   * controllers} setting overrides the stored addresses, since the disk may be a copy that must
-   * stay away from the original cluster.
+   * Loads the file, blocking. A missing, corrupt or unreadable file names no cluster. A changed
+   * {@code controllers} setting overrides the stored addresses, since the disk may be a copy that
+   * must stay away from the original cluster.
    */
   ClusterFile(NodeContext node) {
     file = new FrameFile(node.loop(), node.disk(), FILE_NAME);
@@ -41,10 +40,11 @@ final class ClusterFile {
           controllers = frame.readList(Address::readFrom);
         }
       }
-    } catch (MalformedDataException e) {
-      LOGGER.error("{}; the controllers must recognize this disk by its id", e.getMessage());
-    } catch (IOException e) {
-      throw new NodeFailureException("cannot read file=" + FILE_NAME, e);
+    } catch (MalformedDataException | IOException e) {
+      LOGGER.error(
+          "Cannot read file={}, so the controllers must recognize this disk by its id: {}",
+          FILE_NAME,
+          e.getMessage());
     }
   }
 

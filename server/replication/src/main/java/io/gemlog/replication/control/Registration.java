@@ -121,7 +121,7 @@ public final class Registration {
       }
     }
     // The update that assigns the incarnation may already declare it lost.
-    if (state != State.REGISTERING && !info.isCurrent(self)) {
+    if (state != State.REGISTERING && (!info.isCurrent(self) || info.processId() != processId)) {
       throw new NodeFailureException(
           self
               + " was superseded: another process registered with this id, or an operator declared its disk lost");

@@ -124,8 +124,9 @@ final class PeerLink implements ConnectionHandler {
         && remoteMember.incarnation() > member.incarnation();
   }
 
+  /** An unknown process is asked for its whole view, which shows if this server is a copy. */
   void fetchView() {
-    connection.send(new FetchView(view.getIndex(), false));
+    connection.send(new FetchView(established ? view.getIndex() : 0, false));
   }
 
   @Override

@@ -71,6 +71,34 @@ final class CopiedClusterScenarioTest extends ShardScenario {
     assertThat(originalTakesViewOfCopy()).isFalse();
   }
 
+  @Test
+  void copyWithTheOriginalsIncarnationStopsWhenItMeetsTheOriginal() {
+    ClusterNode server = cluster.getServer(3);
+    List<ClusterNode> controllers = cluster.getControllers();
+    List<SimulatedMachine> originals =
+        cluster.getNodes().stream().map(ClusterNode::getMachine).toList();
+    network.partition(
+        originals.stream().filter(machine -> !machine.equals(server.getMachine())).toList());
+    controllers.forEach(controller -> startCopy(controller, copies.get(controller)));
+    startCopy(server, copies.get(server));
+    runFor(ofSeconds(5));
+    controllers.forEach(controller -> copies.get(controller).crash());
+    copies.get(server).getProcess().pause();
+    network.healAllLinks();
+    for (ClusterNode restarted : List.of(server, cluster.getServer(1), cluster.getServer(1))) {
+      powerOff(restarted);
+      runFor(ofSeconds(2));
+      recoverCluster();
+    }
+
+    copies.get(server).getProcess().resume();
+    runFor(ofSeconds(15));
+
+    assertThat(copies.get(server).getProcess().getFailure()).hasMessageContaining("was superseded");
+    recoverCluster();
+    assertThat(append("b").copyCount()).isEqualTo(3);
+  }
+
   /** Stops the original controllers, and starts copies of them and of server 3. */
   private boolean originalTakesViewOfCopy() {
     cluster.getControllers().forEach(this::powerOff);
