@@ -31,6 +31,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
     int requiredCount = Math.max(2, context.settings().minReplicas());
     for (Peer peer : context.peers().getWatchedPeers()) {
       if (!configuration.hasCopyOn(peer.getMember().serverId())
+          && !context.view().getServer(peer.getMember().serverId()).draining()
           && !peer.getStatus().isAtLeast(PeerStatus.SUSPECTED)) {
         requiredCount = Math.max(requiredCount, configuration.targets().size());
         availableCount += isReliable(peer) ? 1 : 0;

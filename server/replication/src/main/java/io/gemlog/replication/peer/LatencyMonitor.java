@@ -122,7 +122,7 @@ final class LatencyMonitor {
       if (peer.getHealth().getStatus(nowNanos).isAtLeast(PeerStatus.SUSPECTED)) {
         latency.resetDelay(nowNanos);
       }
-      latency.setDistanceNanos(getDistanceNanos(peer.getZone()));
+      latency.setDistanceNanos(getDistanceNanos(peer));
       long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
       latency.evaluateDelay(nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
       if (nowNanos - peer.probing.receivedNanos > REPORT_LIFETIME_NANOS) {
@@ -161,19 +161,24 @@ final class LatencyMonitor {
     return index < 0 ? 0 : sorted[index];
   }
 
-  /** Placement asks for other zones, so the round trip to their nearest server is no fault. */
-  private long getDistanceNanos(String peerZone) {
-    if (peerZone.equals(zone)) {
+  /**
+   * Placement asks for other zones, so the round trip to their nearest server is no fault. A peer
+   * that is alone in its zone is compared with its own shortest round trip.
+   */
+  private long getDistanceNanos(Peer measured) {
+    if (measured.getZone().equals(zone)) {
       return 0;
     }
     long distanceNanos = Long.MAX_VALUE;
+    int sampleCount = 0;
     for (Peer peer : peers.getWatchedPeers()) {
       long roundTripNanos = peer.getLatency().getRoundTripNanos();
-      if (roundTripNanos > 0 && peer.isConnected() && peer.getZone().equals(peerZone)) {
+      if (roundTripNanos > 0 && peer.isConnected() && peer.getZone().equals(measured.getZone())) {
         distanceNanos = Math.min(distanceNanos, roundTripNanos);
+        sampleCount++;
       }
     }
-    return distanceNanos == Long.MAX_VALUE ? 0 : distanceNanos;
+    return sampleCount > 1 ? distanceNanos : measured.getLatency().getMinRoundTripNanos();
   }
 
   /** What this class keeps for each peer, besides its {@link PeerLatency}. */

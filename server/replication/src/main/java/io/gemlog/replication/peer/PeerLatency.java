@@ -17,8 +17,10 @@ final class PeerLatency {
   private final ReplicationSettings settings;
   private long probeId;
   private boolean awaitingReply;
+  private boolean discounted;
   private long probeNanos;
   private long roundTripNanos;
+  private long minRoundTripNanos;
   private long distanceNanos;
   private long diskLagNanos;
   private long meanNanos;
@@ -41,6 +43,7 @@ final class PeerLatency {
   void startProbe(long nowNanos) {
     awaitingReply = true;
     probeNanos = nowNanos;
+    discounted = false;
     probeId++;
   }
 
@@ -61,11 +64,13 @@ final class PeerLatency {
   /** Discounts time during which this server was itself paused. */
   void discountPause(long pauseNanos, long nowNanos) {
     probeNanos = Math.min(nowNanos, probeNanos + pauseNanos);
+    discounted |= pauseNanos > settings.getDetectorTickNanos();
   }
 
   /** Discards the current delay of a peer whose heartbeats already show a failure. */
   void resetDelay(long nowNanos) {
     probeNanos = nowNanos;
+    discounted = true;
     roundTripNanos = 0;
     diskLagNanos = 0;
   }
@@ -74,6 +79,10 @@ final class PeerLatency {
   void recordReply(long nowNanos, long newDiskLagNanos, long peerPauseNanos) {
     awaitingReply = false;
     roundTripNanos = nowNanos - probeNanos;
+    // A discounted pause can shorten a round trip, so such a sample is no lower bound.
+    if (!discounted && (minRoundTripNanos == 0 || roundTripNanos < minRoundTripNanos)) {
+      minRoundTripNanos = roundTripNanos;
+    }
     diskLagNanos = newDiskLagNanos;
     long sampleNanos = getLastDelayNanos();
     if (sampleNanos >= settings.slowPeerDelayNanos()) {
@@ -91,6 +100,11 @@ final class PeerLatency {
   /** Returns the last round trip, or 0 if there has been none. */
   long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns the shortest round trip so far, or 0 if there has been none. */
+  long getMinRoundTripNanos() {
+    return minRoundTripNanos;
   }
 
   void setDistanceNanos(long nanos) {

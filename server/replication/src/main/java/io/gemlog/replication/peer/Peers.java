@@ -185,8 +185,18 @@ public final class Peers {
         || latencyMonitor.countLateReports(self.serverId()) >= 2;
   }
 
+  /** A slow peer is known to be at fault itself, and a drained one may have stopped for good. */
   private boolean isMajorityLate() {
-    return 2 * countPeers(PeerStatus.LATE) > watchedPeers.size();
+    int peerCount = 0;
+    int lateCount = 0;
+    for (Peer peer : watchedPeers) {
+      if (!isSpare(peer) || !views.getView().getServer(peer.getMember().serverId()).draining()) {
+        PeerStatus status = peer.getStatus();
+        peerCount++;
+        lateCount += status != PeerStatus.HEALTHY && status != PeerStatus.SLOW ? 1 : 0;
+      }
+    }
+    return 2 * lateCount > peerCount;
   }
 
   public int countPeers(PeerStatus minStatus) {

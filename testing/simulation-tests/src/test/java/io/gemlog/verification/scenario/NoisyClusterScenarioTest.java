@@ -9,9 +9,12 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.NoisyHost;
+import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -67,6 +70,47 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
+  void removesSlowServerThatIsAloneInItsZone() {
+    TimedLoadScenario scenario =
+        new TimedLoadScenario(4, 8, Settings.DEFAULTS) {
+          @Override
+          void prepareMachines() {
+            for (ClusterNode server : cluster.getServers()) {
+              server.setSettings(
+                  server.getSettings().with(ReplicationSettings.ZONE, "rack-" + server.getId()));
+            }
+          }
+        };
+
+    assertDelayedServerIsRemoved(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesSlowServerBesideADrainedOne(boolean stopped) {
+    TimedLoadScenario scenario = new TimedLoadScenario(4, 8, Settings.DEFAULTS);
+    scenario.awaitResult(scenario.cluster.getAdmin().drain(4));
+    scenario.waitUntil(
+        () ->
+            scenario.cluster.getMonitor().getShards().stream()
+                .noneMatch(shard -> shard.involvesServer(4)));
+    if (stopped) {
+      scenario.powerOff(scenario.cluster.getServer(4));
+    }
+
+    assertDelayedServerIsRemoved(scenario);
+  }
+
+  private static void assertDelayedServerIsRemoved(TimedLoadScenario scenario) {
+    scenario.forEachLink(
+        scenario.cluster.getServer(1).getMachine(),
+        (source, target) -> scenario.network.setExtraDelay(source, target, ofMillis(40)));
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(scenario.removedServerIds).containsExactly(1);
+  }
+
+  @Test
   void removesNobodyWhenAllDisksStall() {
     TimedLoadScenario scenario = new TimedLoadScenario(6, 24, Settings.DEFAULTS);
     scenario.cluster.getServers().forEach(server -> server.getDisk().stall(ofSeconds(2)));
@@ -96,6 +140,21 @@ class NoisyClusterScenarioTest {
     }
 
     assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  void restartAndLargeAppendsRemoveNoOtherServer() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 6, Settings.DEFAULTS);
+    var client = scenario.createCaller(scenario.cluster.getServerAddresses()).client();
+    scenario.cluster.getServer(1).getMachine().crash();
+    scenario.waitUntil(() -> scenario.removedServerIds.contains(1));
+    scenario.recoverCluster();
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(scenario.awaitResult(client.append("log", new byte[1 << 20])).copyCount())
+          .isEqualTo(3);
+    }
+    assertThat(scenario.removedServerIds).containsExactly(1);
   }
 
   @Test
