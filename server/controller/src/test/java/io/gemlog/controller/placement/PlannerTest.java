@@ -161,6 +161,23 @@ class PlannerTest {
   }
 
   @Test
+  void learnersOfShardsWithoutAPrimaryDelayNoRepair() {
+    placeShards(4, MAX_LEARNERS + 1, 1);
+    for (int shard = 1; shard <= MAX_LEARNERS; shard++) {
+      setShard(shard, List.of(1), List.of(1, 3, 4));
+    }
+    setShard(0, List.of(2, 3), List.of(2, 3, 1));
+    availabilities.put(1, Availability.EVICTED);
+
+    assertThat(
+            planner
+                .prepareChanges(view, this::getAvailability, member -> member.serverId() != 1)
+                .get())
+        .singleElement()
+        .satisfies(assignment -> assertThat(assignment.targets()).contains(4));
+  }
+
+  @Test
   void plansFromTheStateAtWhichTheRoundWasPrepared() {
     placeShards(4, 12, 1);
     converge();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A proposal that the controllers cannot decide must not block a shard with healthy members. */
 final class ControllerOutageScenarioTest extends ShardScenario {
@@ -23,6 +24,25 @@ final class ControllerOutageScenarioTest extends ShardScenario {
     runFor(ofSeconds(2));
     backup2.getMachine().getProcess().resume();
     runFor(ofSeconds(5));
+    powerOff(backup2);
+
+    assertServing();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the primary cannot know whether the join was decided",
+      withExceptions = AssertionError.class)
+  void controllersFailDuringAJoinAndThenTheJoiner() {
+    removeBackup2();
+    runFor(ofSeconds(1));
+    var join = selectProposals(primary).drop();
+    restart(backup2);
+    runFor(ofSeconds(5));
+    if (!join.wasSent()) {
+      throw new IllegalStateException("the primary has proposed no join");
+    }
+    powerOff(controllers);
     powerOff(backup2);
 
     assertServing();
