@@ -185,13 +185,13 @@ public final class Peers {
         || latencyMonitor.countLateReports(self.serverId()) >= 2;
   }
 
-  /** A slow peer is known to be at fault itself, and a drained one may have stopped for good. */
+  /** A slow peer is known to be at fault itself, and a spare one may have stopped for good. */
   private boolean isMajorityLate() {
     int peerCount = 0;
     int lateCount = 0;
     for (Peer peer : watchedPeers) {
-      if (!isSpare(peer) || !views.getView().getServer(peer.getMember().serverId()).draining()) {
-        PeerStatus status = peer.getStatus();
+      PeerStatus status = peer.getStatus();
+      if (!isSpare(peer) || status != PeerStatus.FAILED) {
         peerCount++;
         lateCount += status != PeerStatus.HEALTHY && status != PeerStatus.SLOW ? 1 : 0;
       }

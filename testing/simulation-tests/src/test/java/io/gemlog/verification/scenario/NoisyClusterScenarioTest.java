@@ -101,6 +101,26 @@ class NoisyClusterScenarioTest {
     assertDelayedServerIsRemoved(scenario);
   }
 
+  @Test
+  void removesStalledDiskBesideAReplacedServer() {
+    TimedLoadScenario scenario = new TimedLoadScenario(4, 8, Settings.DEFAULTS);
+    scenario.powerOff(scenario.cluster.getServer(4));
+    scenario.runFor(ofSeconds(60));
+
+    scenario.waitUntil(
+        () ->
+            scenario.cluster.getUnconvergedShards().isEmpty()
+                && scenario.cluster.getMonitor().getShards().stream()
+                    .noneMatch(shard -> shard.involvesServer(4)));
+    scenario.runFor(ofSeconds(2));
+    scenario.removedServerIds.clear();
+
+    scenario.cluster.getServer(1).getDisk().stall(ofSeconds(2));
+    scenario.runFor(ofSeconds(1));
+
+    assertThat(scenario.removedServerIds).containsExactly(1);
+  }
+
   private static void assertDelayedServerIsRemoved(TimedLoadScenario scenario) {
     scenario.forEachLink(
         scenario.cluster.getServer(1).getMachine(),
