@@ -17,6 +17,6 @@
 
 **Cost.** One background sync per change of the view on each server. The command no longer proceeds without a stopped server unless `--lost` names it.
 
-**Still open.** Disks of 0.1.0 have no view. If their first start on this version is the recovery itself, N2's moved shards are blocked (6 of 24, with their replicas kept), and N3 has no remedy. `--lost` gives up a configuration that only those servers knew: the survivors are then in the same state as if it had never existed. A server that returns keeps its entries, and the status reports them.
+**Still open.** Disks of 0.1.0 have no view. If their first start on this version is the recovery itself, N2's moved shards are blocked (6 of 24, with their replicas kept), and N3 has no remedy. `--lost` gives up a configuration that only those servers knew: the survivors are then in the same state as if it had never existed. A server that returns keeps its entries, and the status reports them. A tester (a model) showed the same for the only informed server on a snapshot from after its latest start: that equals [a power cut at the snapshot](K1-undetected-rollback.md).
 
 **Tests.** `ForcedRecoveryScenarioTest`. Both scripts pass on real processes.

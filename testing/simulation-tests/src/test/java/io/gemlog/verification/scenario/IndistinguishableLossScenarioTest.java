@@ -65,6 +65,30 @@ final class IndistinguishableLossScenarioTest extends ShardScenario {
   }
 
   @Nested
+  final class OnlyInformedServerRolledBackBeforeAForcedRecovery {
+    @BeforeEach
+    void loseEveryRecordOfTheConfiguration() {
+      Snapshot oldDisk = primary.getDisk().takeSnapshot();
+      listOtherServers(primary).forEach(server -> powerOff(server));
+      waitForMembers(primary);
+      append("lost");
+      wipe(controllers);
+      powerOff(primary);
+      primary.getDisk().restoreSnapshot(oldDisk);
+      restart(cluster.getNodes().toArray(ClusterNode[]::new));
+      awaitResult(cluster.getAdmin().forceRecovery());
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "the floor and the disk position were only on the controllers' disks",
+        withExceptions = AssertionError.class)
+    void entryNumberIsNotReused() {
+      assertEntryNumberIsNotReused();
+    }
+  }
+
+  @Nested
   final class TwoDisksRolledBackAndTheThirdLate {
     @BeforeEach
     void hideTheIntactCopy() {
