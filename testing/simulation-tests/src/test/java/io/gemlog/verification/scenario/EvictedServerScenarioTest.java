@@ -1,0 +1,42 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.controller.ControllerSettings;
+import io.gemlog.runtime.Settings;
+import io.gemlog.verification.cluster.ClusterNode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One of many servers is cut off from its peers, but not from the controllers. */
+final class EvictedServerScenarioTest extends ClusterScenario {
+  private final ClusterNode isolated = cluster.getServer(1);
+
+  EvictedServerScenarioTest() {
+    super(
+        /* serverCount= */ 8,
+        /* shardCount= */ 32,
+        SERVER_SETTINGS,
+        Settings.DEFAULTS.with(ControllerSettings.REPAIR_DELAY, "5s"));
+    cutLinks(
+        isolated, cluster.getServers().stream().filter(other -> !other.equals(isolated)).toList());
+    waitUntil(() -> !isTarget());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no peer reports a server that has no replica, so it counts as available",
+      withExceptions = AssertionError.class)
+  void getsNoReplicaWhileItIsUnreachable() {
+    for (int step = 0; step < 200; step++) {
+      runFor(ofMillis(100));
+      assertThat(isTarget()).isFalse();
+    }
+  }
+
+  private boolean isTarget() {
+    return cluster.getMonitor().getShards().stream()
+        .anyMatch(shard -> shard.targets().contains(isolated.getId()));
+  }
+}
