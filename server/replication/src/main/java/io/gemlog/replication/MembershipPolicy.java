@@ -95,7 +95,7 @@ final class MembershipPolicy {
 
   /** Covers what heartbeats cannot see, such as a connection that delivers nothing. */
   private boolean isStalled(OutboundStream stream) {
-    return stream.getStalledNanos() >= context.settings().soleStallTimeoutNanos();
+    return context.peers().hasStallTimedOut(stream.getStalledNanos());
   }
 
   /** Returns whether a backup or witness must be removed, which postpones every other change. */

@@ -67,6 +67,7 @@ final class LatencyMonitor {
       updateVerdicts(nowNanos);
       peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
+      peers.connectivity.recordResponse(nowNanos);
       // A disk is at fault only for the time by which it lags behind this server's.
       long ownDiskNanos = Math.max(storage.getStallNanos(), 2 * storage.getSyncLatencyNanos());
       latency.discountPause(getPauseNanos(nowNanos), nowNanos);
@@ -113,6 +114,8 @@ final class LatencyMonitor {
     recentPauseNanos = Math.max(recentPauseNanos - recentPauseNanos / 8, pauseNanos);
     lastTickNanos = nowNanos;
     if (peers.getFeatureLevel() < 2) {
+      // Without probes, a lack of responses is no evidence.
+      peers.connectivity.recordResponse(nowNanos);
       return;
     }
     long[] sortedMeans = getSortedMeans();

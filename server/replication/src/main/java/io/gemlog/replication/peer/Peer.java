@@ -67,12 +67,17 @@ public final class Peer {
   private long connectedNanos;
   private long respondingNanos;
 
-  Peer(Peers peers, ServerInfo info, ReplicationSettings settings, ReadmissionBackoff backoff) {
+  Peer(
+      Peers peers,
+      ServerInfo info,
+      ReplicationSettings settings,
+      ReadmissionBackoff backoff,
+      Connectivity connectivity) {
     this.peers = peers;
     this.member = info.toMember();
     this.address = info.location().address();
     this.zone = info.location().zone();
-    this.health = new PeerHealth(settings);
+    this.health = new PeerHealth(settings, connectivity);
     this.latency = new PeerLatency(settings);
     this.backoff = backoff;
   }
@@ -225,7 +230,10 @@ public final class Peer {
         confirmedRound < requestedRound ? nowNanos - Math.max(requestNanos, watchedNanos) : 0;
     long timeoutNanos = settings.soleStallTimeoutNanos();
     boolean linkStalled =
-        Math.max(confirmationWaitNanos, latency.getWaitNanos(nowNanos)) >= timeoutNanos;
+        peers.connectivity.hasTimedOut(
+            Math.max(confirmationWaitNanos, latency.getWaitNanos(nowNanos)),
+            timeoutNanos,
+            nowNanos);
     if (linkStalled && isConnected() && nowNanos - connectedNanos >= timeoutNanos) {
       // TCP's retransmission backoff would delay the recovery of a link that stays stalled.
       disconnect();

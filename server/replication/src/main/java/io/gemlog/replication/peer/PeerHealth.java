@@ -18,6 +18,7 @@ final class PeerHealth {
   private static final long SPACE_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ReplicationSettings settings;
+  private final Connectivity connectivity;
   private long receivedCounter;
   private long echoedCounter;
   private long roundTripNanos;
@@ -30,8 +31,9 @@ final class PeerHealth {
   private SpaceReport spaceReport = SpaceReport.AMPLE;
   private long spaceReportNanos;
 
-  PeerHealth(ReplicationSettings settings) {
+  PeerHealth(ReplicationSettings settings, Connectivity connectivity) {
     this.settings = settings;
+    this.connectivity = connectivity;
   }
 
   /** Starts the silence at {@code nowNanos}, for a peer that was not being watched. */
@@ -123,7 +125,7 @@ final class PeerHealth {
   PeerStatus getStatus(long nowNanos) {
     long silenceNanos = getSilenceNanos(nowNanos);
     if (stopped
-        || silenceNanos >= settings.soleFailureTimeoutNanos()
+        || connectivity.hasTimedOut(silenceNanos, settings.soleFailureTimeoutNanos(), nowNanos)
         || (quarantined && stallNanos >= settings.soleStallTimeoutNanos())) {
       return PeerStatus.FAILED;
     }

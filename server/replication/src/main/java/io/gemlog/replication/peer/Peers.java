@@ -64,6 +64,7 @@ public final class Peers {
   public final MemoryAccount heldMemory;
 
   final LatencyMonitor latencyMonitor;
+  final Connectivity connectivity;
 
   private final NodeContext node;
   private final ReplicationSettings settings;
@@ -97,6 +98,7 @@ public final class Peers {
     this.controllers = controllers;
     this.handshake = Handshake.of(node);
     this.listener = listener;
+    this.connectivity = new Connectivity(settings);
     this.latencyMonitor =
         new LatencyMonitor(
             node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
@@ -132,7 +134,7 @@ public final class Peers {
             _ ->
                 new ReadmissionBackoff(
                     FIRST_READMISSION_DELAY_NANOS, SECOND_READMISSION_DELAY_NANOS));
-    return new Peer(this, info, settings, backoff);
+    return new Peer(this, info, settings, backoff, connectivity);
   }
 
   public PeerStatus getStatus(Member member) {
@@ -197,6 +199,11 @@ public final class Peers {
       }
     }
     return 2 * lateCount > peerCount;
+  }
+
+  /** Returns whether a stream that has been stalled for {@code stalledNanos} has failed. */
+  public boolean hasStallTimedOut(long stalledNanos) {
+    return connectivity.hasTimedOut(stalledNanos, settings.soleStallTimeoutNanos(), getNanoTime());
   }
 
   public int countPeers(PeerStatus minStatus) {
@@ -375,6 +382,9 @@ public final class Peers {
   void onLinkClosed(Peer peer, PeerLink link, boolean stopped) {
     long nowNanos = node.loop().getNanoTime();
     peer.onLinkClosed(link, stopped, nowNanos);
+    if (stopped) {
+      connectivity.recordResponse(nowNanos);
+    }
     if (watchedPeers.contains(peer)) {
       peer.maintainLinks(nowNanos);
       if (stopped && peer.updateStatus(nowNanos, settings)) {

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PeerHealthTest {
-  private final PeerHealth health = new PeerHealth(ReplicationSettings.from(Settings.DEFAULTS));
+  private final ReplicationSettings settings = ReplicationSettings.from(Settings.DEFAULTS);
+  private final Connectivity connectivity = new Connectivity(settings);
+  private final PeerHealth health = new PeerHealth(settings, connectivity);
   private long nowNanos;
   private long counter;
 
@@ -43,8 +45,17 @@ class PeerHealthTest {
   void soleFailureTimeoutBoundsTheExtension() {
     receiveHeartbeats(1, 350);
     receiveHeartbeats(1, 800);
+    connectivity.recordResponse(nowNanos + TimeUnit.SECONDS.toNanos(1));
     assertThat(getStatusAfter(1499)).isEqualTo(PeerStatus.LATE);
     assertThat(getStatusAfter(1500)).isEqualTo(PeerStatus.FAILED);
+  }
+
+  @Test
+  void serverThatReachesNoPeerWaitsAQuarterLonger() {
+    connectivity.recordResponse(nowNanos + TimeUnit.MILLISECONDS.toNanos(100));
+
+    assertThat(getStatusAfter(1874)).isEqualTo(PeerStatus.SUSPECTED);
+    assertThat(getStatusAfter(1875)).isEqualTo(PeerStatus.FAILED);
   }
 
   private void receiveHeartbeats(int count, long intervalMillis) {

@@ -34,7 +34,8 @@ class VerdictsTest {
             null,
             new ServerInfo(serverId, location, 1, 0, true, 1),
             settings,
-            new ReadmissionBackoff(1, 1));
+            new ReadmissionBackoff(1, 1),
+            new Connectivity(settings));
     peer.probing.lastReceived =
         new LatencyProbe(0, true, 0, 0, List.of(slowId), List.of(slowId), true, 0);
     return peer;
