@@ -35,6 +35,7 @@ public final class FullDisks {
   private final Peers peers;
   private final Map<Member, Long> fullSinceNanos = new HashMap<>();
   private final Map<Member, IndexSpace> fullIndexes = new LinkedHashMap<>();
+  private final MoveBackoff moveBackoff = new MoveBackoff();
   private SpaceReport latestReport = SpaceReport.AMPLE;
   private long tickNanos;
 
@@ -71,7 +72,21 @@ public final class FullDisks {
    */
   public boolean hasRoomToCopy(ShardConfiguration configuration) {
     DiskSpace space = storage.getDiskSpace();
-    return configuration.lacksCopies() ? space != DiskSpace.EXHAUSTED : space == DiskSpace.AMPLE;
+    if (configuration.lacksCopies()) {
+      return space != DiskSpace.EXHAUSTED;
+    }
+    if (space == DiskSpace.AMPLE) {
+      moveBackoff.recordPage(storage.getDiskHeadroomBytes());
+    } else {
+      moveBackoff.recordFailure(tickNanos);
+    }
+    return space == DiskSpace.AMPLE;
+  }
+
+  /** Returns false while the disk is low, or has lately been too small for a planned move. */
+  public boolean acceptsMoves() {
+    return storage.getDiskSpace() == DiskSpace.AMPLE
+        && !moveBackoff.isDelayed(storage.getDiskHeadroomBytes(), tickNanos);
   }
 
   /** Returns a member or target whose log index has no more room than {@code space}, or null. */
