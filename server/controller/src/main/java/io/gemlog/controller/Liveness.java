@@ -42,6 +42,7 @@ final class Liveness {
   private record ReceivedAlerts(long receivedNanos, ShardAlerts alerts) {}
 
   private final SlowServers slowServers = new SlowServers();
+  private final SlowRelapses relapses = new SlowRelapses();
   private final EventLoop loop;
   private final ClusterState state;
   private final long repairDelayNanos;
@@ -61,10 +62,11 @@ final class Liveness {
   void recordReport(Report report, Connection connection) {
     int serverId = report.sender().serverId();
     long nowNanos = loop.getNanoTime();
-    long healthyNanos =
-        report.quarantined() || findSlowCause(serverId) != null
-            ? getHealthyNanos(serverId)
-            : nowNanos;
+    boolean slow = findSlowCause(serverId) != null;
+    if (slow) {
+      relapses.recordSlowness(report.sender(), nowNanos);
+    }
+    long healthyNanos = report.quarantined() || slow ? getHealthyNanos(serverId) : nowNanos;
     contacts.put(
         serverId, new Contact(report.sender().incarnation(), nowNanos, healthyNanos, connection));
     if (report.lowDisk()) {
@@ -154,7 +156,12 @@ final class Liveness {
         && !details.isQuarantined()
         && (findSlowCause(server.id()) == null
             || nowNanos - getHealthyNanos(server.id()) < REPORT_TIMEOUT_NANOS)) {
-      return hasLowDisk(server.id()) ? Availability.LOW_DISK : Availability.AVAILABLE;
+      if (hasLowDisk(server.id())) {
+        return Availability.LOW_DISK;
+      }
+      return relapses.isRestricted(server.toMember(), state.getView().getServerCount(), nowNanos)
+          ? Availability.BACKUP_ONLY
+          : Availability.AVAILABLE;
     } else if (nowNanos - getHealthyNanos(server.id()) >= repairDelayNanos) {
       return Availability.EVICTED;
     }

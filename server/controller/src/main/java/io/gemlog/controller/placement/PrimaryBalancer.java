@@ -66,8 +66,8 @@ final class PrimaryBalancer {
       Server primary = targets.getFirst();
       Server lightest = primary;
       for (Server target : targets) {
-        if (target.isAvailable()
-            && (!lightest.isAvailable()
+        if (target.acceptsPrimaries()
+            && (!lightest.acceptsPrimaries()
                 || weightOf.applyAsDouble(target) < weightOf.applyAsDouble(lightest))) {
           lightest = target;
         }
@@ -75,9 +75,12 @@ final class PrimaryBalancer {
       double gain =
           weightOf.applyAsDouble(primary) - weightOf.applyAsDouble(lightest) - weights[shard];
       boolean moves =
-          primary.isAvailable() ? gain > minGain : primary.availability == Availability.EVICTED;
+          primary.acceptsPrimaries()
+              ? gain > minGain
+              : primary.availability == Availability.EVICTED
+                  || primary.availability == Availability.BACKUP_ONLY;
       if (moves
-          && lightest.isAvailable()
+          && lightest.acceptsPrimaries()
           && !layout.isChanged(shard)
           && moveCount++ < MAX_MOVES_PER_ROUND) {
         serverWeights.merge(primary.id, -weights[shard], Double::sum);

@@ -34,6 +34,10 @@ final class Server {
     return availability.isAvailable();
   }
 
+  boolean acceptsPrimaries() {
+    return isAvailable() && availability != Availability.BACKUP_ONLY;
+  }
+
   boolean hasLowDisk() {
     return availability == Availability.LOW_DISK;
   }

@@ -116,6 +116,21 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @Test
+  void serverThatRelapsesAsAPrimaryRemainsABackup() {
+    network.limitBandwidth(faulty, /* bytesPerSecond= */ 60_000);
+    for (int removalCount = 0; removalCount < 2; removalCount++) {
+      waitUntil(() -> removedServerIds.contains(FAULTY_ID));
+      waitUntil(() -> cluster.getUnconvergedShards().isEmpty());
+      removedServerIds.clear();
+    }
+
+    runFor(ofSeconds(30));
+
+    assertThat(removedServerIds).isEmpty();
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).movingShardCount()).isZero();
+  }
+
+  @Test
   void removesServerUnderACpuQuota() {
     for (int period = 0; period < 150; period++) {
       simulation.schedule(ofMillis(200L * period), () -> faulty.stallCpu(ofMillis(120)));
