@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a started server has restored the copies that its stop removed, so that the next
- * server may stop. From then on it stays ready: otherwise one fault could take every server out of
- * its balancer. See journal/stock-clients.md. Owned by the loop.
+ * server may stop. From then on it stays ready unless it is isolated: otherwise one fault could
+ * take every server out of its balancer. See journal/stock-clients.md. Owned by the loop.
  */
 final class Readiness {
   /** Servers that start together have normally recovered their shards by then. */
@@ -20,6 +20,7 @@ final class Readiness {
   private final ReplicationContext context;
   private final long startNanos;
   private boolean restored;
+  private boolean hadShard;
 
   Readiness(ReplicationContext context) {
     this.context = context;
@@ -27,6 +28,9 @@ final class Readiness {
   }
 
   boolean isReady(List<Replica> replicas) {
+    if (isIsolated(replicas)) {
+      return false;
+    }
     if (restored) {
       return true;
     }
@@ -34,6 +38,26 @@ final class Readiness {
         replicas.stream().map(Replica::getConfiguration).filter(this::lacksOwnCopy).toList();
     restored = pendingShards.isEmpty() && !replicas.isEmpty();
     return pendingShards.stream().noneMatch(this::canProgress);
+  }
+
+  /**
+   * Returns whether this server reaches no peer although it is not the last one that runs. The last
+   * one takes over or fences each of its shards, which needs the controllers.
+   */
+  private boolean isIsolated(List<Replica> replicas) {
+    hadShard |= !replicas.isEmpty();
+    if (!context.peers().areAllUnreachable()) {
+      return false;
+    }
+    List<ShardConfiguration> shards =
+        replicas.stream()
+            .map(Replica::getConfiguration)
+            .filter(shard -> shard.involvesServer(context.self().serverId()))
+            .toList();
+    return !context.controllers().hasLeader()
+        || (hadShard && shards.isEmpty())
+        || shards.stream()
+            .anyMatch(shard -> !shard.isFenced() && !shard.getPrimary().equals(context.self()));
   }
 
   private boolean lacksOwnCopy(ShardConfiguration configuration) {

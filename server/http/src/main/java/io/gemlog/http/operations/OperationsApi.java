@@ -99,7 +99,8 @@ public final class OperationsApi {
         readiness.get(),
         ready -> {
           if (!ready) {
-            throw createUnavailable("the server has not yet rejoined its shards");
+            throw createUnavailable(
+                "the server has not yet rejoined its shards, or reaches no peer");
           }
           respondWithOk(exchange);
         });

@@ -165,9 +165,7 @@ public final class Peers {
     long nowNanos = getNanoTime();
     for (Peer peer : watchedPeers) {
       int serverId = peer.getMember().serverId();
-      if (peer.getUnreachableNanos(nowNanos) >= UNREACHABLE_TIMEOUT_NANOS
-          && getFeatureLevel() >= 2
-          && !isLikelyAtFault()) {
+      if (isUnreachable(peer) && !isLikelyAtFault()) {
         servers.add(new SlowServer(serverId, SlowServer.Cause.SILENCE));
       } else if (peer.isSlow()
           && peer.getHealth().getSilenceNanos(nowNanos) < settings.failureTimeoutNanos()) {
@@ -199,6 +197,16 @@ public final class Peers {
       }
     }
     return 2 * lateCount > peerCount;
+  }
+
+  /** Returns whether this server has peers, and all have been unreachable for some seconds. */
+  public boolean areAllUnreachable() {
+    return !watchedPeers.isEmpty() && watchedPeers.stream().allMatch(this::isUnreachable);
+  }
+
+  private boolean isUnreachable(Peer peer) {
+    return peer.getUnreachableNanos(getNanoTime()) >= UNREACHABLE_TIMEOUT_NANOS
+        && getFeatureLevel() >= 2;
   }
 
   /** Returns whether a stream that has been stalled for {@code stalledNanos} has failed. */
@@ -248,6 +256,11 @@ public final class Peers {
     for (int serverId : serverIds) {
       watchServer(serverId, previous);
     }
+    for (Peer peer : List.copyOf(previous)) {
+      if (needsReport(peer)) {
+        watchServer(peer.getMember().serverId(), previous);
+      }
+    }
     if (lacksSparePeers()) {
       List<ServerInfo> servers = new ArrayList<>(views.getView().getServers());
       Collections.rotate(servers, -servers.indexOf(views.getView().getServer(self.serverId())));
@@ -256,6 +269,12 @@ public final class Peers {
       }
     }
     previous.forEach(Peer::disconnect);
+  }
+
+  /** A faulty peer stays watched after its replicas have moved, or placement would return them. */
+  private boolean needsReport(Peer peer) {
+    return (peer.isSlow() || peer.getStatus() == PeerStatus.FAILED)
+        && !views.getView().getServer(peer.getMember().serverId()).draining();
   }
 
   private void watchServer(int serverId, Set<Peer> previous) {

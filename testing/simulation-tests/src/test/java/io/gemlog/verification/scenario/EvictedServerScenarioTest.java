@@ -1,13 +1,13 @@
 package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.controller.ControllerSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of many servers is cut off from its peers, but not from the controllers. */
 final class EvictedServerScenarioTest extends ClusterScenario {
@@ -25,14 +25,23 @@ final class EvictedServerScenarioTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no peer reports a server that has no replica, so it counts as available",
-      withExceptions = AssertionError.class)
   void getsNoReplicaWhileItIsUnreachable() {
     for (int step = 0; step < 200; step++) {
       runFor(ofMillis(100));
       assertThat(isTarget()).isFalse();
     }
+  }
+
+  @Test
+  void getsReplicasOnceItIsReachable() {
+    runFor(ofSeconds(20));
+
+    network.healAllLinks();
+
+    waitUntil(
+        () ->
+            cluster.getMonitor().getShards().stream()
+                .anyMatch(shard -> shard.findMember(isolated.getId()) != null));
   }
 
   private boolean isTarget() {

@@ -1,0 +1,96 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.server.DataServer;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A server is not ready while it cannot reach its shards, and stays ready when others fail. */
+final class ReadinessScenarioTest extends ShardScenario {
+  private final ClusterNode spare = listSpareServers().getFirst();
+
+  ReadinessScenarioTest() {
+    super(/* serverCount= */ 4, SERVER_SETTINGS);
+    // In its first minute, a server without a replica is unready while it is a witness.
+    runFor(ofSeconds(60));
+    assertThat(listReadyServers()).isEqualTo(cluster.getServers());
+  }
+
+  @Test
+  void serverWithoutPeersIsNotReadyEvenAfterItsReplicaHasMoved() {
+    cutLinks(primary, listOtherServers(primary));
+
+    runFor(ofSeconds(6));
+    assertThat(listReadyServers()).isEqualTo(listOtherServers(primary));
+
+    waitUntil(() -> !getConfiguration().involvesServer(primary.getId()));
+    runFor(ofSeconds(10));
+    assertThat(listReadyServers()).isEqualTo(listOtherServers(primary));
+
+    network.healAllLinks();
+    runFor(ofSeconds(2));
+    assertThat(listReadyServers()).isEqualTo(cluster.getServers());
+  }
+
+  @Test
+  void noServerIsReadyWhenAllConnectionsFail() {
+    for (ClusterNode server : cluster.getServers()) {
+      cutLinks(server, listOtherServers(server));
+      cutLinks(server, cluster.getControllers());
+    }
+
+    runFor(ofSeconds(6));
+
+    assertThat(listReadyServers()).isEmpty();
+  }
+
+  @Test
+  void serverThatStartsWithoutPeersIsNeverReady() {
+    removeBackup2();
+    cutLinks(backup2, listOtherServers(backup2));
+    restart(backup2);
+
+    assertReadyServersRemain(listOtherServers(backup2));
+  }
+
+  @Test
+  void lastServerStaysReady() {
+    powerOff(primary, backup2, spare);
+
+    assertReadyServersRemain(List.of(backup1));
+  }
+
+  @Test
+  void firstServerOfAStoppedClusterStaysReady() {
+    powerOff(primary, backup1, backup2, spare);
+    restart(backup1);
+    runFor(ofSeconds(10));
+
+    assertReadyServersRemain(List.of(backup1));
+  }
+
+  @Test
+  void serversStayReadyWithoutControllers() {
+    cluster.getControllers().forEach(this::powerOff);
+
+    assertReadyServersRemain(cluster.getServers());
+  }
+
+  private void assertReadyServersRemain(List<ClusterNode> expected) {
+    for (int step = 0; step < 200; step++) {
+      runFor(ofMillis(100));
+      assertThat(listReadyServers()).as("step=%d", step).isEqualTo(expected);
+    }
+  }
+
+  private List<ClusterNode> listReadyServers() {
+    return cluster.getServers().stream()
+        .filter(
+            node -> node.getMachine().findNode() instanceof DataServer server && server.isReady())
+        .toList();
+  }
+}
