@@ -7,6 +7,7 @@ import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.controller.state.ServerRules;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -108,7 +109,7 @@ public final class Controller implements Node {
     ConfigurationLog stored = new ConfigurationLog(() -> {});
     try {
       group.restoreSnapshot(stored);
-      storedBootstrapId = stored.getState().getView().getMetadata().bootstrapId();
+      storedBootstrapId = stored.getState().getView().getLocalBootstrapId();
       group.replayLog(stored);
     } catch (RuntimeException e) {
       throw new IOException("the stored configuration log is malformed: " + e.getMessage(), e);
@@ -153,8 +154,8 @@ public final class Controller implements Node {
   }
 
   private long getBootstrapId() {
-    long appliedId = getView().getMetadata().bootstrapId();
-    return appliedId == 0 ? storedBootstrapId : appliedId;
+    long appliedId = getView().getLocalBootstrapId();
+    return appliedId > 0 || storedBootstrapId == 0 ? appliedId : storedBootstrapId;
   }
 
   private void handleStateChange() {
@@ -331,6 +332,13 @@ public final class Controller implements Node {
     /** Each message repeats this, since a bootstrap may have followed the handshake. */
     private boolean checkBootstrapId(Hello hello) {
       String mismatch = hello.findBootstrapMismatch(getBootstrapId());
+      if (hello.role() == Role.SERVER
+          && hello.incarnation() > 0
+          && !hello.hasBootstrapId()
+          && ClusterMetadata.isOriginalId(getBootstrapId())) {
+        mismatch =
+            "the server registered with an earlier bootstrap, at featureLevel=1: it can join only with an empty data directory";
+      }
       if (mismatch != null) {
         refusePeer(mismatch);
       }

@@ -24,6 +24,7 @@ final class ViewCollection {
   private final ClusterView serverView = new ClusterView();
   private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
+  private final Set<Integer> serverIdsWithView = new HashSet<>();
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
   ViewCollection(ClusterView logView, List<Integer> lostServerIds) {
@@ -45,6 +46,7 @@ final class ViewCollection {
     } else if (delta.afterIndex() <= serverView.getIndex()) {
       if (delta.shardCount() > 0) {
         serverView.applyDelta(delta);
+        serverIdsWithView.add(serverId);
       }
       diskIncarnationsByServerId.put(serverId, diskIncarnation);
       // A restarted server of protocol version 1 responds like a running one, but without shards.
@@ -115,11 +117,15 @@ final class ViewCollection {
             .formatted(missing);
   }
 
-  /** An empty disk, or one from before the latest start, cannot show what the server knew. */
+  /**
+   * A disk that is empty, predates the latest start or has lost its view cannot show what the
+   * server knew. At feature level 1, a server may never have stored one.
+   */
   private boolean hasRespondedFromDisk(ClusterView view, int serverId) {
     ServerInfo server = view.findServer(serverId);
     long minIncarnation = server != null && server.ready() ? server.incarnation() : 1;
-    return diskIncarnationsByServerId.getOrDefault(serverId, 0L) >= minIncarnation;
+    return diskIncarnationsByServerId.getOrDefault(serverId, 0L) >= minIncarnation
+        && (view.getFeatureLevel() < 2 || serverIdsWithView.contains(serverId));
   }
 
   private static String formatIds(Stream<Integer> serverIds) {

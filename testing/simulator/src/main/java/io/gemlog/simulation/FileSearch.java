@@ -2,7 +2,7 @@ package io.gemlog.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.EOFException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class FileSearch {
     ByteBuffer contents = ByteBuffer.allocate(file.getSize());
     try {
       file.read(0, contents);
-    } catch (EOFException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return new String(contents.array(), ISO_8859_1);

@@ -139,6 +139,11 @@ public final class SimulatedDisk {
     requireNonNull(files.get(name), name).flipBit(bitIndex);
   }
 
+  /** Makes every read of a file fail, until the file is replaced. */
+  public void failReads(String name) {
+    requireNonNull(files.get(name), name).failReads();
+  }
+
   /** Returns the files as a process would read them. */
   public Snapshot takeSnapshot() {
     Snapshot snapshot = new Snapshot();

@@ -1,6 +1,7 @@
 package io.gemlog.simulation;
 
 import java.io.EOFException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class SimulatedFile {
   private final FileContents durableContents;
   private final List<Update> unsyncedUpdates = new ArrayList<>();
   private FileContents cachedContents;
+  private boolean unreadable;
 
   SimulatedFile(FileContents contents) {
     durableContents = contents.copy();
@@ -46,7 +48,14 @@ final class SimulatedFile {
     }
   }
 
-  void read(long offset, ByteBuffer target) throws EOFException {
+  void failReads() {
+    unreadable = true;
+  }
+
+  void read(long offset, ByteBuffer target) throws IOException {
+    if (unreadable) {
+      throw new SimulatedDisk.InjectedIOException("Input/output error (simulated)");
+    }
     if (offset + target.remaining() > getSize()) {
       throw new EOFException(
           "offset=%d plus length=%d exceeds size=%d"

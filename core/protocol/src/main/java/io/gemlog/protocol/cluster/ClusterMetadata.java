@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record ClusterMetadata(int featureLevel, long bootstrapId, long decisionCount) {
   public static final ClusterMetadata LEVEL_1 = new ClusterMetadata(1, 0, 0);
 
+  /** Replaces the bootstrap id of a node whose cluster is or was at feature level 1. Never sent. */
+  public static final long LEVEL_1_BOOTSTRAP_ID = -1;
+
   public static ClusterMetadata ofNewCluster(int level, RandomGenerator random) {
     return new ClusterMetadata(level, level >= 2 ? generateEvenId(random) + 1 : 0, 0);
   }

@@ -44,6 +44,13 @@ public final class ClusterView {
     return metadata;
   }
 
+  /** Returns the bootstrap id or {@link ClusterMetadata#LEVEL_1_BOOTSTRAP_ID}, or 0 while empty. */
+  public long getLocalBootstrapId() {
+    return index > 0 && metadata.bootstrapId() == 0
+        ? ClusterMetadata.LEVEL_1_BOOTSTRAP_ID
+        : metadata.bootstrapId();
+  }
+
   /** Returns the protocol version that every node supports. */
   public int getFeatureLevel() {
     return metadata.featureLevel();

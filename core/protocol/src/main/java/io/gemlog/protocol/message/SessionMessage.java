@@ -2,6 +2,7 @@ package io.gemlog.protocol.message;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ServerHistory;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -59,9 +60,9 @@ public sealed interface SessionMessage extends Message {
           protocolVersion, clusterId, role, id, incarnation, clockMillis, token, newHistory);
     }
 
-    /** Returns a node's greeting with {@code bootstrapId}, which is 0 if the node knows none. */
+    /** Returns a node's greeting with {@code bootstrapId}, if that is positive. */
     public Hello withBootstrapId(long bootstrapId) {
-      String text = bootstrapId == 0 ? "" : Long.toHexString(bootstrapId);
+      String text = bootstrapId <= 0 ? "" : Long.toHexString(bootstrapId);
       return new Hello(
           protocolVersion, clusterId, role, id, incarnation, clockMillis, text, history);
     }
@@ -72,13 +73,23 @@ public sealed interface SessionMessage extends Message {
 
     /** Returns why a node of {@code localBootstrapId} must refuse the sender, or null. */
     public @Nullable String findBootstrapMismatch(long localBootstrapId) {
-      return !hasBootstrapId()
-              || localBootstrapId == 0
-              || token.equals(Long.toHexString(localBootstrapId))
+      return !hasBootstrapId() || localBootstrapId == 0 || matchesBootstrapId(localBootstrapId)
           ? null
           : ("bootstrapId=%s does not match bootstrapId=%x: the cluster was bootstrapped again,"
                   + " and a node of the earlier cluster can join only with an empty data directory")
-              .formatted(token, localBootstrapId);
+              .formatted(token, Math.max(0, localBootstrapId));
+    }
+
+    /** A cluster that has had its id since its creation was never at feature level 1. */
+    private boolean matchesBootstrapId(long localBootstrapId) {
+      try {
+        long senderId = Long.parseUnsignedLong(token, 16);
+        return localBootstrapId == ClusterMetadata.LEVEL_1_BOOTSTRAP_ID
+            ? !ClusterMetadata.isOriginalId(senderId)
+            : senderId == localBootstrapId;
+      } catch (NumberFormatException e) {
+        return false;
+      }
     }
 
     /** Returns why a node of {@code localClusterId} must refuse the sender, or null. */

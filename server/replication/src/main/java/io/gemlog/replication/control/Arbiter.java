@@ -11,7 +11,6 @@ import io.gemlog.protocol.message.ControllerMessage.LogEnd;
 import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
-import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -36,7 +35,7 @@ public final class Arbiter {
   private final FrameFile file;
   private ArbiterState state;
 
-  /** Loads the file, blocking. A missing or corrupt file results in a new identity. */
+  /** Loads the file, blocking. A missing, corrupt or unreadable file results in a new identity. */
   public Arbiter(NodeContext node) {
     ArbiterId newId =
         new ArbiterId(node.settings().get(NodeSettings.ID), node.loop().getRandom().nextLong());
@@ -92,11 +91,10 @@ public final class Arbiter {
         }
       }
       return last;
-    } catch (MalformedDataException e) {
-      LOGGER.error("{}; continuing as a new arbiter", e.getMessage());
+    } catch (MalformedDataException | IOException e) {
+      LOGGER.error(
+          "Cannot read file={}, and continuing as a new arbiter: {}", FILE_NAME, e.getMessage());
       return null;
-    } catch (IOException e) {
-      throw new NodeFailureException("cannot read file=" + FILE_NAME, e);
     }
   }
 }

@@ -76,6 +76,7 @@ public final class ControllerLink {
   private long lastContactNanos;
   private boolean everAccepted;
   private boolean registered;
+  private long incarnation;
 
   /** Why the last connection to each controller ended, since the last contact with a leader. */
   private final Map<Address, String> failures = new LinkedHashMap<>();
@@ -122,8 +123,9 @@ public final class ControllerLink {
    * Ties the disk to the cluster of the view, and then runs {@code onDurable}. From now on, the
    * leader's refusal does not stop this server.
    */
-  void markRegistered(Runnable onDurable) {
+  void markRegistered(long assignedIncarnation, Runnable onDurable) {
     registered = true;
+    incarnation = assignedIncarnation;
     clusterFile.recordView(views.getView());
     clusterFile.runWhenDurable(onDurable);
   }
@@ -281,7 +283,8 @@ public final class ControllerLink {
       if (relay != null) {
         connection.send(new Relay(address));
       }
-      connection.send(handshake.createHello(0).withBootstrapId(clusterFile.getBootstrapId()));
+      connection.send(
+          handshake.createHello(incarnation).withBootstrapId(clusterFile.getBootstrapId()));
     }
 
     boolean isResponding() {
@@ -297,7 +300,11 @@ public final class ControllerLink {
         case Hello hello -> {
           String incompatibility = handshake.findIncompatibility(hello);
           if (incompatibility == null) {
-            incompatibility = hello.findBootstrapMismatch(clusterFile.getBootstrapId());
+            incompatibility =
+                hello.findBootstrapMismatch(
+                    registered
+                        ? views.getView().getLocalBootstrapId()
+                        : clusterFile.getBootstrapId());
           }
           established = incompatibility == null;
           if (incompatibility != null) {

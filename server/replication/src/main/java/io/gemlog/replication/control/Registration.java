@@ -147,7 +147,7 @@ public final class Registration {
     }
     self = info.toMember();
     state = State.WRITING_INCARNATION;
-    controllers.markRegistered(this::writeIncarnation);
+    controllers.markRegistered(self.incarnation(), this::writeIncarnation);
   }
 
   private void writeIncarnation() {

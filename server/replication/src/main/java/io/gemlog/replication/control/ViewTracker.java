@@ -84,8 +84,8 @@ public final class ViewTracker {
     if (refusal != null) {
       connection.send(new Goodbye(refusal));
     } else if (storedView != null && connection.getVersion() >= 2) {
-      ClusterView known = storedView.getShardCount() > 0 ? storedView : view;
-      connection.send(new StoredView(known.getDeltaAfter(request.afterIndex()), storedIncarnation));
+      connection.send(
+          new StoredView(storedView.getDeltaAfter(request.afterIndex()), storedIncarnation));
     } else {
       respondToFetch(connection, request);
     }

@@ -178,7 +178,7 @@ final class PeerLink implements ConnectionHandler {
       case Hello hello -> {
         String incompatibility = peers.findIncompatibility(hello);
         if (incompatibility == null) {
-          incompatibility = hello.findBootstrapMismatch(view.getMetadata().bootstrapId());
+          incompatibility = hello.findBootstrapMismatch(view.getLocalBootstrapId());
         }
         if (incompatibility == null && hello.role() == SessionMessage.Role.SERVER) {
           remoteMember = new Member((int) hello.id(), hello.incarnation());

@@ -53,6 +53,17 @@ class ArbiterTest {
     assertThat(recordLogEnd(LogEnd.NONE).sender()).isNotEqualTo(first);
   }
 
+  @Test
+  void takesANewIdentityIfTheFileIsUnreadable() {
+    ArbiterId first = recordLogEnd(LogEnd.NONE).sender();
+    machine.getDisk().failReads("arbiter");
+
+    ArbiterId second = recordLogEnd(LogEnd.NONE).sender();
+
+    assertThat(second).isNotEqualTo(first);
+    assertThat(recordLogEnd(LogEnd.NONE).sender()).isEqualTo(second);
+  }
+
   private ArbiterState requestVote(long term, LogEnd logEnd) {
     return runRequest(
         (arbiter, caller) -> arbiter.handleVoteRequest(new RequestVote(term, logEnd), caller));

@@ -41,16 +41,15 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
         .hasSize(3);
   }
 
-  /** The disks of release 0.1.0 have no view. */
   @Test
-  void staleControllerWithoutStoredViewsBlocksTheMovedShardAndDeletesNothing() {
+  void staleControllerWithOutdatedViewsBlocksTheMovedShardAndDeletesNothing() {
     powerOff(controllers[2]);
+    Snapshot outdated = primary.getDisk().takeSnapshot();
     moveShardAndAppend("b");
     List<ClusterNode> holders = getMembers();
     powerOff(controllers[0], controllers[1]);
     powerOff(servers);
-    Snapshot withoutView = controllers[0].getDisk().takeSnapshot();
-    Stream.of(servers).forEach(server -> replaceStoredView(server, withoutView));
+    Stream.of(servers).forEach(server -> replaceStoredView(server, outdated));
     restart(servers);
     restart(controllers[2]);
 
@@ -59,6 +58,26 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
 
     assertThat(waitForBlockedShard().reason()).contains("none of its servers has a replica");
     assertThat(holders).allSatisfy(holder -> assertThat(readDisk(holder)).contains("a", "b"));
+  }
+
+  /** Only the primary knew of the move, and the backups still have their outdated replicas. */
+  @Test
+  void serverWithoutItsViewDoesNotCountAsAsked() {
+    ClusterNode[] spares = listSpareServers().toArray(ClusterNode[]::new);
+    powerOff(backup1, backup2);
+    moveShardAndAppend("b");
+    wipe(controllers);
+    powerOff(servers);
+    replaceStoredView(primary, controllers[0].getDisk().takeSnapshot());
+    restart(controllers);
+    restart(primary, backup1, backup2);
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().forceRecovery()))
+        .hasMessageContaining("waiting for " + primary + ",");
+
+    restart(spares);
+    awaitResult(cluster.getAdmin().forceRecovery());
+    assertEntries("a", "b");
   }
 
   @Test

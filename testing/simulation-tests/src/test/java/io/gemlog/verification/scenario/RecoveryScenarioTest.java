@@ -82,6 +82,22 @@ final class RecoveryScenarioTest extends ShardScenario {
   }
 
   @Test
+  void soleMemberThatWasDeclaredLostReopensTheShardIfItReturnsBeforeASalvage() {
+    powerOff(spare, backup1, backup2);
+    waitForMembers(primary);
+    append("n");
+    powerOff(primary);
+    restart(spare, backup1, backup2);
+    declareLost(primary);
+    waitUntil(() -> waitForBlockedShard().command().contains("salvage"));
+
+    restart(primary);
+
+    append("o");
+    assertEveryReplicaHolds("a", "n", "o");
+  }
+
+  @Test
   void membersThatWereDeclaredLostReopenTheShardIfTheyReturnBeforeASalvage() {
     append("n");
     powerOff(primary, backup1, backup2);
