@@ -9,6 +9,7 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
@@ -119,7 +120,8 @@ final class ClientSession implements ConnectionHandler {
           requestId,
           RefusalCode.ROLLED_BACK,
           "the cluster was rolled back, or has recovered over %d times without this client: shard=%d may lack %s, which this client has seen; create a new client"
-              .formatted(ShardLineage.MAX_ANCESTORS, shard, mark.getPosition()));
+              .formatted(
+                  RecoveryHistory.getMaxLength(view.getShardCount()), shard, mark.getPosition()));
     }
     return false;
   }

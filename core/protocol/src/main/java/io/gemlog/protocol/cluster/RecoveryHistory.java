@@ -20,8 +20,19 @@ public record RecoveryHistory(
   /** More than twice the entries that one log receives between two salvages. */
   private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
 
-  /** Beyond this count, the oldest two consecutive points without a seal are merged. */
-  private static final int MAX_POINTS = 256;
+  private static final int MAX_LENGTH = 256;
+
+  /**
+   * The sum over all shards. A recovery takes about 30 bytes, and one frame must hold a
+   * controller's log: a snapshot, 4 MiB of entries, and a further entry that may change every
+   * shard.
+   */
+  private static final int MAX_TOTAL_LENGTH = 1 << 17;
+
+  /** Returns how many points, and how many earlier branches, each shard of a cluster keeps. */
+  public static int getMaxLength(int shardCount) {
+    return Math.min(MAX_LENGTH, MAX_TOTAL_LENGTH / shardCount);
+  }
 
   /** Returns the history of a configuration of version 1, which has only its {@code latest}. */
   public static RecoveryHistory ofVersion1(RecoveryPoint latest) {
@@ -68,9 +79,10 @@ public record RecoveryHistory(
     return points.stream().anyMatch(point -> !point.accepted() && point.excludesPosition(position));
   }
 
-  public RecoveryHistory withPoint(RecoveryPoint added) {
+  /** Beyond {@code maxLength}, the oldest two consecutive points without a seal are merged. */
+  public RecoveryHistory withPoint(RecoveryPoint added, int maxLength) {
     List<RecoveryPoint> next = new ArrayList<>(points);
-    for (int index = 1; index < next.size() && next.size() >= MAX_POINTS; index++) {
+    for (int index = 1; index < next.size() && next.size() >= maxLength; index++) {
       RecoveryPoint earlier = next.get(index - 1);
       RecoveryPoint later = next.get(index);
       if (earlier.seal() == null && later.seal() == null) {
@@ -84,9 +96,9 @@ public record RecoveryHistory(
   }
 
   /** Adds {@linkplain ShardLineage#withBranch a branch} to the lineage. */
-  public RecoveryHistory withBranch(long epoch, long processId, Position tail) {
+  public RecoveryHistory withBranch(long epoch, long processId, Position tail, int maxLength) {
     return new RecoveryHistory(
-        points, lineage.withBranch(epoch, processId, tail), importedGapCount);
+        points, lineage.withBranch(epoch, processId, tail, maxLength), importedGapCount);
   }
 
   public RecoveryHistory withLossAccepted() {

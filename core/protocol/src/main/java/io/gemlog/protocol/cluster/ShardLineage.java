@@ -16,7 +16,6 @@ import java.util.List;
  */
 public record ShardLineage(long branchId, List<Ancestor> ancestors) {
   public static final ShardLineage INITIAL = new ShardLineage(0, List.of());
-  public static final int MAX_ANCESTORS = 16;
 
   /** An earlier branch, and the last record that the next one inherited from it. */
   public record Ancestor(long branchId, Position tail) {
@@ -30,12 +29,12 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
   }
 
   /** Begins a branch in {@code epoch}, after {@code tail}. {@code processId} is random. */
-  public ShardLineage withBranch(long epoch, long processId, Position tail) {
+  public ShardLineage withBranch(long epoch, long processId, Position tail, int maxAncestors) {
     List<Ancestor> next = new ArrayList<>(ancestors);
     next.add(new Ancestor(branchId, tail));
     return new ShardLineage(
         epoch << Integer.SIZE | processId >>> Integer.SIZE,
-        List.copyOf(next.subList(Math.max(0, next.size() - MAX_ANCESTORS), next.size())));
+        List.copyOf(next.subList(Math.max(0, next.size() - maxAncestors), next.size())));
   }
 
   /** Returns whether the current branch provably has every record through {@code mark}. */

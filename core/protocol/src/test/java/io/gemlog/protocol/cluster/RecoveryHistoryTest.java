@@ -2,19 +2,23 @@ package io.gemlog.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryHistoryTest {
+  private static final int MAX_LENGTH = RecoveryHistory.getMaxLength(/* shardCount= */ 1);
   private static final Position TAIL = new Position(3, 10);
   private static final Position SEAL = new Position(4, (1L << 32) + 2);
   private static final RecoveryHistory RECOVERED =
-      RecoveryHistory.EMPTY.withPoint(new RecoveryPoint(5, TAIL, null, false));
+      RecoveryHistory.EMPTY.withPoint(new RecoveryPoint(5, TAIL, null, false), MAX_LENGTH);
   private static final RecoveryHistory SALVAGED =
-      RecoveryHistory.EMPTY.withPoint(new RecoveryPoint(5, TAIL, SEAL, false));
+      RecoveryHistory.EMPTY.withPoint(new RecoveryPoint(5, TAIL, SEAL, false), MAX_LENGTH);
 
   @Test
   void recoveryAdmitsItsPrefixesAndLaterEpochs() {
@@ -26,7 +30,7 @@ class RecoveryHistoryTest {
   @Test
   void commitBeyondAnEarlierRecoveryRevealsALoss() {
     RecoveryHistory twice =
-        RECOVERED.withPoint(new RecoveryPoint(7, new Position(5, 90), null, false));
+        RECOVERED.withPoint(new RecoveryPoint(7, new Position(5, 90), null, false), MAX_LENGTH);
     assertThat(List.of(new Position(3, 11), new Position(4, 9)))
         .allMatch(twice::revealsLoss)
         .noneMatch(twice::admitsPosition)
@@ -39,7 +43,7 @@ class RecoveryHistoryTest {
     RecoveryHistory history = RECOVERED;
     for (int epoch = 7; epoch < 1_000; epoch += 2) {
       Position tail = new Position(epoch - 2, 10L * epoch);
-      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false));
+      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false), MAX_LENGTH);
     }
     assertThat(history.points()).hasSize(256);
     assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
@@ -51,9 +55,28 @@ class RecoveryHistoryTest {
     RecoveryHistory history = RECOVERED;
     for (int epoch = 7; epoch < 100; epoch += 2) {
       Position tail = new Position(epoch - 2, 10L * epoch);
-      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false));
+      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false), MAX_LENGTH);
     }
     assertThat(history.admitsPosition(new Position(5, 20))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {240, 512, 16_000, Limits.MAX_SHARD_COUNT})
+  void historiesOfAllShardsFitAQuarterOfAFrame(int shardCount) {
+    int maxLength = RecoveryHistory.getMaxLength(shardCount);
+    RecoveryHistory history = RECOVERED;
+    for (int epoch = 7; epoch < 1_000; epoch += 2) {
+      Position tail = new Position(epoch - 2, 1_000_000L * epoch);
+      history =
+          history
+              .withBranch(epoch, /* processId= */ -1, tail, maxLength)
+              .withPoint(new RecoveryPoint(epoch, tail, null, false), maxLength);
+    }
+
+    assertThat(shardCount * ByteWriter.encode(2, history::writeTo).length)
+        .isLessThan(Limits.MAX_FRAME_BYTES / 4);
+    assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
+    assertThat(history.admitsPosition(history.getLatestPoint().tail())).isTrue();
   }
 
   @Test
@@ -73,7 +96,8 @@ class RecoveryHistoryTest {
     for (int epoch = 10; epoch < 1_000; epoch++) {
       history =
           history.withPoint(
-              new RecoveryPoint(epoch, new Position(5, SEAL.sequence() + 1), null, false));
+              new RecoveryPoint(epoch, new Position(5, SEAL.sequence() + 1), null, false),
+              MAX_LENGTH);
     }
     assertThat(history.points()).hasSize(256);
     assertThat(history.getSeal()).isEqualTo(SEAL);

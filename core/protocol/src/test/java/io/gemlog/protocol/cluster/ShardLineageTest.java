@@ -6,8 +6,10 @@ import io.gemlog.protocol.shard.Position;
 import org.junit.jupiter.api.Test;
 
 final class ShardLineageTest {
+  private static final int MAX_ANCESTORS = 16;
   private static final ShardLineage RECOVERED =
-      ShardLineage.INITIAL.withBranch(/* epoch= */ 5, /* processId= */ -1, new Position(3, 80));
+      ShardLineage.INITIAL.withBranch(
+          /* epoch= */ 5, /* processId= */ -1, new Position(3, 80), MAX_ANCESTORS);
 
   @Test
   void containsOnlyWhatEveryLaterRecoveryInherited() {
@@ -15,13 +17,14 @@ final class ShardLineageTest {
     assertThat(RECOVERED.containsMark(new HistoryMark(0, 3, 81))).isFalse();
     assertThat(RECOVERED.containsMark(new HistoryMark(0, 4, 70))).isFalse();
 
-    ShardLineage rolledBack = RECOVERED.withBranch(7, -1, new Position(3, 60));
+    ShardLineage rolledBack = RECOVERED.withBranch(7, -1, new Position(3, 60), MAX_ANCESTORS);
     assertThat(rolledBack.containsMark(new HistoryMark(0, 3, 70))).isFalse();
   }
 
   @Test
   void distinguishesTwoRecoveriesWithOneEpoch() {
-    ShardLineage other = ShardLineage.INITIAL.withBranch(5, Long.MAX_VALUE, new Position(3, 80));
+    ShardLineage other =
+        ShardLineage.INITIAL.withBranch(5, Long.MAX_VALUE, new Position(3, 80), MAX_ANCESTORS);
     HistoryMark mark = new HistoryMark(other.branchId(), 5, 81);
 
     assertThat(RECOVERED.containsMark(mark)).isFalse();
@@ -33,9 +36,9 @@ final class ShardLineageTest {
   void refusesTheMarkOfAForgottenBranch() {
     HistoryMark mark = new HistoryMark(0, 1, 1);
     ShardLineage lineage = ShardLineage.INITIAL;
-    for (int epoch = 1; epoch <= ShardLineage.MAX_ANCESTORS + 1; epoch++) {
+    for (int epoch = 1; epoch <= MAX_ANCESTORS + 1; epoch++) {
       assertThat(lineage.containsMark(mark)).isTrue();
-      lineage = lineage.withBranch(epoch + 1, -1, new Position(epoch, epoch));
+      lineage = lineage.withBranch(epoch + 1, -1, new Position(epoch, epoch), MAX_ANCESTORS);
     }
     assertThat(lineage.containsMark(mark)).isFalse();
   }

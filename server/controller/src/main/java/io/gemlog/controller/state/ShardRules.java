@@ -117,9 +117,12 @@ final class ShardRules {
       ClusterState state, ShardConfiguration current, Proposal proposal) {
     long processId =
         state.getView().getServer(proposal.members().getFirst().serverId()).processId();
+    int maxLength = RecoveryHistory.getMaxLength(state.getShardCount());
     RecoveryHistory next =
-        current.recoveries().withBranch(current.epoch() + 1, processId, proposal.durablePosition());
-    return proposal.recovery() == null ? next : next.withPoint(proposal.recovery());
+        current
+            .recoveries()
+            .withBranch(current.epoch() + 1, processId, proposal.durablePosition(), maxLength);
+    return proposal.recovery() == null ? next : next.withPoint(proposal.recovery(), maxLength);
   }
 
   private static @Nullable Witness findRetainedWitness(ShardConfiguration current, Member member) {

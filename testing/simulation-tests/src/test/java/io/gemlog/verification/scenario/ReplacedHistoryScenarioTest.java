@@ -7,7 +7,7 @@ import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Entry;
-import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -84,8 +84,17 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
+  void disconnectedClientContinuesAfterACrashLoop() {
+    appendAndDisconnect();
+    restartCluster(40);
+    network.healAllLinks();
+
+    assertEntryNumber(client.appendIf(LOG, 2, encode("c")), 3);
+  }
+
+  @Test
   void idleClientContinuesAfterMoreRecoveriesThanTheLineageKeeps() {
-    restartCluster(ShardLineage.MAX_ANCESTORS + 2);
+    restartCluster(RecoveryHistory.getMaxLength(1) + 2);
 
     assertThat(getConfiguration().recoveries().lineage().ancestors())
         .noneMatch(ancestor -> ancestor.branchId() == 0);
@@ -102,7 +111,7 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
             .build(process, process.getNetwork());
     assertEntryNumber(proxy.append(LOG, encode("b")), 2);
     network.partition(List.of(machine));
-    restartCluster(ShardLineage.MAX_ANCESTORS + 2);
+    restartCluster(RecoveryHistory.getMaxLength(1) + 2);
     network.healAllLinks();
     runFor(Duration.ofSeconds(30));
 
@@ -115,7 +124,7 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
       withExceptions = AssertionError.class)
   void disconnectedClientContinuesAfterMoreRecoveriesThanTheLineageKeeps() {
     appendAndDisconnect();
-    restartCluster(ShardLineage.MAX_ANCESTORS + 2);
+    restartCluster(RecoveryHistory.getMaxLength(1) + 2);
     network.healAllLinks();
     var append = client.appendIf(LOG, 2, encode("c"));
     waitUntil(append::isDone);
