@@ -6,10 +6,14 @@
 
 **Rejected attempt.** Ending every resumed subscription whose log has lost its last entry would report a false conflict after a trim to the end, and miss the delete of an empty log.
 
-**Fix.** The client resumes with the shard's sequence and the log's last entry number from its latest delivery. A subscription that a delete would end starts with an empty delivery, so that it always has these. If the log has changed since and no longer has that entry, `MissedDeleteSearch` reads its stored changes, in which a delete differs from a trim.
+**Fix.** The client resumes with the shard's sequence and the log's last entry number from its latest delivery. A subscription that a delete would end starts with an empty delivery, so that it always has these. If the log has changed since and no longer has that entry, `MissedViolationSearch` reads its stored changes, in which a delete differs from a trim.
 
 **Cost.** Two fields in `Subscribe` of protocol version 2, one message for each such subscription, and a read of the storage in the case above. Servers and clients of version 1 behave as before.
 
-**Still open.** A property that is changed and restored during the interruption goes unnoticed. A search for that would read the changes of every active log at each failover.
+**Second fix.** A property that was changed and restored during the interruption went unnoticed, as did an absent log that was created and deleted. For such conditions the search now tests every stored change since the latest delivery, with the predicate that tests live commits. A log without a later change needs no read.
+
+**Its cost.** Live HTTP reads have such conditions too. With 3,000 subscriptions of one client and 20,000 appends a second, on four cores of an overloaded machine, the longest delivery after a server's crash took 123 ms before and 864 ms after, in one run each. It took 1,081 ms until `ShardView` stopped sorting the memtable's changes beyond the searched log.
+
+**Still open.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stores the same bytes as after a trim alone. Ending every subscription that has missed a trim would report false conflicts, and keeping the changes would defeat erasure.
 
 **Tests.** `SubscriptionConditionScenarioTest`.

@@ -49,7 +49,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private WriteCondition condition;
 
   /** Null unless a resumed subscription is starting. */
-  private @Nullable MissedDeleteSearch deleteSearch;
+  private @Nullable MissedViolationSearch violationSearch;
 
   private long nextEntryNumber;
   private long creditBytes;
@@ -66,10 +66,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     this.requestId = request.requestId();
     this.name = request.name();
     this.condition = request.condition();
-    this.deleteSearch =
+    this.violationSearch =
         request.observation().equals(Subscribe.Observation.NONE)
             ? null
-            : new MissedDeleteSearch(storage, name, request.observation());
+            : new MissedViolationSearch(storage, name, condition, request.observation());
     this.nextEntryNumber = request.fromEntryNumber();
     this.creditBytes = request.creditBytes();
   }
@@ -110,10 +110,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       startRead(this::loadProperties);
     } else if (!condition.isSatisfiedBy(state.withProperties(properties))) {
       endWithConflict();
-    } else if (condition.isSatisfiedBy(state.toDeleted()) || logs.isSealed(name)) {
+    } else if (!MissedViolationSearch.isRestorable(condition) || logs.isSealed(name)) {
       startDeliveries();
-    } else if (deleteSearch != null && deleteSearch.isNeeded()) {
-      startRead(this::searchForDelete);
+    } else if (violationSearch != null && violationSearch.isNeeded()) {
+      startRead(this::searchForViolation);
     } else {
       if (session.getProtocolVersion() >= 2) {
         sendDelivery(List.of(requestId), List.of(), state.lastEntryNumber());
@@ -123,21 +123,22 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void startDeliveries() {
-    deleteSearch = null;
+    violationSearch = null;
     phase = Phase.DELIVERING;
     readIfBehind();
   }
 
-  private void searchForDelete() {
+  private void searchForViolation() {
     if (phase == Phase.ENDED) {
       finishRead(0);
       return;
     }
-    requireNonNull(deleteSearch)
+    requireNonNull(violationSearch)
         .readPage(
+            this::isConditionViolatedBy,
             withResultHandler(
-                deleted -> {
-                  deleted.ifPresent(state -> endWithConflict(state.lastEntryNumber()));
+                violation -> {
+                  violation.ifPresent(state -> endWithConflict(state.lastEntryNumber()));
                   finishRead(0);
                   testCondition();
                 }));

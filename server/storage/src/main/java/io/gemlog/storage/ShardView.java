@@ -50,11 +50,13 @@ record ShardView(
 
   ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
     ChangeKey afterKey = range.afterKey();
+    ChangeKey throughKey = range.throughKey();
     int runCount =
         (int) runs.stream().filter(run -> run.footer().findSection(replicaId) != null).count();
     ChangeCursor cursor =
         openCursorFrom(
             afterKey == null ? null : afterKey.name(),
+            throughKey == null ? null : throughKey.name(),
             new SequenceRange(range.afterSequence(), range.throughSequence()),
             scanBuffers.blocks(),
             Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runCount)));
@@ -66,7 +68,11 @@ record ShardView(
       throws DamagedChunkException {
     ChangeCursor cursor =
         openCursorFrom(
-            afterName, new SequenceRange(0, Long.MAX_VALUE), new BlockBuffers(), NO_SCAN);
+            afterName,
+            /* lastName= */ null,
+            new SequenceRange(0, Long.MAX_VALUE),
+            new BlockBuffers(),
+            NO_SCAN);
     List<LogName> names = new ArrayList<>();
     for (LogName name = afterName; names.size() < maxNames; ) {
       LogName previous = name;
@@ -85,11 +91,15 @@ record ShardView(
 
   private ChangeCursor openCursorFrom(
       @Nullable LogName firstName,
+      @Nullable LogName lastName,
       SequenceRange sequences,
       BlockBuffers blockBuffers,
       int scanReadBytes) {
     long minHash = firstName == null ? 0 : firstName.getHash();
-    LongPredicate hashFilter = hash -> Long.compareUnsigned(hash, minHash) >= 0;
+    long maxHash = lastName == null ? -1L : lastName.getHash();
+    LongPredicate hashFilter =
+        hash ->
+            Long.compareUnsigned(hash, minHash) >= 0 && Long.compareUnsigned(hash, maxHash) <= 0;
     return mergeSources(sequences, hashFilter, blockBuffers, scanReadBytes);
   }
 

@@ -319,7 +319,7 @@ public sealed interface ClientMessage extends Message {
       implements ClientMessage {
     /**
      * The subscription was active after the shard's record {@code sequence}, when the log had at
-     * least {@code lastEntryNumber}. A later delete is tested against the condition.
+     * least {@code lastEntryNumber}. Every later change is tested against the condition.
      */
     public record Observation(long sequence, long lastEntryNumber) {
       public static final Observation NONE = new Observation(0, -1);

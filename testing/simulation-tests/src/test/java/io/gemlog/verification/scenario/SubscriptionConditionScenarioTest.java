@@ -79,20 +79,93 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
     assertThat(decode(recorder.entries)).containsExactly("b", "c");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a resumed subscription is tested against deletes and the current state only",
-      withExceptions = AssertionError.class)
-  void endsIfAPropertyWasChangedAndRestoredDuringAFailover() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void endsIfAPropertyWasChangedAndRestoredDuringAFailover(int earlierPageCount) {
     setOwner("a");
     RecordingSubscriber recorder = subscribe(reader.client(), LOG, 1, OWNED_BY_A);
     runDuringFailover(
         () -> {
+          appendPages(earlierPageCount);
           setOwner("b");
+          append("b");
           setOwner("a");
         });
 
     assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow()).isInstanceOf(ConflictException.class);
+    assertThat(decode(recorder.entries)).containsExactly("a");
+  }
+
+  @Test
+  void endsIfAnUnsetPropertyWasSetAndRemovedDuringAFailover() {
+    var unowned =
+        new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ANY, createOwner(""));
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, unowned);
+    runDuringFailover(
+        () -> {
+          setOwner("b");
+          setOwner("");
+        });
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+  }
+
+  @Test
+  void endsIfItsAbsentLogWasCreatedAndDeletedDuringAFailover() {
+    var absent =
+        new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ABSENT, LogProperties.EMPTY);
+    awaitResult(client.delete(LOG));
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, absent);
+    runDuringFailover(
+        () -> {
+          setOwner("a");
+          awaitResult(client.delete(LOG));
+        });
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+  }
+
+  @Test
+  void continuesIfThePropertyDifferedOnlyBeforeItStarted() {
+    setOwner("b");
+    setOwner("a");
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, OWNED_BY_A);
+    runDuringFailover(
+        () -> {
+          appendPages(3);
+          setOwner("a");
+          awaitResult(client.trim(LOG, 2));
+          append("b");
+        });
+
+    assertThat(recorder.completion).isNotDone();
+    assertThat(recorder.entries).hasSize(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a compaction after a trim drops the property updates that preceded the trim",
+      withExceptions = AssertionError.class)
+  void endsIfARestoredPropertyWasAlsoCompactedDuringAFailover() {
+    setOwner("a");
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, OWNED_BY_A);
+    runDuringFailover(
+        () -> {
+          setOwner("b");
+          setOwner("a");
+          awaitResult(client.trim(LOG, 2));
+          awaitResult(cluster.getAdmin().eraseRemovedData(List.of(backup1.getId()), ofSeconds(30)));
+        });
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+  }
+
+  /** Each entry fills one page of the search for a missed change. */
+  private void appendPages(int pageCount) {
+    for (int index = 0; index < pageCount; index++) {
+      append("x".repeat(64 << 10));
+    }
   }
 
   private void recreateLog() {

@@ -1,0 +1,104 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteCondition.Existence;
+import io.gemlog.protocol.message.ClientMessage.Subscribe.Observation;
+import io.gemlog.protocol.shard.ChangeKey;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.storage.ShardStorage;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
+/**
+ * Searches the stored changes of a log for one that violated the condition of a subscription while
+ * that was interrupted. The current state shows no violation that a later change has undone. Owned
+ * by the loop.
+ */
+final class MissedViolationSearch {
+  private static final int PAGE_BYTES = 64 << 10;
+
+  private final ShardStorage storage;
+  private final LogName name;
+  private final long observedEntryNumber;
+
+  /** Whether only a delete can violate the condition temporarily. */
+  private final boolean deletesOnly;
+
+  /** No violation lies between the observation and this sequence. */
+  private long searchedSequence;
+
+  /** The log's sequence at the first page. The subscription's feed tests all later changes. */
+  private long endSequence = Long.MAX_VALUE;
+
+  private boolean finished;
+
+  MissedViolationSearch(
+      ShardStorage storage, LogName name, WriteCondition condition, Observation observation) {
+    this.storage = storage;
+    this.name = name;
+    this.deletesOnly =
+        condition.existence() == Existence.PRESENT && condition.expectedProperties().isEmpty();
+    this.observedEntryNumber = observation.lastEntryNumber();
+    this.searchedSequence = observation.sequence();
+  }
+
+  /** Returns whether {@code condition} can become false and then true again. */
+  static boolean isRestorable(WriteCondition condition) {
+    return condition.existence() != Existence.ANY || !condition.expectedProperties().isEmpty();
+  }
+
+  /**
+   * Returns whether a violation remains possible although the current state satisfies the
+   * condition. That takes two changes, and a delete would have removed the observed entry.
+   */
+  boolean isNeeded() {
+    return !finished
+        && storage.getLogSequence(name) - 1 > searchedSequence
+        && (!deletesOnly || storage.getLogState(name).firstEntryNumber() > observedEntryNumber);
+  }
+
+  /**
+   * Searches the next changes, and passes the state after the first violation among them, if any.
+   * Only the existence and the last entry number of these states are valid.
+   */
+  void readPage(
+      BiPredicate<LogChange, LogState> isViolation,
+      ShardStorage.Callback<Optional<LogState>> callback) {
+    endSequence = Math.min(endSequence, storage.getLogSequence(name));
+    ChangeRange range =
+        new ChangeRange(
+            searchedSequence,
+            endSequence,
+            new ChangeKey(name, searchedSequence),
+            new ChangeKey(name, endSequence));
+    long firstEntryNumber = storage.getLogState(name).firstEntryNumber();
+    storage.readChanges(
+        range,
+        PAGE_BYTES,
+        callback.withResultHandler(
+            page -> callback.onResult(searchPage(page, isViolation, firstEntryNumber))));
+  }
+
+  private Optional<LogState> searchPage(
+      ChangePage page, BiPredicate<LogChange, LogState> isViolation, long firstEntryNumber) {
+    finished = page.last();
+    for (StoredChange stored : page.changes()) {
+      searchedSequence = stored.sequence();
+      LogState state = stored.change().applyTo(LogState.NEVER_WRITTEN);
+      if (isViolation.test(stored.change(), state)) {
+        return Optional.of(state);
+      }
+      // No delete follows an entry that the log retains.
+      finished |=
+          deletesOnly
+              && stored.change() instanceof LogChange.Append append
+              && append.getLastEntryNumber() >= firstEntryNumber;
+    }
+    return Optional.empty();
+  }
+}
