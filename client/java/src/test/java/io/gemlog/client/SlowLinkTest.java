@@ -3,6 +3,7 @@ package io.gemlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,7 +27,9 @@ class SlowLinkTest {
   private static final Duration STEP_DURATION = Duration.ofMillis(15);
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final NettyRuntime runtime = new NettyRuntime("server", Throwable::printStackTrace);
+  private final NettyRuntime runtime =
+      new NettyRuntime(
+          "server", Throwable::printStackTrace, /* credentials= */ null, Settings.DEFAULTS);
   private final AtomicInteger connectionCount = new AtomicInteger();
   private ServerSocket proxy;
   private GemlogClient client;
@@ -64,6 +67,17 @@ class SlowLinkTest {
     LogSlice slice = client.read("large", 1, 1).join();
 
     assertThat(slice.entries().getFirst().data()).hasSize(ENTRY_BYTES);
+    assertThat(connectionCount).as("further connections").hasValue(0);
+  }
+
+  @Test
+  void keepsConnectionWhileLargeEntryIsUploaded() {
+    client.append("small", new byte[1]).join();
+    slow = true;
+    connectionCount.set(0);
+
+    client.append("large", new byte[ENTRY_BYTES]).join();
+
     assertThat(connectionCount).as("further connections").hasValue(0);
   }
 

@@ -25,6 +25,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** More arrives in one iteration only from a closed socket, which epoll would read to its end. */
   private static final int MAX_HELD_READ_BYTES = FrameBuffers.MAX_READ_BYTES / 2 * 3;
+
+  /** Well below the time for which a client waits for the answer to a ping. */
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private enum State {
     CONNECTING,
@@ -107,6 +111,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int outputStalledTicks;
   private long sentBytes;
   private long receivedBytes;
+
+  // The client's frame whose progress is being reported, and when the next report is due.
+  private long progressFrameCount = -1;
+  private long nextProgressNanos;
 
   private LargeFrameGate.@Nullable Ticket frameTicket;
   private long ticketFrameCount;
@@ -570,11 +578,29 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     loop.runGuarded(() -> receiveInput(input));
     input.release();
+    if (fromClient && parser.getIncompletePayloadLength() >= TARGET_FRAME_BYTES) {
+      loop.runGuarded(this::reportFrameProgress);
+    }
     if (heldInput != null && heldInput.following().readableBytes() > MAX_HELD_READ_BYTES) {
       abort(false, "connection closed by the other side");
     }
     loop.runGuarded(this::reportBufferChange);
     updateFrameTicket();
+  }
+
+  /**
+   * Shows a client that its large frame is arriving. Its ping waits behind that frame, so on a slow
+   * link it would otherwise time out, reconnect and send the frame again.
+   */
+  private void reportFrameProgress() {
+    long nowNanos = System.nanoTime();
+    if (progressFrameCount != parser.getFrameCount()) {
+      progressFrameCount = parser.getFrameCount();
+      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+    } else if (nowNanos - nextProgressNanos >= 0) {
+      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+      send(new SessionMessage.Pong(/* viewIndex= */ 0));
+    }
   }
 
   private void receiveInput(ByteBuf input) {
