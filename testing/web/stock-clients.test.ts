@@ -1,4 +1,8 @@
-import { DurableStream, IdempotentProducer } from "@durable-streams/client";
+import {
+  DurableStream,
+  IdempotentProducer,
+  stream as openStream,
+} from "@durable-streams/client";
 import { randomUUID } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -290,6 +294,47 @@ test("with the documented nginx locations, crashes lose no text", async () => {
   await expectLosslessRestarts(proxy.url, "SIGKILL");
 });
 
+describe("a late sequence 0 of a new epoch", () => {
+  /** Sends `maxInFlight` batches, of which the first arrives after the others have a response. */
+  async function expectAllBatchesStored(maxInFlight: number) {
+    const [{ httpUrl }] = await cluster.getServers();
+    const stream = await DurableStream.create({
+      url: `${httpUrl}/v1/stream/${randomUUID()}`,
+      contentType: "application/json",
+    });
+    let responseCount = 0;
+    const producer = new IdempotentProducer(stream, "writer", {
+      maxInFlight,
+      maxBatchBytes: 1,
+      fetch: async (url, options) => {
+        const headers = new Headers(options?.headers);
+        if (
+          headers.get("producer-epoch") === "1" &&
+          headers.get("producer-seq") === "0"
+        ) {
+          await vi.waitUntil(() => responseCount === maxInFlight, LONG_TIMEOUT);
+        }
+        return fetch(url, options).finally(() => responseCount++);
+      },
+    });
+    const values = Array.from({ length: maxInFlight }, (_, index) => index);
+    producer.append("-1");
+    await producer.restart();
+    values.forEach((value) => producer.append(String(value)));
+    await producer.flush();
+
+    expect(await (await stream.stream()).json()).toEqual([-1, ...values]);
+  }
+
+  test("loses no batch with the default maxInFlight", () =>
+    expectAllBatchesStored(5));
+
+  // The protocol's conformance suite requires a final 400 for this request of sequence 5.
+  test.fails("loses no batch with a higher maxInFlight", () =>
+    expectAllBatchesStored(6),
+  );
+});
+
 describe("a read of 25,000 messages", () => {
   const values = Array.from({ length: 25_000 }, (_, index) => index);
   let stream: DurableStream;
@@ -305,6 +350,22 @@ describe("a read of 25,000 messages", () => {
 
   test("is complete with the default options", async () => {
     expect(await (await stream.stream()).json()).toEqual(values);
+  });
+
+  test("starts with the same request whether or not it is live", async () => {
+    const captureRequest = async (live: boolean) => {
+      const spy = vi.fn(fetch);
+      await (await openStream({ url: stream.url, live, fetch: spy })).json();
+      const [url, options] = spy.mock.calls[0];
+      return { url, ...options, signal: undefined };
+    };
+    const plainRequest = {
+      url: `${stream.url}?offset=-1`,
+      method: "GET",
+      headers: {},
+    };
+    expect(await captureRequest(true)).toEqual(plainRequest);
+    expect(await captureRequest(false)).toEqual(plainRequest);
   });
 
   // The stock client then stops after one page, although that lacks Stream-Up-To-Date.

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What HTTP responses claim about the end of a log and the position of a producer. */
 @Timeout(120)
@@ -215,9 +214,6 @@ final class HttpPositionAcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the wait for sequence 0 ends after http-operation-timeout, even during its upload",
-      withExceptions = AssertionError.class)
   void appendOutlastsASlowUploadOfTheStartOfItsEpoch() throws Exception {
     appendAsProducer("7", 0);
     try (var connection = new RawHttp2Connection(api.baseUrl())) {
@@ -250,7 +246,8 @@ final class HttpPositionAcceptanceTest {
               "Producer-Seq",
               "1");
 
-      assertThat(second.statusCode()).isNotEqualTo(400);
+      assertError(second, 409, "sequence-gap");
+      assertThat(getHeader(second, "Producer-Expected-Seq")).isEqualTo("0");
     }
   }
 

@@ -26,10 +26,18 @@ final class EpochWait {
     this.operationTimeoutNanos = operationTimeoutNanos;
   }
 
-  /** Schedules {@code retry}, or returns false if the append of {@code producer} has timed out. */
+  /**
+   * Schedules {@code retry}, or returns false if the append of {@code producer} has timed out. One
+   * of the usual concurrent batches then fails with a sequence gap instead: sequence 0 may still be
+   * uploading to a proxy, and after a gap the producer itself waits for it and repeats the append.
+   */
   boolean scheduleRetry(Exchange exchange, String log, Producer producer, Runnable retry) {
-    int divisor = producer.sequence() < USUAL_CONCURRENT_BATCHES ? 1 : HIGH_SEQUENCE_DIVISOR;
+    boolean likelyConcurrent = producer.sequence() < USUAL_CONCURRENT_BATCHES;
+    int divisor = likelyConcurrent ? 1 : HIGH_SEQUENCE_DIVISOR;
     if (waitedNanos >= operationTimeoutNanos / divisor || !exchange.isConnected()) {
+      if (likelyConcurrent) {
+        throw producer.createGapError(/* expectedSequence= */ 0);
+      }
       return false;
     }
     long delayNanos = Math.clamp(waitedNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);

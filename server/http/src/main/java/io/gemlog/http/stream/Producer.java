@@ -53,6 +53,15 @@ record Producer(String id, long epoch, long sequence) {
     return accepted != null && epoch > accepted.epoch && sequence != 0;
   }
 
+  HttpError createGapError(long expectedSequence) {
+    return new HttpError(
+            CONFLICT,
+            "sequence-gap",
+            "Producer-Seq=" + sequence + " is not the expected " + expectedSequence)
+        .withHeader(StreamHeaders.PRODUCER_EXPECTED_SEQUENCE, expectedSequence)
+        .withHeader(StreamHeaders.PRODUCER_RECEIVED_SEQUENCE, sequence);
+  }
+
   /** Throws unless this append is the next after {@code accepted}, or starts a new epoch. */
   void checkFollows(@Nullable Producer accepted) {
     if (accepted != null && epoch < accepted.epoch) {
@@ -68,12 +77,7 @@ record Producer(String id, long epoch, long sequence) {
     }
     long expected = accepted == null || epoch > accepted.epoch ? 0 : accepted.sequence + 1;
     if (sequence != expected) {
-      throw new HttpError(
-              CONFLICT,
-              "sequence-gap",
-              "Producer-Seq=" + sequence + " is not the expected " + expected)
-          .withHeader(StreamHeaders.PRODUCER_EXPECTED_SEQUENCE, expected)
-          .withHeader(StreamHeaders.PRODUCER_RECEIVED_SEQUENCE, sequence);
+      throw createGapError(expected);
     }
   }
 
