@@ -251,6 +251,13 @@ test("a compaction does not make other editors load the log again", async () => 
   await first.saveText("one");
   const syncEvents: boolean[] = [];
   first.provider.on("sync", (synced) => syncEvents.push(synced));
+  const states = new Set<string>();
+  first.provider.on("save-state", ({ state }) => {
+    // A slow handshake also makes the client, and with it the provider, offline.
+    if (client.getStatus().state !== "offline") {
+      states.add(state);
+    }
+  });
   for (const word of ["two", "three"]) {
     const other = await loadEditor(client, "compacted");
     await other.provider.compact();
@@ -259,6 +266,7 @@ test("a compaction does not make other editors load the log again", async () => 
     await first.saveText(" ");
   }
   expect(syncEvents).toEqual([]);
+  expect(states).toEqual(new Set(["saving", "saved"]));
 });
 
 test("a provider follows a log that was closed, deleted and written again", async () => {
