@@ -29,6 +29,7 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
   public record PreparedEntry(byte[] bytes, List<Optional<Message>> replies) {}
 
   private final Runnable changeListener;
+  private Level1DiskHistory level1Disks = new Level1DiskHistory();
   private ClusterState state = new ClusterState(0, 0);
   private @Nullable FrozenStateMachine level1;
 
@@ -55,6 +56,9 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
     List<Optional<Message>> replies = new ArrayList<>();
     commands.forEach(
         command -> replies.add(Optional.ofNullable(Rules.applyCommand(draft, command))));
+    if (level1 != null) {
+      level1Disks.copyDisksTo(draft);
+    }
     int version = draft.getView().getFeatureLevel();
     return new PreparedEntry(
         ByteWriter.encode(
@@ -79,7 +83,8 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
       level1 = null;
     } else {
       replies = requireNonNull(level1, "a request entry needs featureLevel=1").applyEntry(entry);
-      state.applyDecision(new ByteReader(level1.exportChanges()));
+      ByteReader decision = new ByteReader(level1.exportChanges());
+      level1Disks.observeChange(state, () -> state.applyDecision(decision));
     }
     changeListener.run();
     return replies;
@@ -94,6 +99,7 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
   public void restoreSnapshot(byte[] snapshot) {
     state = ClusterState.readFrom(new ByteReader(snapshot));
     level1 = state.getView().getFeatureLevel() == 1 ? new FrozenStateMachine(snapshot) : null;
+    level1Disks = new Level1DiskHistory();
     changeListener.run();
   }
 }

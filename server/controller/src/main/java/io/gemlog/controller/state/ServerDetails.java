@@ -63,6 +63,10 @@ public final class ServerDetails {
     }
   }
 
+  void addAbsentDisksOf(ServerDetails other) {
+    other.absentDisks.forEach(this::addAbsentDisk);
+  }
+
   /** Removes and returns the record of {@code disk}, if the disk is intact. */
   @Nullable AbsentDisk removeAbsentDisk(DiskState disk) {
     AbsentDisk intact =
