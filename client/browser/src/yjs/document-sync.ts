@@ -6,6 +6,7 @@ import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { followLog } from "./follow-log.js";
 import { StoredDocument } from "./stored-document.js";
+import { UpdateQueue } from "./update-queue.js";
 import { UpdateSender } from "./update-sender.js";
 
 /** The state of one gapless read of the log, from its first retained entry. */
@@ -20,6 +21,7 @@ interface LogRead {
 
 /** Exchanges updates between a document and its log. After any gap, it reads the whole log again. */
 export class DocumentSync {
+  private readonly queue = new UpdateQueue();
   private read?: LogRead;
   private readError?: Error;
   /** Whether, before the latest page, the document had deletions of content that it lacked. */
@@ -48,7 +50,8 @@ export class DocumentSync {
   }
 
   addUpdate(update: Uint8Array): void {
-    this.read?.sender?.addUpdate(update);
+    this.queue.addUpdate(update, this.context.progress.version);
+    this.read?.sender?.scheduleSend();
   }
 
   async compactLog(): Promise<void> {
@@ -104,8 +107,11 @@ export class DocumentSync {
     }
     page.entries.forEach(({ data }) => read.compactor.recordEntry(data));
     if (page.upToDate) {
-      read.sender ??= new UpdateSender(read.context, read.stored, (error) =>
-        read.controller.abort(error),
+      read.sender ??= new UpdateSender(
+        read.context,
+        read.stored,
+        this.queue,
+        (error) => read.controller.abort(error),
       );
     }
     this.readError = undefined;

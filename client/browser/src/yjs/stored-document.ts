@@ -73,6 +73,17 @@ export class StoredDocument {
       : Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
   }
 
+  /** Returns whether the log would have all of `local` after the append of `updates`. */
+  isCompletedBy(updates: Uint8Array[], local: Y.Doc): boolean {
+    const copy = new StoredDocument(this.doc);
+    copy.doc.transact(() =>
+      [Y.encodeStateAsUpdate(this.doc), ...updates].forEach((update) =>
+        Y.applyUpdate(copy.doc, update),
+      ),
+    );
+    return copy.findMissingUpdate(local) === undefined;
+  }
+
   private hasClock(client: number, clock: number): boolean {
     return clock <= Y.getState(this.doc.store, client);
   }

@@ -3,14 +3,9 @@ import { sleep } from "../timing.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { encodeEntry } from "./entry-format.js";
 import type { StoredDocument } from "./stored-document.js";
+import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
 
 const MAX_BATCH_BYTES = 256 << 10;
-const MAX_QUEUED_UPDATES = 100_000;
-
-interface QueuedUpdate {
-  update: Uint8Array;
-  version: number;
-}
 
 /**
  * Appends what the log lacks, then each local update in order. No update is skipped, because that
@@ -19,8 +14,6 @@ interface QueuedUpdate {
 export class UpdateSender {
   /** Why the last append failed. */
   error?: Error;
-  /** Undefined if the next append must come from a comparison of the documents. */
-  private queue?: QueuedUpdate[];
   private running = false;
   private hasAppended = false;
 
@@ -28,16 +21,14 @@ export class UpdateSender {
   constructor(
     private readonly context: Context,
     private readonly stored: StoredDocument,
+    private readonly queue: UpdateQueue,
     private readonly onGap: (error: TrimmedError) => void,
   ) {
+    queue.updates = this.compareDocuments();
     void this.sendUpdates();
   }
 
-  addUpdate(update: Uint8Array): void {
-    this.queue?.push({ update, version: this.context.progress.version });
-    if (this.queue?.length === MAX_QUEUED_UPDATES) {
-      this.queue = undefined;
-    }
+  scheduleSend(): void {
     if (!this.running) {
       this.running = true;
       queueMicrotask(() => void this.sendUpdates());
@@ -47,12 +38,12 @@ export class UpdateSender {
   private async sendUpdates(): Promise<void> {
     this.running = true;
     while (!this.context.signal.aborted) {
-      this.queue ??= this.compareDocuments();
-      if (this.queue.length === 0) {
+      this.queue.updates ??= this.compareDocuments();
+      if (this.queue.updates.length === 0) {
         this.error = undefined;
         break;
       }
-      await this.sendBatch(this.queue);
+      await this.sendBatch(this.queue.updates);
     }
     this.running = false;
     this.context.onStateChange();
@@ -66,7 +57,16 @@ export class UpdateSender {
       return [];
     }
     progress.recordChange();
-    return [{ update, version: progress.version }];
+    // The difference may exceed the limit of an append, although none of its updates does.
+    const queued = this.queue.updates?.map((item) => item.update) ?? [];
+    const parts =
+      update.length > MAX_BATCH_BYTES && this.stored.isCompletedBy(queued, doc)
+        ? queued
+        : [update];
+    return parts.map((part, index) => ({
+      update: part,
+      version: index === parts.length - 1 ? progress.version : 0,
+    }));
   }
 
   private async sendBatch(queue: QueuedUpdate[]): Promise<void> {
@@ -85,7 +85,7 @@ export class UpdateSender {
       onStateChange();
     } catch (error) {
       if (hasCode(error, "too-large", "invalid")) {
-        this.queue = undefined; // A comparison omits oversized content once the user has deleted it.
+        this.queue.updates = undefined; // A comparison omits oversized content once the user has deleted it.
       }
       this.error = toError(error);
       onStateChange();
