@@ -10,6 +10,7 @@ import {
   type Head,
   type Message,
 } from "./messages.js";
+import { SendWindow } from "./send-window.js";
 import { raceAbort } from "./timing.js";
 
 /** Identifies the server's cluster. One that is below feature level 2 has no `bootstrapId`. */
@@ -37,7 +38,9 @@ export class Connection implements MonitoredConnection {
   private readonly lifetime = new AbortController();
   private readonly requests = new Map<number, OpenRequest>();
   private readonly unansweredIds = new Set<number>();
-  private readonly pongHandlers: ((() => void) | undefined)[] = [];
+  /** The requests whose response body or chunk has arrived only in part. */
+  private readonly downloadingIds = new Set<number>();
+  private readonly sendWindow: SendWindow;
   private readonly monitor: HealthMonitor;
   private resolveHello?: (hello: Hello) => void;
   private lastRequestId = 0;
@@ -48,6 +51,7 @@ export class Connection implements MonitoredConnection {
     timeoutFactor: number,
   ) {
     const { signal } = this.lifetime;
+    this.sendWindow = new SendWindow(socket);
     this.monitor = new HealthMonitor(this, timeoutFactor);
     this.hello = raceAbort(
       new Promise((resolve) => (this.resolveHello = resolve)),
@@ -84,42 +88,37 @@ export class Connection implements MonitoredConnection {
   ): Promise<HttpResponse | undefined> {
     const requestId = (this.lastRequestId % MAX_REQUEST_ID) + 1;
     this.lastRequestId = requestId;
-    this.writeRequest(requestId, request);
+    const messages = encodeRequest(requestId, request);
     this.unansweredIds.add(requestId);
     const response = new Promise<HttpResponse | undefined>((resolve) =>
       this.requests.set(requestId, { parts: [], onChunk, resolve }),
     );
+    for (const message of messages) {
+      this.sendWindow.sendMessage(message, () => this.requests.has(requestId));
+    }
     return raceAbort(response, signal).finally(() => {
       this.unansweredIds.delete(requestId);
+      this.downloadingIds.delete(requestId);
       if (this.requests.delete(requestId) && this.isOpen()) {
-        this.socket.send(encodeMessage(MessageKind.Abort, requestId));
+        this.sendWindow.sendMessage(
+          encodeMessage(MessageKind.Abort, requestId),
+        );
       }
       this.closeIfDrained();
     });
   }
 
-  private writeRequest(
-    requestId: number,
-    { method, target, headers, body = new Uint8Array() }: HttpRequest,
-  ): void {
-    const head = { ":method": method, ":path": target, ...headers };
-    for (let offset = 0; ; offset += MAX_PART_BYTES) {
-      const endOffset = offset + MAX_PART_BYTES;
-      const kind = endOffset < body.length ? MessageKind.Part : MessageKind.End;
-      const part = body.subarray(offset, endOffset);
-      this.socket.send(
-        encodeMessage(kind, requestId, offset === 0 ? head : undefined, part),
-      );
-      if (kind === MessageKind.End) {
-        return;
-      }
-      this.sendPing(); // The replies show that a long upload makes progress.
-    }
+  sendPing(onPong: () => void): void {
+    this.sendWindow.sendPing(onPong);
   }
 
-  sendPing(onPong?: () => void): void {
-    this.pongHandlers.push(onPong);
-    this.socket.send(encodeMessage(MessageKind.Ping));
+  getBytesBeforePing(): number {
+    return this.sendWindow.getBytesBeforePing();
+  }
+
+  /** Returns whether a large body is in transit, which a new connection would send from its start. */
+  isTransferring(): boolean {
+    return this.downloadingIds.size > 0 || this.sendWindow.isUploading();
   }
 
   findOldestUnansweredId(): number | undefined {
@@ -139,7 +138,10 @@ export class Connection implements MonitoredConnection {
         this.monitor.start();
         return this.resolveHello?.(message.head ?? {});
       case MessageKind.Ping:
-        return this.pongHandlers.shift()?.();
+        if (this.isTransferring()) {
+          this.monitor.restartResponseTimeout();
+        }
+        return this.sendWindow.handlePong();
       case MessageKind.Draining:
         // The open requests complete here, while the client connects to another server.
         this.endLifetime("the server is stopping");
@@ -157,9 +159,14 @@ export class Connection implements MonitoredConnection {
     this.unansweredIds.delete(requestId);
     request.head ??= head;
     request.parts.push(body);
+    if (kind === MessageKind.Part) {
+      this.downloadingIds.add(requestId);
+      return;
+    }
+    this.downloadingIds.delete(requestId);
     if (kind === MessageKind.ChunkEnd) {
       request.onChunk?.(concatenateBytes(request.parts.splice(0)));
-    } else if (kind !== MessageKind.Part) {
+    } else {
       this.requests.delete(requestId);
       const { head: headers = {}, parts } = request;
       request.resolve(
@@ -203,6 +210,22 @@ export class Connection implements MonitoredConnection {
     }
     this.requests.forEach((request) => request.resolve());
   }
+}
+
+function encodeRequest(
+  requestId: number,
+  { method, target, headers, body = new Uint8Array() }: HttpRequest,
+): Uint8Array[] {
+  const head = { ":method": method, ":path": target, ...headers };
+  const partCount = Math.max(1, Math.ceil(body.length / MAX_PART_BYTES));
+  return Array.from({ length: partCount }, (_, index) =>
+    encodeMessage(
+      index < partCount - 1 ? MessageKind.Part : MessageKind.End,
+      requestId,
+      index === 0 ? head : undefined,
+      body.subarray(index * MAX_PART_BYTES, (index + 1) * MAX_PART_BYTES),
+    ),
+  );
 }
 
 /** A browser hides from the page why a WebSocket failed. */

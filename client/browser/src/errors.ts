@@ -26,6 +26,7 @@ export type RejectionCode =
   | "not-found"
   | "offset-beyond-end"
   | "sealed"
+  | "slow-sender"
   | "storage-full"
   | "too-large"
   | "unauthorized"

@@ -1,5 +1,6 @@
 export interface MonitoredConnection {
   sendPing(onPong: () => void): void;
+  getBytesBeforePing(): number;
   findOldestUnansweredId(): number | undefined;
   close(reason: string): void;
 }
@@ -11,6 +12,10 @@ const SILENT_TICKS_BEFORE_PING = 2;
 const PING_TIMEOUT_MILLIS = 200;
 const RESPONSE_TIMEOUT_MILLIS = 750;
 const MAX_ROUND_TRIP_MILLIS = 1000;
+/** About one packet, whose transfer {@link PING_TIMEOUT_MILLIS} includes. */
+const PACKET_BYTES = 1400;
+/** Far below the server's minimum rate, because a retransmission stalls a slow link for seconds. */
+const MIN_UPLOAD_BYTES_PER_MILLI = 4;
 
 /**
  * Closes a connection whose server is silent, or answers pings but not a request. It counts silence
@@ -51,6 +56,10 @@ export class HealthMonitor {
     this.silentTickCount = 0;
   }
 
+  restartResponseTimeout(): void {
+    this.oldestReceivedMillis = undefined;
+  }
+
   recordActivity(): void {
     const wasIdle = this.isIdle();
     this.activeUntilMillis = performance.now() + ACTIVITY_WINDOW_MILLIS;
@@ -80,7 +89,13 @@ export class HealthMonitor {
     this.trackOldestRequest();
     if (this.awaitingPong) {
       const silentMillis = this.silentTickCount * TICK_MILLIS;
-      if (silentMillis >= this.scaleTimeout(PING_TIMEOUT_MILLIS)) {
+      const uploadMillis =
+        Math.max(0, this.connection.getBytesBeforePing() - PACKET_BYTES) /
+        MIN_UPLOAD_BYTES_PER_MILLI;
+      if (
+        silentMillis >=
+        this.scaleTimeout(PING_TIMEOUT_MILLIS) + uploadMillis
+      ) {
         return this.connection.close(
           `the server did not answer a ping within ${silentMillis} ms`,
         );

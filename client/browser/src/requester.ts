@@ -7,6 +7,8 @@ import type { TokenCache } from "./token-cache.js";
 
 const RETRYABLE_STATUSES = [408, 429, 500, 503, 504];
 const REFUSALS_BEFORE_FAILOVER = 4;
+/** A link that stays too slow for a body would otherwise block the log's later appends for ever. */
+const MAX_SLOW_UPLOADS = 2;
 
 /** Counts the attempts of one write that were sent, and that no server has rejected. */
 export class Attempts {
@@ -43,6 +45,7 @@ export class Requester {
   async fetchResponse(call: Call): Promise<HttpResponse> {
     let failureCount = 0;
     let refusalCount = 0;
+    let slowUploadCount = 0;
     let tokenRefreshed = false;
     for (;;) {
       const connection = await this.connector.getConnection(call.signal);
@@ -60,8 +63,15 @@ export class Requester {
         tokenRefreshed = true;
         continue;
       }
+      if (response?.status === 408 && ++slowUploadCount === MAX_SLOW_UPLOADS) {
+        return response;
+      }
       tokenRefreshed = false; // The token may expire before the next attempt.
-      if (response && ++refusalCount % REFUSALS_BEFORE_FAILOVER === 0) {
+      if (
+        response &&
+        ++refusalCount % REFUSALS_BEFORE_FAILOVER === 0 &&
+        !connection.isTransferring()
+      ) {
         connection.close(parseError(response).message);
       }
       if (connection.isOpen()) {
