@@ -1,11 +1,17 @@
-# K5: a corrupt block without another copy keeps its shard on one member
+# K5: a corrupt block without another copy kept its shard on one member
 
-**Found by** the simulator. Open.
+**Found by** the simulator.
 
-**Symptom.** Reads that touch the block fail, and no learner can finish its copy. Witnesses give new entries three copies, but the intact older ones stay on one disk. The status's last resort gives up that whole disk.
+**Symptom.** Reads that touched the block failed, and no learner could finish its copy. The intact older entries stayed on one disk, and the only remedy gave up that whole disk.
 
-**Why it is not fixed.** The block's entries are gone. To continue without them, a salvage would have to mark them as lost in each log. The index holds no names, and the names were in the block, so the replica would have to be rebuilt from its intact changes. That was designed only this far, and not built. Dropping the block without a seal would reuse entry numbers.
+**Fix.** The member advises `admin salvage`, and the controllers accept the command while it does. After the seal, it copies its intact changes into a scratch replica, marks each gap as lost, and repeats lost trims, deletes and properties from its index. One entry of the write-ahead log then swaps the two replicas' logs. The seal keeps numbers from being reused, and makes every read end with an error.
 
-**What changed.** The status no longer advises `declare-lost` while a stopped server may have a copy.
+A block can mix entries that had one copy with entries that had three. An ordinary repair uses only a replica that has committed the whole chunk, so the salvage first collects the parts from shorter replicas, their uncommitted records and the segments.
 
-**Test.** `CorruptLastCopyScenarioTest`, expected to fail.
+**Rejected.** Dropping the block in place leaves index slots for logs whose names were all in it, so the members would disagree.
+
+**Failed attempt.** The first version removed damaged blocks in every salvage. `SealedRepairScenarioTest` showed that this gave up entries which a returning disk could still repair.
+
+**Cost.** Disk space for a second copy of the shard, which is fenced meanwhile. An inventory carries the commit position. The Spin models have no corrupt blocks, so only the simulator checks this.
+
+**Test.** `CorruptLastCopyScenarioTest`.

@@ -198,6 +198,13 @@ final class Leader {
       case DeclareLost lost when liveness.isRunning(lost.server()) ->
           connection.send(
               AdminResult.ofRefusal(lost.server() + " is running: stop it first, or drain it"));
+      case Salvage salvage
+          when liveness.getAlerts().stream()
+              .anyMatch(alert -> alert.advisesSalvageOf(salvage.shard())) ->
+          submitAdminCommand(
+              new Command.SalvageDamagedShard(salvage),
+              connection,
+              reply -> reply.ifPresent(connection::send));
       case DeclareLost _, SetDrainState _, Salvage _, AcceptLoss _, ReserveEntryNumbers _ ->
           submitRequest(request, connection);
       case RemoveController removal ->

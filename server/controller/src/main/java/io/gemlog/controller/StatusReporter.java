@@ -126,8 +126,7 @@ final class StatusReporter {
   private @Nullable BlockedShard findBlockedShard(ShardConfiguration shard) {
     String salvageReason = OperatorRules.findSalvageReason(state, shard);
     if (salvageReason != null) {
-      return new BlockedShard(
-          shard.shard(), salvageReason, "gemlog admin salvage " + shard.shard());
+      return BlockedShard.ofSalvage(shard.shard(), salvageReason);
     }
     if (!shard.isFenced() && shard.members().stream().anyMatch(liveness::isRunning)) {
       return null;

@@ -94,6 +94,7 @@ final class InventoryExchange {
         configuration.version(),
         getCommitBound(),
         salvaging || replica.isUsable(),
+        replica.getStorage().getCommitPosition(),
         replica.getStorage().getLastPosition(),
         context.segments().getRanges(configuration.shard()).stream()
             .filter(range -> salvaging || configuration.recoveries().admitsPosition(range.commit()))

@@ -53,6 +53,8 @@ final class Recovering implements ReplicaRole {
   /** The result of this server's merge, which it proposes once that is durable. */
   private @Nullable RecoveryPoint salvage;
 
+  private @Nullable ReplicaRebuild rebuild;
+
   Recovering(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -94,7 +96,7 @@ final class Recovering implements ReplicaRole {
   @Override
   public void evaluateMembership() {
     exchange.sendIfDue();
-    if (fetcher.isFetching() || replica.getUndecidedProposal() != null) {
+    if (fetcher.isFetching() || rebuild != null || replica.getUndecidedProposal() != null) {
       return;
     }
     if (salvage != null) {
@@ -236,7 +238,22 @@ final class Recovering implements ReplicaRole {
         replica.getShard(),
         tail,
         sources.size());
-    mergeSegments(new SalvageMerge(storage, seal), sources, createPoint(tail, seal));
+    mergeSegments(
+        new SalvageMerge(storage, seal),
+        sources,
+        () -> finishSalvage(createPoint(tail, seal), proof));
+  }
+
+  private void finishSalvage(RecoveryPoint point, CompletenessProof proof) {
+    salvage = point;
+    // Only its own damage makes a running member advise a salvage. Other salvages give up no block.
+    if (configuration.getPrimary().equals(context.self())
+        && !storage.getDamagedRanges().isEmpty()) {
+      rebuild =
+          new ReplicaRebuild(
+              context, replica, proof.inventories(), this::readSegmentPage, () -> rebuild = null);
+      rebuild.start();
+    }
   }
 
   private long selectSealSequence(List<SegmentFetcher.Source> sources) {
@@ -252,10 +269,10 @@ final class Recovering implements ReplicaRole {
   }
 
   private void mergeSegments(
-      SalvageMerge merge, List<SegmentFetcher.Source> sources, RecoveryPoint point) {
+      SalvageMerge merge, List<SegmentFetcher.Source> sources, Runnable onMerged) {
     if (sources.isEmpty()) {
       merge.finish();
-      salvage = point;
+      onMerged.run();
       return;
     }
     SegmentRange range = sources.getFirst().range();
@@ -266,7 +283,7 @@ final class Recovering implements ReplicaRole {
         sources.getFirst(),
         Math.max(range.start().sequence(), storage.getCommitSequence()),
         record -> merge.addRecord(record, record.sequence() <= range.commit().sequence()),
-        () -> mergeSegments(merge, higher, point));
+        () -> mergeSegments(merge, higher, onMerged));
   }
 
   private RecoveryPoint createPoint(Position tail, @Nullable Position seal) {
@@ -300,5 +317,8 @@ final class Recovering implements ReplicaRole {
   @Override
   public void close() {
     fetcher.close();
+    if (rebuild != null) {
+      rebuild.close();
+    }
   }
 }

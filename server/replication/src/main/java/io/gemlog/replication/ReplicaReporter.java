@@ -2,8 +2,10 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
@@ -111,7 +113,22 @@ final class ReplicaReporter {
     return replica.isRepairStalled() ? createDamageAlert(replica, server) : null;
   }
 
-  /** Advises giving up the damaged disk only if no stopped server of the shard may have a copy. */
+  /** Returns whether no recovery without this sole member's disk could be complete. */
+  private boolean holdsOnlyCopy(Replica replica) {
+    ShardConfiguration configuration = replica.getConfiguration();
+    return context.view().getFeatureLevel() >= 2
+        && replica.isRunningMember()
+        && configuration.members().size() == 1
+        && configuration.getCopySets().stream()
+            .anyMatch(copySet -> copySet.stream().noneMatch(this::isOtherDisk));
+  }
+
+  private boolean isOtherDisk(Member holder) {
+    return holder.serverId() != context.self().serverId()
+        && context.view().getServer(holder.serverId()).hasDiskOf(holder);
+  }
+
+  /** Advises giving up damaged data only if no stopped server of the shard may have a copy. */
   private BlockedShard createDamageAlert(Replica replica, String server) {
     String damage = "data on " + server + " failed its checksum, and no server has supplied a copy";
     List<String> absent =
@@ -120,6 +137,11 @@ final class ReplicaReporter {
             .filter(peer -> peer != null && peer.getStatus() == PeerStatus.FAILED)
             .map(peer -> ServerInfo.formatId(peer.getMember().serverId()))
             .toList();
+    if (absent.isEmpty() && holdsOnlyCopy(replica)) {
+      return BlockedShard.ofSalvage(
+          replica.getShard(),
+          damage + ": start the servers that held the shard, or give up the damaged blocks");
+    }
     return absent.isEmpty()
         ? new BlockedShard(
             replica.getShard(),

@@ -12,6 +12,7 @@ import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.witness.Segments;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.storage.Storage;
 
 /** What the replicas of one server share. All of it belongs to the server's event loop. */
 record ReplicationContext(
@@ -20,6 +21,7 @@ record ReplicationContext(
     Member self,
     ClusterView view,
     DiskState recoveredDisk,
+    Storage storage,
     Segments segments,
     ControllerLink controllers,
     Peers peers,

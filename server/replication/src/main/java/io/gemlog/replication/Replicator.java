@@ -99,6 +99,7 @@ public final class Replicator {
             self,
             views.getView(),
             storage.getRecoveredState(),
+            storage,
             segments,
             controllers,
             peers,

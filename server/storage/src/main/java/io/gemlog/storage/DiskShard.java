@@ -12,6 +12,7 @@ import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ShardStorage.DamagedRange;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the operations on a {@link ShardState}, and tracks which are durable. Owned by the loop. */
@@ -186,6 +187,16 @@ final class DiskShard implements ShardStorage {
   @Override
   public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
     pageReader.readPage(getAppliedState().logs, range, maxBytes, callback);
+  }
+
+  @Override
+  public void readIntactChanges(
+      ChangeRange range,
+      Set<ChunkId> abandonedChunks,
+      int maxBytes,
+      Callback<ChangePage> callback) {
+    pageReader.readIntactPage(
+        getAppliedState().logs, range, Set.copyOf(abandonedChunks), maxBytes, callback);
   }
 
   @Override

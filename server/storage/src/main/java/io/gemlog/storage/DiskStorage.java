@@ -169,6 +169,12 @@ public final class DiskStorage implements Storage {
   }
 
   @Override
+  public void swapLogs(int shard, int otherShard) {
+    groupCommit.beginEntry(WalEntryType.SWAP_LOGS).writeVarLong(shard).writeVarLong(otherShard);
+    state.openShard(shard).swapLogs(state.openShard(otherShard));
+  }
+
+  @Override
   public void sync(Runnable callback) {
     groupCommit.sync(callback);
   }

@@ -6,9 +6,12 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.Settings;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -71,6 +74,36 @@ final class PageReader {
               }
               recordPageRead();
             }));
+  }
+
+  /** Implements {@link ShardStorage#readIntactChanges}. It keeps no scan for another request. */
+  void readIntactPage(
+      ShardLogs logs,
+      ChangeRange range,
+      Set<ChunkId> abandonedChunks,
+      int maxBytes,
+      ShardStorage.Callback<ChangePage> callback) {
+    queries.submitQuery(
+        store.workers.transfer,
+        logs,
+        view -> {
+          ChangeScan.Buffers buffers = new ChangeScan.Buffers();
+          int readBytes = Math.ceilDiv(maxBytes, Math.max(1, view.runs().size()));
+          RunCursor.Options options =
+              new RunCursor.Options(
+                  view.repairedChunks(),
+                  _ -> true,
+                  buffers.blocks(),
+                  readBytes,
+                  null,
+                  abandonedChunks);
+          List<ChangeCursor> cursors =
+              new ArrayList<>(RunCursor.openCursors(view.runs(), view.replicaId(), options));
+          view.getUnflushedBuffers()
+              .forEach(buffer -> cursors.add(new BufferCursor(buffer, _ -> true)));
+          return new ChangeScan(new MergingCursor(cursors), range, buffers).readPage(maxBytes);
+        },
+        callback);
   }
 
   /** Returns what resumes the idle scan of {@code key}, or else opens one, on the worker. */

@@ -2,6 +2,8 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /** The records of a shard: a commit point, followed by a suffix of uncommitted records. */
@@ -33,6 +35,19 @@ public interface RecordLog {
    * updates the sessions and, unless a transfer has already supplied the change, the log.
    */
   ShardRecord commitNextRecord();
+
+  /** Returns the uncommitted records after {@code afterSequence}, up to about {@code maxBytes}. */
+  default List<ShardRecord> getRecordsAfter(long afterSequence, int maxBytes) {
+    List<ShardRecord> records = new ArrayList<>();
+    long sizeBytes = 0;
+    for (long sequence = afterSequence + 1;
+        sequence <= getLastSequence() && sizeBytes < maxBytes;
+        sequence++) {
+      records.add(getRecord(sequence));
+      sizeBytes += records.getLast().estimateBytes();
+    }
+    return records;
+  }
 
   default Position getCommitPosition() {
     return getPosition(getCommitSequence());

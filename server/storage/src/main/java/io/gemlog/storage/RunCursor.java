@@ -26,14 +26,26 @@ final class RunCursor implements ChangeCursor {
    * @param filter is false for the chunks and blocks to skip
    * @param scanReadBytes the size of each read of a scan, which bypasses the page cache, or {@link
    *     #NO_SCAN} for reads that follow the access pattern
+   * @param abandonedChunks yield their intact blocks, and no exception
    */
   record Options(
       Set<ChunkId> repairedChunks,
       Predicate<Summary> filter,
       BlockBuffers buffers,
       int scanReadBytes,
-      @Nullable DirectoryCache directories) {
+      @Nullable DirectoryCache directories,
+      Set<ChunkId> abandonedChunks) {
     static final int NO_SCAN = 0;
+
+    /** Abandons no chunk. */
+    Options(
+        Set<ChunkId> repairedChunks,
+        Predicate<Summary> filter,
+        BlockBuffers buffers,
+        int scanReadBytes,
+        @Nullable DirectoryCache directories) {
+      this(repairedChunks, filter, buffers, scanReadBytes, directories, Set.of());
+    }
 
     /** Reads each directory from its file. */
     Options(
@@ -66,6 +78,7 @@ final class RunCursor implements ChangeCursor {
   private @Nullable EntryRequest request;
   private int maxRequestBytes;
   private int chunkIndex = -1;
+  private boolean chunkAbandoned;
   private List<Summary> blocks = List.of();
 
   /** A chunk's directory follows its last block. */
@@ -117,16 +130,22 @@ final class RunCursor implements ChangeCursor {
 
   @Override
   public @Nullable EncodedChange seek(Predicate<StoreKey> isBefore) throws DamagedChunkException {
-    try {
-      if (current == null || isBefore.test(current.key())) {
-        current = moveToNextMatch(isBefore) ? blockReader.getChange() : null;
-      } else if (evicted) {
-        reloadBlock();
-        current = blockReader.getChange();
+    while (true) {
+      try {
+        if (current == null || isBefore.test(current.key())) {
+          current = moveToNextMatch(isBefore) ? blockReader.getChange() : null;
+        } else if (evicted) {
+          reloadBlock();
+          current = blockReader.getChange();
+        }
+        return current;
+      } catch (IOException | MalformedDataException e) {
+        if (!chunkAbandoned) {
+          throw new DamagedChunkException(new Chunk(run, section, chunkIndex), e);
+        }
+        current = null;
+        blockReader.skipBlock();
       }
-      return current;
-    } catch (IOException | MalformedDataException e) {
-      throw new DamagedChunkException(new Chunk(run, section, chunkIndex), e);
     }
   }
 
@@ -172,6 +191,7 @@ final class RunCursor implements ChangeCursor {
       Chunk chunk = new Chunk(run, section, chunkIndex);
       ChunkId chunkId = chunk.getId();
       chunkEnd = chunkId.offset();
+      chunkAbandoned = options.abandonedChunks.contains(chunkId);
       blocks = options.repairedChunks.contains(chunkId) ? List.of() : options.loadDirectory(chunk);
       blockIndex = -1;
     }
@@ -200,6 +220,10 @@ final class RunCursor implements ChangeCursor {
 
   /** Without a scan or a request, the reads grow for as long as the accesses are sequential. */
   private long getReadAheadBytes(Extent block) {
+    if (chunkAbandoned) {
+      // An unreadable sector must not fail the read of an intact block.
+      return 0;
+    }
     if (options.isScan()) {
       return options.scanReadBytes;
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardState {
   final int shard;
-  final ShardLogs logs;
+  ShardLogs logs;
 
   final StorageMemory memory;
   private final Memtables memtables;
@@ -51,6 +51,12 @@ final class ShardState {
     logs.markDropped();
     suffix.truncate(0);
     chargeSessions();
+  }
+
+  void swapLogs(ShardState other) {
+    ShardLogs previous = logs;
+    logs = other.logs;
+    other.logs = previous;
   }
 
   private void chargeSessions() {

@@ -10,6 +10,7 @@ import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,10 @@ public interface ShardStorage extends RecordLog {
    * Once the callback has returned, the next call for any shard may reuse the page's memory.
    */
   void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback);
+
+  /** Reads like {@link #readChanges}, but omits the damaged blocks of {@code abandonedChunks}. */
+  void readIntactChanges(
+      ChangeRange range, Set<ChunkId> abandonedChunks, int maxBytes, Callback<ChangePage> callback);
 
   /** Returns the commit position and the sessions at it. */
   ShardSnapshot takeSnapshot();

@@ -63,6 +63,12 @@ public interface Storage {
   /** Deletes everything of {@code shard}. Its {@link ShardStorage} must not be used again. */
   void dropShard(int shard);
 
+  /**
+   * Atomically swaps the logs of two shards. Each keeps its records, positions and sessions.
+   * Neither may have committed a record since its last call for a transfer.
+   */
+  void swapLogs(int shard, int otherShard);
+
   /** Runs {@code callback} after a sync, begun after this call, that covers all earlier changes. */
   void sync(Runnable callback);
 

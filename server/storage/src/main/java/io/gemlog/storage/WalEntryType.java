@@ -14,7 +14,8 @@ enum WalEntryType {
   TRANSFER_PAGE,
   DROP_SHARD,
   INCARNATION,
-  CLEAN_SHUTDOWN;
+  CLEAN_SHUTDOWN,
+  SWAP_LOGS;
 
   private static final WalEntryType[] TYPES = values();
 
@@ -34,6 +35,7 @@ enum WalEntryType {
       case DROP_SHARD -> state.dropShard(reader.readVarInt());
       case INCARNATION -> state.beginIncarnation(reader.readVarLong());
       case CLEAN_SHUTDOWN -> state.markCleanShutdown();
+      case SWAP_LOGS -> readShard(reader, state).swapLogs(readShard(reader, state));
     }
   }
 

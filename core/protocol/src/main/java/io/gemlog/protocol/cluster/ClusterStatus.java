@@ -148,6 +148,14 @@ public record ClusterStatus(
     /** The command for a shard that resumes by itself once its stopped servers return. */
     public static final String WAIT_COMMAND = "gemlog admin wait";
 
+    public static BlockedShard ofSalvage(int shard, String reason) {
+      return new BlockedShard(shard, reason, "gemlog admin salvage " + shard);
+    }
+
+    public boolean advisesSalvageOf(int requestedShard) {
+      return equals(ofSalvage(requestedShard, reason));
+    }
+
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeString(reason).writeString(command);
     }

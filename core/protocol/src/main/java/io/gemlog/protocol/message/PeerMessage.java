@@ -365,12 +365,14 @@ public sealed interface PeerMessage extends Message {
       long version,
       CommitBound bound,
       boolean usable,
+      Position commit,
       Position tail,
       List<SegmentRange> segments)
       implements ShardMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeVarLong(version).writeEnum(bound).writeBoolean(usable);
+      commit.writeTo(writer);
       tail.writeTo(writer);
       writer.writeList(segments, SegmentRange::writeTo);
     }
@@ -381,6 +383,7 @@ public sealed interface PeerMessage extends Message {
           reader.readVarLong(),
           reader.readEnum(CommitBound.values()),
           reader.readBoolean(),
+          Position.readFrom(reader),
           Position.readFrom(reader),
           reader.readList(SegmentRange::readFrom));
     }

@@ -19,6 +19,19 @@ public record ChangeRange(
     return new ChangeRange(afterSequence, throughSequence, key, throughKey);
   }
 
+  /** Returns the part of this range at or below {@code sequence}. */
+  public ChangeRange limitToSequence(long sequence) {
+    return new ChangeRange(
+        afterSequence, Math.min(throughSequence, sequence), afterKey, throughKey);
+  }
+
+  public boolean containsKey(ChangeKey key) {
+    return key.sequence() > afterSequence
+        && key.sequence() <= throughSequence
+        && (afterKey == null || key.compareTo(afterKey) > 0)
+        && (throughKey == null || key.compareTo(throughKey) <= 0);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(afterSequence).writeVarLong(throughSequence);
     writer

@@ -11,6 +11,9 @@ import io.gemlog.protocol.codec.ByteWriter;
  * @param start a committed position
  */
 public record SegmentRange(int slot, Position start, Position commit, Position tail) {
+  /** The slot of no segment. It stands for the uncommitted records of the server's replica. */
+  public static final int REPLICA_SLOT = 0;
+
   public void writeTo(ByteWriter writer) {
     start.writeTo(writer.writeVarLong(slot));
     commit.writeTo(writer);

@@ -2,6 +2,7 @@ package io.gemlog.controller.state;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.Message;
 import java.util.List;
 
@@ -9,6 +10,9 @@ import java.util.List;
 public sealed interface Command {
   /** A message from a server or an operator. */
   record Request(Message message) implements Command {}
+
+  /** A salvage that the shard's running member has advised, since its data is damaged. */
+  record SalvageDamagedShard(Salvage request) implements Command {}
 
   /** The targets of one shard, preferred primary first. */
   record Assignment(int shard, List<Integer> targets) {}

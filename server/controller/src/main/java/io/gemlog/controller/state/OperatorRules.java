@@ -90,14 +90,15 @@ public final class OperatorRules {
         : null;
   }
 
-  static AdminResult salvageShard(ClusterState state, Salvage request) {
+  static AdminResult salvageShard(ClusterState state, Salvage request, boolean damaged) {
     ShardConfiguration current = state.findShard(request.shard());
     if (current == null || current.version() != request.expectedVersion()) {
       return AdminResult.ofRefusal(
           "shard=%d is no longer at version=%d: check its status"
               .formatted(request.shard(), request.expectedVersion()));
     }
-    if (findSalvageReason(state, current) == null) {
+    boolean hasDamagedSoleMember = damaged && !current.isFenced() && current.members().size() == 1;
+    if (!hasDamagedSoleMember && findSalvageReason(state, current) == null) {
       return AdminResult.ofRefusal(
           "shard=%d needs no salvage while %s may recover it: start them, or declare their disks lost"
               .formatted(

@@ -31,6 +31,9 @@ final class Rules {
       case Command.Request request -> {
         return applyRequest(state, request.message());
       }
+      case Command.SalvageDamagedShard salvage -> {
+        return OperatorRules.salvageShard(state, salvage.request(), /* damaged= */ true);
+      }
       case Command.SetTargets plan -> setTargets(state, plan.assignments());
       case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
       case Command.SetMetadata change -> {
@@ -66,7 +69,7 @@ final class Rules {
       case DeclareLost request -> OperatorRules.declareLost(state, request.server());
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);
       case ReserveEntryNumbers request -> OperatorRules.reserveEntryNumbers(state, request);
-      case Salvage request -> OperatorRules.salvageShard(state, request);
+      case Salvage request -> OperatorRules.salvageShard(state, request, /* damaged= */ false);
       default -> throw new IllegalStateException("unexpected command=" + message);
     };
   }

@@ -58,6 +58,7 @@ public record CompletenessProof(
                 full.version(),
                 configuration.findMember(serverId) == null ? CommitBound.NONE : full.bound(),
                 full.usable(),
+                full.commit(),
                 full.tail(),
                 List.of()));
     CompletenessProof reduced = new CompletenessProof(configuration, view, remaining);

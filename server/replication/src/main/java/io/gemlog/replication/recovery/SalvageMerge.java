@@ -115,7 +115,7 @@ public final class SalvageMerge {
   }
 
   /** Returns the last entry number of the log to which the primary applied {@code change}. */
-  private static long getPreviousEntryNumber(LogChange change) {
+  static long getPreviousEntryNumber(LogChange change) {
     return switch (change) {
       case LogChange.Append append -> append.firstEntryNumber() - 1;
       case LogChange.Reset reset -> reset.state().lastEntryNumber();

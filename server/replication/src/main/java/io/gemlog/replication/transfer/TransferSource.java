@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.PeerMessage.RecordsResult;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.witness.SegmentCallback;
@@ -60,6 +61,11 @@ public final class TransferSource {
   }
 
   public void respondToFetch(Peer sender, FetchRecords request) {
+    if (request.segment().slot() == SegmentRange.REPLICA_SLOT) {
+      sender.send(
+          new RecordsResult(request.shard(), request.requestId(), getUncommittedRecords(request)));
+      return;
+    }
     segments.readRecords(
         request.shard(),
         request.segment(),
@@ -88,6 +94,16 @@ public final class TransferSource {
       throttle.submitStep(
           Throttle.Priority.CONTINUATION, onFinished -> readPage(sender, request, onFinished));
     }
+  }
+
+  private List<ShardRecord> getUncommittedRecords(FetchRecords request) {
+    ShardStorage storage =
+        sources.findSource(request.shard(), request.segment().commit().sequence());
+    return storage == null
+            || request.afterSequence() < storage.getCommitSequence()
+            || request.afterSequence() >= storage.getLastSequence()
+        ? List.of()
+        : storage.getRecordsAfter(request.afterSequence(), pageBytes);
   }
 
   private static void refuseFetch(Peer sender, FetchChanges request) {

@@ -22,7 +22,6 @@ import io.gemlog.storage.RecordLog;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageMemory;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -35,7 +34,8 @@ import java.util.List;
  * storage keeps in memory.
  */
 public final class Segment implements RecordLog {
-  static final int MAX_SLOT = Integer.MAX_VALUE / Limits.MAX_SHARD_COUNT;
+  /** The next slot is that of {@link #getScratchKey}. */
+  static final int MAX_SLOT = Integer.MAX_VALUE / Limits.MAX_SHARD_COUNT - 1;
 
   private static final LogName RECORDS = LogName.of("records");
   private static final LogName WITNESS_VERSION = LogName.of("witness-version");
@@ -56,6 +56,11 @@ public final class Segment implements RecordLog {
   /** Returns the shard of the replica or segment that the {@link Storage} has at {@code key}. */
   public static int getShardOfKey(int key) {
     return key % Limits.MAX_SHARD_COUNT;
+  }
+
+  /** Returns a key for a temporary copy of {@code shard}, which the next start drops. */
+  public static int getScratchKey(int shard) {
+    return (MAX_SLOT + 1) * Limits.MAX_SHARD_COUNT + shard;
   }
 
   public static List<Segment> loadAll(Storage storage) {
@@ -180,15 +185,7 @@ public final class Segment implements RecordLog {
           });
       return;
     }
-    List<ShardRecord> records = new ArrayList<>();
-    long sizeBytes = 0;
-    for (long sequence = afterSequence + 1;
-        sequence <= getLastSequence() && sizeBytes < maxBytes;
-        sequence++) {
-      records.add(getRecord(sequence));
-      sizeBytes += records.getLast().estimateBytes();
-    }
-    passRecords(callback, records);
+    passRecords(callback, getRecordsAfter(afterSequence, maxBytes));
   }
 
   private static void passRecords(SegmentCallback callback, List<ShardRecord> records) {

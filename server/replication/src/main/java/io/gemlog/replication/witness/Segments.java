@@ -20,6 +20,9 @@ public final class Segments {
   public Segments(Storage storage, int pageBytes) {
     this.pageBytes = pageBytes;
     this.storage = storage;
+    storage.getShards().stream()
+        .filter(key -> key >= Segment.getScratchKey(0))
+        .forEach(storage::dropShard);
     Segment.loadAll(storage).forEach(this::addSegment);
   }
 

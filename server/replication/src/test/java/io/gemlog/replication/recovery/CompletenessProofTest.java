@@ -155,6 +155,7 @@ class CompletenessProofTest {
             CommitBound.PRESUMED,
             true,
             Position.ZERO,
+            Position.ZERO,
             List.of(new SegmentRange(1, start, start, new Position(1, 11)))));
     assertThat(createProof().omitSegmentsIfRedundant(4).getRequiredTail())
         .isEqualTo(new Position(1, requiredSequence));
@@ -162,7 +163,8 @@ class CompletenessProofTest {
 
   private void addInventory(int serverId, CommitBound bound, long sequence) {
     inventories.put(
-        serverId, new Inventory(0, 9, bound, true, new Position(1, sequence), List.of()));
+        serverId,
+        new Inventory(0, 9, bound, true, Position.ZERO, new Position(1, sequence), List.of()));
   }
 
   private void addReplacedDisk(int serverId) {

@@ -1,40 +1,226 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.witness.Segment;
+import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.StorageSettings;
+import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.durability.DiskImage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** An open bug: see journal/K5-corrupt-last-copy.md. */
+/** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
+  private static final int ENTRY_BYTES = 1_000;
+  private static final int MAX_ENTRIES_PER_BLOCK = 5;
+
+  private final Map<String, Long> lastEntryNumbers = new TreeMap<>(Map.of(LOG, 1L));
+
   CorruptLastCopyScenarioTest() {
     super(
         /* serverCount= */ 3,
         SERVER_SETTINGS
+            .with(ReplicationSettings.TRANSFER_PAGE_SIZE, "2KiB")
+            .with(StorageSettings.BLOCK_SIZE, "4KiB")
             .with(StorageSettings.MEMTABLE_SIZE, "32KiB")
             .with(StorageSettings.SCRUB_INTERVAL, "2s"));
-    powerOff(backup1, backup2);
-    waitForMembers(primary);
-    for (int index = 0; index < 80; index++) {
-      append(Incompressible.createText(index, 1_000));
-    }
-    runFor(ofSeconds(1));
-    primary.getDisk().flipBit(listRuns(primary).getFirst(), /* bitIndex= */ 1_000);
-    restart(backup1, backup2);
-    runFor(ofSeconds(30));
-    assertThat(waitForBlockedShard().reason()).contains("failed its checksum");
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("scenario.runs", 30));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no salvage can omit a single damaged block",
-      withExceptions = AssertionError.class)
   void intactEntriesGetTheirCopiesAfterASalvage() {
-    awaitResult(cluster.getAdmin().salvage(0).exceptionally(Throwable::toString));
-    runFor(ofSeconds(30));
+    continueAloneAndDamageFirstBlock();
+    restart(backup1, backup2);
 
-    assertThat(getMembers()).hasSize(3);
+    salvageAsAdvised();
+
+    forEachSoleMember(
+        () ->
+            assertThat(readSurvivingNumbers(LOG))
+                .hasSizeBetween(81 - MAX_ENTRIES_PER_BLOCK, 80)
+                .contains(1L, 81L));
+    acceptLoss();
+    assertSealed(client.append(LOG, encode("refused")));
+    awaitResult(client.delete(LOG));
+    assertThat(append("new").firstEntryNumber()).isGreaterThan(81);
+  }
+
+  @Test
+  void salvageIsRefusedWhileAStoppedServerMayHaveACopy() {
+    continueAloneAndDamageFirstBlock();
+    waitForBlockedShard();
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().salvage(0)))
+        .hasMessageContaining("needs no salvage");
+  }
+
+  @Test
+  void salvageKeepsTheBlockWhileAServerDoesNotSupplyItsPart() {
+    continueAloneAndDamageFirstBlock();
+    restart(backup1, backup2);
+    var fetches = messages.select(FetchChanges.class).from(primary).drop();
+
+    waitUntil(() -> waitForBlockedShard().advisesSalvageOf(0));
+    cluster.getAdmin().salvage(0);
+    runFor(ofSeconds(400));
+    assertThat(wasLogged("The salvage keeps the damaged blocks")).isTrue();
+    fetches.stopDropping();
+    salvageAsAdvised();
+
+    forEachSoleMember(() -> assertThat(readSurvivingNumbers(LOG)).contains(1L, 81L));
+  }
+
+  @Test
+  void salvageTakesTheBlocksEntriesFromUncommittedRecordsAndSegments() {
+    appendEntries(LOG, 1);
+    continueAlone();
+    assertThat(
+            DiskImage.open(backup1)
+                .orElseThrow()
+                .storage()
+                .openShard(0)
+                .getLogState(LogName.of(LOG))
+                .lastEntryNumber())
+        .as("the committed entries of the backup")
+        .isEqualTo(1);
+    appendEntries(LOG, 1);
+    var fetches = messages.select(FetchChanges.class).drop();
+    restart(backup1);
+    waitUntil(() -> getConfiguration().findWitness(backup1.getId()) != null);
+    runFor(ofSeconds(1));
+    appendEntries(LOG, 1);
+    runFor(ofSeconds(1));
+    continueAloneAndDamageFirstBlock();
+    fetches.stopDropping();
+    restart(backup1, backup2);
+
+    salvageAsAdvised();
+
+    forEachSoleMember(() -> assertThat(readSurvivingNumbers(LOG)).startsWith(1L, 2L, 4L));
+  }
+
+  /** The block may hold whole logs, trims, deletes and property updates. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void interruptedSalvageLosesOnlyTheBlockAndMembersAgree(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    continueAlone();
+    writeRandomLogs(random);
+    Map<String, LogState> states = new TreeMap<>();
+    lastEntryNumbers
+        .keySet()
+        .forEach(log -> states.put(log, awaitResult(client.readLast(log, 0)).state()));
+    runFor(ofSeconds(5));
+    List<String> runs = listRuns(primary);
+    String run = runs.get(random.nextInt(runs.size()));
+    // The directory and the footer are in the last eighth.
+    primary.getDisk().flipBit(run, random.nextLong(primary.getDisk().getFileSize(run) * 7));
+    restart(backup1, backup2);
+
+    salvageAsAdvised();
+    runFor(ofMillis(random.nextInt(seed % 2 == 0 ? 40 : 1_000)));
+    powerOff(primary);
+    restart(primary);
+    runFor(ofSeconds(30));
+    if (!getBlockedShards().isEmpty()) {
+      salvageAsAdvised();
+    }
+    recoverCluster();
+
+    long lostCount = 0;
+    for (String log : states.keySet()) {
+      LogState expected = states.get(log);
+      assertThat(awaitSurvivingSlice(client.readLast(log, 0)).state())
+          .isIn(expected, LogState.NEVER_WRITTEN);
+      lostCount +=
+          expected.lastEntryNumber()
+              - expected.firstEntryNumber()
+              + 1
+              - readSurvivingNumbers(log).size();
+    }
+    assertThat(lostCount).isBetween(0L, (long) MAX_ENTRIES_PER_BLOCK);
+    assertThat(getMembers().stream().map(this::describeLogs).distinct()).hasSize(1);
+  }
+
+  private List<String> describeLogs(ClusterNode server) {
+    DiskImage image = DiskImage.open(server).orElseThrow();
+    assertThat(image.storage().getShards()).doesNotContain(Segment.getScratchKey(0));
+    ShardStorage replica = image.openReplica(0);
+    return lastEntryNumbers.keySet().stream()
+        .map(LogName::of)
+        .map(name -> replica.getLogState(name) + " " + decode(image.readEntries(replica, name)))
+        .toList();
+  }
+
+  private void writeRandomLogs(SplittableRandom random) {
+    int logCount = 1 + random.nextInt(40);
+    for (int index = 0; index < 150; index++) {
+      String log = "random/" + random.nextInt(logCount);
+      long last = lastEntryNumbers.getOrDefault(log, 0L);
+      switch (last == 0 ? -1 : random.nextInt(14)) {
+        case 0 -> awaitResult(client.delete(log));
+        case 1 -> awaitResult(client.trim(log, 1 + random.nextLong(last)));
+        case 2 -> {
+          LogProperties update = LogProperties.of(Map.of("key-" + index, "value"));
+          awaitResult(client.appendBatchIf(log, WriteCondition.NONE, List.of(), update));
+        }
+        default -> appendEntries(log, 1);
+      }
+    }
+  }
+
+  private void continueAlone() {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+  }
+
+  private void continueAloneAndDamageFirstBlock() {
+    continueAlone();
+    appendEntries(LOG, 80);
+    runFor(ofSeconds(1));
+    String firstRun =
+        listRuns(primary).stream().min(Comparator.comparingInt(String::length)).orElseThrow();
+    primary.getDisk().flipBit(firstRun, /* bitIndex= */ 1_000);
+  }
+
+  private void appendEntries(String log, int count) {
+    for (int index = 0; index < count; index++) {
+      awaitResult(client.append(log, createEntry(log, lastEntryNumbers.merge(log, 1L, Long::sum))));
+    }
+  }
+
+  private List<Long> readSurvivingNumbers(String log) {
+    List<Entry> entries = readSurvivingEntries(log);
+    entries.forEach(entry -> assertThat(entry.data()).isEqualTo(createEntry(log, entry.number())));
+    return entries.stream().map(Entry::number).toList();
+  }
+
+  private static byte[] createEntry(String log, long number) {
+    return encode(
+        log.equals(LOG) && number == 1
+            ? "a"
+            : Incompressible.createText(Objects.hash(log, number), ENTRY_BYTES));
   }
 }

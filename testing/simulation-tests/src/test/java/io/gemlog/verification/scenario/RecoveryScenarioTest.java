@@ -208,7 +208,7 @@ final class RecoveryScenarioTest extends ShardScenario {
     declareLost(backup1);
     declareLost(backup2);
     runFor(ofSeconds(2));
-    assertThat(waitForBlockedShard().command()).endsWith("declare-lost " + primary);
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
 
     restart(backup1);
     waitUntil(() -> wasLogged("The source of the repair, {}, is not a member"));
