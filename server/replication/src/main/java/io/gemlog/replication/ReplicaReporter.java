@@ -1,7 +1,6 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
-import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -83,7 +82,7 @@ final class ReplicaReporter {
                 context.detector().isQuarantined(),
                 settledShards,
                 loads,
-                storage.getDiskSpace() != DiskSpace.AMPLE));
+                !context.detector().getFullDisks().acceptsMoves()));
   }
 
   private void sendAlerts(List<Replica> replicas) {
