@@ -12,6 +12,4 @@
 
 **What remains.** A corrupt last frame looks like a torn one, and so like a view that lags by one write.
 
-At level 1, no disk names the configuration of a moved shard. Its replicas could be found by asking every server, but none of them could be proven complete, since a later member may be among the stopped or unknown servers. The shard stays blocked.
-
-**Tests.** `ForcedRecoveryScenarioTest.serverWithoutItsViewDoesNotCountAsAsked`, `ArbiterTest.takesANewIdentityIfTheFileIsUnreadable`. `Level1DiskScenarioTest.forcedRecoveryReopensTheMovedShard` is expected to fail.
+**Tests.** `ForcedRecoveryScenarioTest.serverWithoutItsViewDoesNotCountAsAsked`, `ArbiterTest.takesANewIdentityIfTheFileIsUnreadable`.

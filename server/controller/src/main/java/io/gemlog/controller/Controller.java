@@ -16,6 +16,7 @@ import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.Register;
+import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.ControllerMessage;
 import io.gemlog.protocol.message.Message;
@@ -244,16 +245,17 @@ public final class Controller implements Node {
       switch (message) {
         case ControllerMessage raft when role == Role.CONTROLLER ->
             group.handleMessage(raft, connection);
-        case StoredView(ClusterDelta stored, long diskIncarnation) when role == Role.SERVER -> {
+        case StoredView(ClusterDelta stored, long diskIncarnation, List<ReplicaTail> tails)
+            when role == Role.SERVER -> {
           long bootstrapId = stored.metadata().bootstrapId();
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.index());
           }
-          formation.handleView((int) peer.id(), stored, diskIncarnation);
+          formation.handleView((int) peer.id(), stored, diskIncarnation, tails);
         }
         case Register register when role == Role.SERVER && isForeignDisk(register) ->
             refusePeer(
-                "the disk has incarnation=%d from another bootstrap of this cluster-id: the server can join only with an empty data directory"
+                "the controllers do not know this disk with incarnation=%d, which may be from another bootstrap: the server can join only with an empty data directory. Keep this one while any shard is blocked"
                     .formatted(register.disk().incarnation()));
         case ControlMessage command when role == Role.SERVER -> {
           if (leader != null) {
@@ -271,7 +273,8 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            formation.handleView((int) peer.id(), update.delta(), ViewCollection.RUNNING);
+            formation.handleView(
+                (int) peer.id(), update.delta(), ViewCollection.RUNNING, List.of());
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);

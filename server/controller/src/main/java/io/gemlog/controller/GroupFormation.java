@@ -17,6 +17,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
+import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -132,9 +133,9 @@ final class GroupFormation {
   }
 
   /** Takes the part of its view that a server sent; see {@link ViewCollection#addView}. */
-  void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
+  void handleView(int serverId, ClusterDelta view, long diskIncarnation, List<ReplicaTail> tails) {
     if (collection != null) {
-      collection.addView(serverId, view, diskIncarnation);
+      collection.addView(serverId, view, diskIncarnation, tails);
     }
   }
 
@@ -162,7 +163,7 @@ final class GroupFormation {
         logState.adoptView(
             adopted.getDeltaAfter(0), generation, getAddresses(controllers), loop.getClockMillis());
     AdoptionRules.fenceUncertainShards(
-        state, views.getRunningServerIds(), views.getLostServerIds());
+        state, views.getRunningServerIds(), views.getLostServerIds(), views.getTails());
     group.formGroup(generation, ByteWriter.encode(state::writeTo));
   }
 

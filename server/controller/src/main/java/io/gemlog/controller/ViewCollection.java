@@ -1,8 +1,10 @@
 package io.gemlog.controller;
 
+import io.gemlog.controller.state.ReportedTails;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ final class ViewCollection {
   private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
   private final Set<Integer> serverIdsWithView = new HashSet<>();
+  private final ReportedTails tails = new ReportedTails();
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
   ViewCollection(ClusterView logView, List<Integer> lostServerIds) {
@@ -38,7 +41,8 @@ final class ViewCollection {
   }
 
   /** Adds a server's response, with the last incarnation on its disk or {@link #RUNNING}. */
-  void addView(int serverId, ClusterDelta delta, long diskIncarnation) {
+  void addView(
+      int serverId, ClusterDelta delta, long diskIncarnation, List<ReplicaTail> replicaTails) {
     long bootstrapId = delta.metadata().bootstrapId();
     if (delta.shardCount() > 0
         && (isOtherBootstrap(logView, bootstrapId) || isOtherBootstrap(serverView, bootstrapId))) {
@@ -49,6 +53,9 @@ final class ViewCollection {
         serverIdsWithView.add(serverId);
       }
       diskIncarnationsByServerId.put(serverId, diskIncarnation);
+      if (diskIncarnation != RUNNING) {
+        tails.addServer(serverId, replicaTails);
+      }
       // A restarted server of protocol version 1 responds like a running one, but without shards.
       if (diskIncarnation == RUNNING && delta.shardCount() > 0) {
         runningServerIds.add(serverId);
@@ -63,6 +70,10 @@ final class ViewCollection {
 
   Set<Integer> getRunningServerIds() {
     return runningServerIds;
+  }
+
+  ReportedTails getTails() {
+    return tails;
   }
 
   List<Integer> getLostServerIds() {
@@ -105,16 +116,27 @@ final class ViewCollection {
     }
     String missing =
         formatIds(
-            IntStream.range(0, view.getShardCount())
-                .boxed()
-                .flatMap(shard -> view.getShard(shard).getServerIds().stream())
-                .distinct()
+            selectAwaitedServerIds(view).stream()
                 .filter(id -> !hasRespondedFromDisk(view, id) && !lostServerIds.contains(id))
                 .filter(id -> view.getServer(id).hasDiskOf(view.getServer(id).toMember())));
     return missing.isEmpty()
         ? null
         : "waiting for %s, which may know later configurations: start them with their latest disks, or name those whose disks are gone for good in --lost"
             .formatted(missing);
+  }
+
+  /** A server without a view may have passed its shards to any other. */
+  private List<Integer> selectAwaitedServerIds(ClusterView view) {
+    List<Integer> involved =
+        IntStream.range(0, view.getShardCount())
+            .boxed()
+            .flatMap(shard -> view.getShard(shard).getServerIds().stream())
+            .distinct()
+            .toList();
+    return involved.stream()
+            .anyMatch(id -> hasRespondedFromDisk(view, id) && !serverIdsWithView.contains(id))
+        ? view.getServers().stream().map(ServerInfo::id).toList()
+        : involved;
   }
 
   /**

@@ -62,8 +62,7 @@ public final class DataServer implements Node {
     this.controllers = new ControllerLink(node, views);
     this.shards =
         new ShardServices(node, storage, views.getView(), controllers.getClock(), metrics);
-    this.viewStore =
-        new ViewStore(node, views, controllers, storage.getRecoveredState().incarnation());
+    this.viewStore = new ViewStore(node, views, controllers, storage);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
   }
 

@@ -66,12 +66,14 @@ public sealed interface ControlMessage extends Message {
    * behind.
    *
    * @param diskIncarnation the last incarnation written to that disk, or 0
+   * @param tails those of the disk's replicas, unless its view has feature level 2
    */
-  record StoredView(ClusterDelta delta, long diskIncarnation) implements ControlMessage {
+  record StoredView(ClusterDelta delta, long diskIncarnation, List<ReplicaTail> tails)
+      implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       delta.writeTo(writer);
-      writer.writeVarLong(diskIncarnation);
+      writer.writeVarLong(diskIncarnation).writeList(tails, ReplicaTail::writeTo);
     }
 
     @Override
@@ -80,7 +82,21 @@ public sealed interface ControlMessage extends Message {
     }
 
     static StoredView readFrom(ByteReader reader) {
-      return new StoredView(ClusterDelta.readFrom(reader), reader.readVarLong());
+      return new StoredView(
+          ClusterDelta.readFrom(reader),
+          reader.readVarLong(),
+          reader.readList(ReplicaTail::readFrom));
+    }
+  }
+
+  /** The last record of a server's replica of {@code shard}. */
+  record ReplicaTail(int shard, Position position) {
+    void writeTo(ByteWriter writer) {
+      position.writeTo(writer.writeVarLong(shard));
+    }
+
+    static ReplicaTail readFrom(ByteReader reader) {
+      return new ReplicaTail(reader.readVarInt(), Position.readFrom(reader));
     }
   }
 

@@ -19,7 +19,10 @@ public final class AdoptionRules {
    * runningServerIds}. Such a server may have acted on a configuration that it did not store.
    */
   public static void fenceUncertainShards(
-      ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
+      ClusterState state,
+      Set<Integer> runningServerIds,
+      List<Integer> lostServerIds,
+      ReportedTails tails) {
     ClusterView view = state.getView();
     lostServerIds.forEach(id -> OperatorRules.declareLost(state, view.getServer(id).toMember()));
     for (int shard = 0; shard < view.getShardCount(); shard++) {
@@ -33,7 +36,10 @@ public final class AdoptionRules {
       if (view.getFeatureLevel() < 2) {
         // There is no fence, but a later recovery point must still cover every lost epoch.
         if (Collections.disjoint(runningServerIds, adopted.getServerIds())) {
-          state.publishShard(adopted.withFenceAfter(LOST_VERSION_LIMIT, null));
+          state.publishShard(
+              tails
+                  .distrustOutdatedMembers(adopted, view)
+                  .withFenceAfter(LOST_VERSION_LIMIT, null));
         }
       } else if (runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact = adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);

@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage;
@@ -12,7 +13,9 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
+import io.gemlog.storage.Storage;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,16 +40,19 @@ public final class ViewStore {
 
   /** Loads the file, blocking. Create it before the {@link Registration}, which it must precede. */
   public ViewStore(
-      NodeContext node, ViewTracker views, ControllerLink controllers, long diskIncarnation) {
+      NodeContext node, ViewTracker views, ControllerLink controllers, Storage storage) {
     this.loop = node.loop();
     this.views = views;
     this.file = new FrameFile(node.loop(), node.disk(), FILE_NAME, this::retryWrite);
     ClusterView stored = new ClusterView();
+    long diskIncarnation = storage.getRecoveredState().incarnation();
+    boolean readable = tryReadView(node.disk(), stored);
+    List<ReplicaTail> tails = stored.getFeatureLevel() < 2 ? listTails(storage) : List.of();
     // Without its view, the server must not count as asked by a forced recovery.
-    views.setStoredView(stored, tryReadView(node.disk(), stored) ? diskIncarnation : 0);
+    views.setStoredView(stored, readable ? diskIncarnation : 0, tails);
     if (stored.getFeatureLevel() >= 2) {
       StoredView announcement =
-          new StoredView(stored.getDeltaAfter(stored.getIndex()), diskIncarnation);
+          new StoredView(stored.getDeltaAfter(stored.getIndex()), diskIncarnation, List.of());
       controllers.addLeaderListener(
           () -> {
             if (!started) {
@@ -59,7 +65,7 @@ public final class ViewStore {
   /** Replaces the stored view, now that the controllers have accepted this server. */
   public void startWriting() {
     started = true;
-    views.setStoredView(null, 0);
+    views.setStoredView(null, 0, List.of());
     views.addListener(_ -> writeChanges());
     writeChanges();
   }
@@ -92,6 +98,12 @@ public final class ViewStore {
   private void retryWrite(IOException cause) {
     LOGGER.warn("Cannot write file={}, and will retry: {}", FILE_NAME, cause.getMessage());
     loop.schedule(RETRY_DELAY_NANOS, this::writeWholeView);
+  }
+
+  private static List<ReplicaTail> listTails(Storage storage) {
+    return storage.getShards().stream()
+        .map(shard -> new ReplicaTail(shard, storage.openShard(shard).getLastPosition()))
+        .toList();
   }
 
   private static void writeDelta(ClusterDelta delta, ByteWriter writer) {

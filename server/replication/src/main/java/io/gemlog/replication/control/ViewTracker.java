@@ -4,6 +4,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
@@ -31,6 +32,7 @@ public final class ViewTracker {
   private @Nullable ClusterView storedView;
 
   private long storedIncarnation;
+  private List<ReplicaTail> storedTails = List.of();
 
   public ViewTracker(List<Address> configuredControllers) {
     this.configuredControllers = configuredControllers;
@@ -40,7 +42,8 @@ public final class ViewTracker {
     return view;
   }
 
-  void setStoredView(@Nullable ClusterView stored, long incarnation) {
+  void setStoredView(@Nullable ClusterView stored, long incarnation, List<ReplicaTail> tails) {
+    storedTails = tails;
     storedView = stored;
     storedIncarnation = incarnation;
   }
@@ -85,7 +88,8 @@ public final class ViewTracker {
       connection.send(new Goodbye(refusal));
     } else if (storedView != null && connection.getVersion() >= 2) {
       connection.send(
-          new StoredView(storedView.getDeltaAfter(request.afterIndex()), storedIncarnation));
+          new StoredView(
+              storedView.getDeltaAfter(request.afterIndex()), storedIncarnation, storedTails));
     } else {
       respondToFetch(connection, request);
     }

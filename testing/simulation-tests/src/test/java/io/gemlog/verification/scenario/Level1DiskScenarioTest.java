@@ -2,11 +2,13 @@ package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -20,9 +22,17 @@ final class Level1DiskScenarioTest extends ShardScenario {
 
   Level1DiskScenarioTest() {
     super(/* serverCount= */ 6, SERVER_SETTINGS.with(ReplicationSettings.HANDOFF_DELAY, "1s"));
+  }
+
+  private void moveShardAndLoseControllers(ClusterNode... stoppedMembers) {
     ClusterNode staleController = cluster.getControllers().getLast();
     powerOff(staleController);
-    getMembers().forEach(member -> awaitResult(cluster.getAdmin().drain(member.getId())));
+    for (ClusterNode member : stoppedMembers) {
+      member.setDowntime(Duration.ofDays(1));
+      member.getMachine().stopNode();
+    }
+    List.of(primary, backup1, backup2)
+        .forEach(member -> awaitResult(cluster.getAdmin().drain(member.getId())));
     waitUntil(() -> holders.containsAll(getMembers()));
     append("b");
     runFor(ofSeconds(5));
@@ -35,6 +45,9 @@ final class Level1DiskScenarioTest extends ShardScenario {
     }
     cluster.getServers().forEach(this::restart);
     restart(staleController);
+  }
+
+  private void forceRecovery() {
     awaitResult(cluster.getAdmin().forceRecovery());
     runFor(ofSeconds(10));
   }
@@ -46,8 +59,31 @@ final class Level1DiskScenarioTest extends ShardScenario {
 
   @Test
   void forcedRecoveryBlocksTheMovedShardAndDeletesNothing() {
-    assertThat(waitForBlockedShard().reason()).contains("none of its servers has a replica");
+    moveShardAndLoseControllers();
+    forceRecovery();
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).contains("salvage");
     assertThat(holders).allSatisfy(holder -> assertThat(readDisk(holder)).contains("a", "b"));
+  }
+
+  @Test
+  void outdatedReplicaOfAFormerMemberDoesNotReopenTheShard() {
+    moveShardAndLoseControllers(backup2);
+    forceRecovery();
+
+    assertThat(getBlockedShards()).hasSize(1);
+    salvageAsAdvised();
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a", "b");
+  }
+
+  @Test
+  void forcedRecoveryWaitsForServersThatTheLogGivesNoReplica() {
+    moveShardAndLoseControllers(backup2);
+    holders.forEach(this::powerOff);
+
+    assertThatThrownBy(this::forceRecovery)
+        .hasMessageContaining("waiting for " + holders.getFirst());
   }
 
   @Test
@@ -55,6 +91,9 @@ final class Level1DiskScenarioTest extends ShardScenario {
       value = "no disk names the configuration whose members have the entries",
       withExceptions = AssertionError.class)
   void forcedRecoveryReopensTheMovedShard() {
+    moveShardAndLoseControllers();
+    forceRecovery();
+
     assertThat(getBlockedShards()).isEmpty();
     assertEntries("a", "b");
   }
