@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Requests wait for the server's {@link Hello}. That costs one round trip per connection, and
  * makes it certain that a write to a server that is down, paused or cut off was never sent.
  *
- * <p>After a timeout, the next connection passes through another server, in case only the path from
- * this client has failed.
+ * <p>After a timeout or repeated errors, the next connection passes through another server, in case
+ * only the path from this client has failed.
  *
  * <p>Silence is counted in ticks, so time during which the client itself was paused does not count.
  */
@@ -46,6 +46,9 @@ final class ServerConnection implements ConnectionHandler {
 
   /** By now the other members would have replaced a server that is silent to them too. */
   private static final int RELAY_TIMEOUT_TICKS = 3;
+
+  /** After so many refusals, the other members would have replaced a server that has crashed. */
+  private static final int CONNECT_FAILURES_BEFORE_RELAY = 3;
 
   private static final int MIN_TIMEOUT_TICKS = 10;
   private static final int MAX_TIMEOUT_TICKS = 80;
@@ -80,6 +83,9 @@ final class ServerConnection implements ConnectionHandler {
 
   /** Whether the current or next connection passes through another server. */
   private boolean relayed;
+
+  /** The direct connections that closed before a Hello, since the last Hello or relay. */
+  private int connectFailureCount;
 
   private boolean fetchingView;
   private long viewIndexAtOpen;
@@ -166,6 +172,7 @@ final class ServerConnection implements ConnectionHandler {
    */
   void resetBackoff() {
     backoff.reset();
+    connectFailureCount = 0;
     if (relayed && requestCount == 0 && subscriptionCount == 0) {
       close();
       pool.listener.onLoss(this);
@@ -302,6 +309,7 @@ final class ServerConnection implements ConnectionHandler {
     ready = true;
     serverId = (int) hello.id();
     ticksSinceHello = 0;
+    connectFailureCount = 0;
     failure = null;
     incompatible = false;
     forbidden = false;
@@ -320,7 +328,14 @@ final class ServerConnection implements ConnectionHandler {
       backoff.raiseDelay(REFUSED_DELAY_NANOS);
     }
     // A relay that cannot reach the server adds nothing to what is known.
-    fail(relayed && failure != null ? failure : reason, /* permanent= */ false);
+    String cause = relayed && failure != null ? failure : reason;
+    boolean connectFailed = !ready && !relayed;
+    close();
+    if (connectFailed && ++connectFailureCount == CONNECT_FAILURES_BEFORE_RELAY) {
+      connectFailureCount = 0;
+      relayed = true;
+    }
+    recordFailure(cause, /* permanent= */ false);
   }
 
   /** Pings a quiet server, and closes a connection that is silent, congested or unused. */

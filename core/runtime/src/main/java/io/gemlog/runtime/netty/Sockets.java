@@ -19,6 +19,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
@@ -132,6 +133,9 @@ final class Sockets {
       Throwable certificateCause = findCause(cause, CertificateException.class);
       return TLS_ERROR_PREFIX
           + (certificateCause == null ? tlsCause : certificateCause).getMessage();
+    }
+    if (cause instanceof NoRouteToHostException) {
+      return "No route to host"; // With epoll, its message is "null" and the address.
     }
     String message = cause.getMessage();
     return message == null
