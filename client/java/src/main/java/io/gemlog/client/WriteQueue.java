@@ -140,9 +140,10 @@ final class WriteQueue extends RequestQueue {
   void handleResult(Request request, ClientMessage result) {
     if (result instanceof WriteResult writeResult) {
       recordSuccess();
-      recordResult();
       creditBytes = Math.min(creditBytes + request.getSizeBytes(), writeResult.creditBytes());
       ((WriteRequest) request).complete(writeResult);
+      // Before its completion, the write would count as a backlog.
+      recordResult();
     }
   }
 
