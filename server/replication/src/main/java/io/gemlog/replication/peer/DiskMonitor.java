@@ -63,6 +63,7 @@ final class DiskMonitor {
     int comparableCount = 0;
     int ampleCount = 0;
     int notFullCount = 0;
+    boolean anyPeerAdvances = false;
     boolean anyDiskSlow = storage.getSyncLatencyNanos() >= SLOW_MARGIN_NANOS;
     for (Peer peer : peers) {
       PeerHealth health = peer.getHealth();
@@ -71,6 +72,8 @@ final class DiskMonitor {
         notFullCount += health.getSpace(nowNanos).isFull() ? 0 : 1;
         ampleCount += health.getSpace(nowNanos) == DiskSpace.AMPLE ? 1 : 0;
         stalledCount += health.getStallNanos() >= STALL_NANOS ? 1 : 0;
+        anyPeerAdvances |=
+            health.getStallNanos() < settings.stallTimeoutNanos() && !health.isQuarantined();
         long slowThresholdNanos = SLOW_MARGIN_NANOS + SLOW_FACTOR * health.getSyncNanos();
         comparableCount += storage.getSyncLatencyNanos() < slowThresholdNanos ? 1 : 0;
         anyDiskSlow |= health.getSyncNanos() >= SLOW_MARGIN_NANOS;
@@ -84,7 +87,7 @@ final class DiskMonitor {
         shouldLeaveForSpace(ampleCount, notFullCount, responsiveCount)
             ? fullAloneNanos + elapsedNanos
             : 0;
-    updateQuarantine(nowNanos);
+    updateQuarantine(anyPeerAdvances, nowNanos);
     if (quarantined || anyDiskSlow || stalledCount > 0) {
       probeDisk(nowNanos);
     }
@@ -102,8 +105,9 @@ final class DiskMonitor {
     };
   }
 
-  private void updateQuarantine(long nowNanos) {
+  private void updateQuarantine(boolean anyPeerAdvances, long nowNanos) {
     if (stalledAloneNanos >= settings.stallTimeoutNanos()
+        || (anyPeerAdvances && storage.getStallNanos() >= settings.soleStallTimeoutNanos())
         || slowNanos >= SLOW_TIMEOUT_NANOS
         || fullAloneNanos >= FULL_TIMEOUT_NANOS) {
       if (!quarantined) {
