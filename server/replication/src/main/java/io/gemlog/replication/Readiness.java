@@ -71,7 +71,8 @@ final class Readiness {
 
   /**
    * A shard without a running member needs other servers, which an orchestrator may start only once
-   * this one is ready.
+   * this one is ready. The controllers refuse to fence a shard whose members are merely
+   * unreachable.
    */
   private boolean canProgress(ShardConfiguration configuration) {
     long uptimeNanos = context.loop().getNanoTime() - startNanos;
@@ -81,6 +82,7 @@ final class Readiness {
     }
     return !configuration.involvesServer(serverId)
         || uptimeNanos < RECOVERY_TIMEOUT_NANOS
+        || (context.view().getFeatureLevel() >= 2 && !configuration.isFenced())
         || configuration.members().stream()
             .anyMatch(member -> context.peers().getStatus(member) != PeerStatus.FAILED);
   }

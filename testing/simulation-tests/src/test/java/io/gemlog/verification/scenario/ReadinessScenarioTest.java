@@ -58,6 +58,15 @@ final class ReadinessScenarioTest extends ShardScenario {
   }
 
   @Test
+  void serverThatStartsWithoutTheOtherMembersIsNeverReady() {
+    removeBackup2();
+    cutLinks(backup2, List.of(primary, backup1));
+    restart(backup2);
+
+    assertReadyServersRemain(listOtherServers(backup2));
+  }
+
+  @Test
   void lastServerStaysReady() {
     powerOff(primary, backup2, spare);
 

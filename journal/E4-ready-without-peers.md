@@ -1,0 +1,7 @@
+# E4: `/ready` stayed 200 on a server without peers
+
+- **Found by:** independent testers of the core and of access control (models); see [X1](X1-unused-chain-certificate.md).
+- **Symptom:** A balancer kept sending requests to a server that could not serve them. A rolling restart went on although restarted servers had rejoined no shard, and ended in an outage.
+- **Cause:** Readiness was kept once reached, so that one fault could not take every server out. A starting server also took unreachable members for stopped ones.
+- **Fix:** A server is not ready while all its peers have been failed for 3 s, unless it is the last one: it reaches the controllers, and has taken over or fenced each of its shards. A starting server takes a shard's members for stopped only once the controllers have fenced it.
+- **Test:** `ReadinessScenarioTest`.
