@@ -6,7 +6,9 @@ import io.gemlog.controller.state.ServerDetails;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
@@ -16,13 +18,18 @@ import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which servers are reporting to this leader. It is local to one term, and never replicated. */
 final class Liveness {
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A server that peers have found silent for as long has missed a report. */
+  private static final long RECENT_REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** The time within which every running server reports to a new leader. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -43,6 +50,7 @@ final class Liveness {
 
   private final SlowServers slowServers = new SlowServers();
   private final SlowRelapses relapses = new SlowRelapses();
+  private final SoleMemberGuard soleMembers = new SoleMemberGuard();
   private final EventLoop loop;
   private final ClusterState state;
   private final long repairDelayNanos;
@@ -145,6 +153,44 @@ final class Liveness {
     Contact contact = contacts.get(serverId);
     return loop.getNanoTime() - (contact == null ? startNanos : contact.reportNanos())
         >= repairDelayNanos;
+  }
+
+  /** Returns what to submit now for {@code proposal}: see {@link SoleMemberGuard}. */
+  Optional<Proposal> filterProposal(Member proposer, Proposal proposal) {
+    if (proposal.getCopySet().size() != 1 || state.getView().getFeatureLevel() < 2) {
+      return Optional.of(proposal);
+    }
+    ShardConfiguration shard = state.getView().getShard(proposal.shard());
+    boolean warm = isWarm();
+    if (shard.getCopyCount() == 1 || (warm && !canOthersServe(shard, proposer, Long.MAX_VALUE))) {
+      return Optional.of(proposal);
+    }
+    return soleMembers.delayProposal(
+        proposal,
+        !warm || canOthersServe(shard, proposer, RECENT_REPORT_NANOS),
+        loop.getNanoTime());
+  }
+
+  /**
+   * Returns whether two usable servers besides {@code proposer}, one of them with a copy of {@code
+   * shard}, are connected and have reported within {@code maxAgeNanos}.
+   */
+  private boolean canOthersServe(ShardConfiguration shard, Member proposer, long maxAgeNanos) {
+    Predicate<Integer> usable = serverId -> isUsable(serverId, proposer, maxAgeNanos);
+    return shard.getCopySet().stream().map(Member::serverId).anyMatch(usable)
+        && contacts.keySet().stream().filter(usable).skip(1).findAny().isPresent();
+  }
+
+  private boolean isUsable(int serverId, Member proposer, long maxAgeNanos) {
+    Contact contact = contacts.get(serverId);
+    long nowNanos = loop.getNanoTime();
+    return serverId != proposer.serverId()
+        && contact != null
+        && contact.connection() != null
+        && nowNanos - contact.reportNanos() < maxAgeNanos
+        && !state.getServerDetails(serverId).isQuarantined()
+        && !state.getView().getServer(serverId).draining()
+        && !hasLowDisk(serverId);
   }
 
   Availability getAvailability(ServerInfo server) {

@@ -31,6 +31,9 @@ final class MembershipPolicy {
   /** The learner whose request for a stream waits for the throttle, or null. */
   private @Nullable Peer waitingLearner;
 
+  /** Since when only a backup has reached some learner, or {@link Long#MAX_VALUE}. */
+  private long cutPathSinceNanos = Long.MAX_VALUE;
+
   MembershipPolicy(
       ReplicationContext context, Replica replica, ReplicaSet replicaSet, long epochStartSequence) {
     this.context = context;
@@ -81,7 +84,7 @@ final class MembershipPolicy {
     startWaitingStream();
     if (replicaSet.hasJoiningLearners()) {
       addLearners();
-    } else {
+    } else if (!avoidSlowPath() && !avoidCutPath()) {
       moveToTargets();
     }
   }
@@ -168,6 +171,70 @@ final class MembershipPolicy {
     }
   }
 
+  /**
+   * Returns whether it has proposed a handoff, because only the path from here to a copy is slow.
+   * Backups do not talk to each other, so another primary avoids that path and keeps every copy.
+   */
+  private boolean avoidSlowPath() {
+    for (OutboundStream copy : replicaSet.getCopies()) {
+      Peer peer = copy.getPeer();
+      Member successor = peer != null && peer.hasSlowPath() ? findBackupReaching(peer) : null;
+      if (successor != null) {
+        proposePrimary(successor, "handoff to avoid the slow path to " + peer);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether it has proposed a handoff, because only a backup reaches a learner. */
+  private boolean avoidCutPath() {
+    long nowNanos = context.loop().getNanoTime();
+    for (int serverId : replica.getConfiguration().targets()) {
+      Peer peer = context.peers().findLatestPeer(serverId);
+      Member successor =
+          peer != null && context.peers().isUnreachable(peer) ? findBackupReaching(peer) : null;
+      if (successor != null) {
+        // A backup may merely have noticed the learner's return first.
+        cutPathSinceNanos = Math.min(cutPathSinceNanos, nowNanos);
+        if (nowNanos - cutPathSinceNanos >= context.settings().handoffDelayNanos()) {
+          proposePrimary(successor, "handoff to avoid the cut path to " + peer);
+        }
+        return replica.getUndecidedProposal() != null;
+      }
+    }
+    cutPathSinceNanos = Long.MAX_VALUE;
+    return false;
+  }
+
+  /** Returns a backup with fast paths to {@code remote}, and to the peers that this server has. */
+  private @Nullable Member findBackupReaching(Peer remote) {
+    ShardConfiguration configuration = replica.getConfiguration();
+    for (Member backup : configuration.getBackups()) {
+      Peer peer = context.peers().findPeer(backup);
+      if (peer != null
+          && peer.isPunctual()
+          && configuration.targets().contains(backup.serverId())
+          && !peer.reportsLateServer(List.of(remote.getMember().serverId()))
+          && !lacksPaths(peer)) {
+        return backup;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code backup} finds this server, or a healthy one of the shard, late. */
+  private boolean lacksPaths(Peer backup) {
+    return backup.reportsLateServer(
+        replica.getConfiguration().getServerIds().stream().filter(this::isSelfOrHealthy).toList());
+  }
+
+  private boolean isSelfOrHealthy(int serverId) {
+    Peer peer = context.peers().findLatestPeer(serverId);
+    return serverId == context.self().serverId()
+        || (peer != null && peer.getStatus() == PeerStatus.HEALTHY);
+  }
+
   private void moveToTargets() {
     ShardConfiguration configuration = replica.getConfiguration();
     List<Integer> targets = configuration.targets();
@@ -197,8 +264,12 @@ final class MembershipPolicy {
   }
 
   private boolean mayBecomePrimary(Member backup) {
-    return requireNonNull(context.peers().findPeer(backup))
-        .mayBecomePrimary(context.loop().getNanoTime());
+    Peer peer = requireNonNull(context.peers().findPeer(backup));
+    long nowNanos = context.loop().getNanoTime();
+    if (lacksPaths(peer)) {
+      peer.delayHandoffs(nowNanos);
+    }
+    return peer.mayBecomePrimary(nowNanos);
   }
 
   void handOffToBackup() {

@@ -329,7 +329,11 @@ final class Replica {
       List<Member> removed,
       @Nullable RecoveryPoint recovery,
       String reason) {
-    if (undecidedProposal != null || isForming()) {
+    boolean removesLastPeer =
+        members.size() == 1 && (configuration.isFenced() || configuration.members().size() > 1);
+    if (undecidedProposal != null
+        || isForming()
+        || (removesLastPeer && !context.peers().mayBecomeOnlyMember())) {
       return;
     }
     List<Member> witnesses =

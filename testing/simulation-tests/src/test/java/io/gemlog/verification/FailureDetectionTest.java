@@ -111,9 +111,16 @@ class FailureDetectionTest {
   void resolvesOneWayCutWithOneRemoval() {
     network.cutLink(backup.getMachine(), primary.getMachine());
 
-    assertThat(appendFor(ofSeconds(20))).isLessThan(ofMillis(700));
+    assertThat(appendFor(ofSeconds(5))).isLessThan(ofMillis(700));
     assertThat(getShard().members()).hasSize(2);
     assertThat(getShard().version()).isEqualTo(initialVersion + 1);
+
+    // The third server becomes the primary, and adds the removed one again.
+    assertThat(appendFor(ofSeconds(15))).isLessThan(ofMillis(700));
+    assertThat(getShard().members()).hasSize(3);
+    long repairedVersion = getShard().version();
+    appendFor(ofSeconds(20));
+    assertThat(getShard().version()).isEqualTo(repairedVersion);
   }
 
   @Test

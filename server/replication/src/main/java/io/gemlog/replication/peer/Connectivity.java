@@ -16,6 +16,9 @@ final class Connectivity {
 
   private long lastResponseNanos = Long.MIN_VALUE;
 
+  /** When a peer last answered a probe, unless another has begun to refuse connections since. */
+  private long lastReplyNanos = Long.MIN_VALUE;
+
   Connectivity(ReplicationSettings settings) {
     this.marginNanos = 2 * settings.getHeartbeatIntervalNanos();
   }
@@ -23,6 +26,20 @@ final class Connectivity {
   /** Records that some peer has answered a probe, or that its port has refused a connection. */
   void recordResponse(long nowNanos) {
     lastResponseNanos = nowNanos;
+  }
+
+  void recordProbeReply(long nowNanos) {
+    recordResponse(nowNanos);
+    lastReplyNanos = nowNanos;
+  }
+
+  /** A peer's first refusal may come from a firewall that rejects all of this server's packets. */
+  void recordFirstRefusal() {
+    lastReplyNanos = Long.MIN_VALUE;
+  }
+
+  boolean hasRecentReply(long nowNanos) {
+    return lastReplyNanos > nowNanos - marginNanos;
   }
 
   /** Returns whether a peer for which this server has waited {@code waitNanos} has failed. */

@@ -67,7 +67,7 @@ final class LatencyMonitor {
       updateVerdicts(nowNanos);
       peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
-      peers.connectivity.recordResponse(nowNanos);
+      peers.connectivity.recordProbeReply(nowNanos);
       // A disk is at fault only for the time by which it lags behind this server's.
       long ownDiskNanos = Math.max(storage.getStallNanos(), 2 * storage.getSyncLatencyNanos());
       latency.discountPause(getPauseNanos(nowNanos), nowNanos);
@@ -115,7 +115,7 @@ final class LatencyMonitor {
     lastTickNanos = nowNanos;
     if (peers.getFeatureLevel() < 2) {
       // Without probes, a lack of responses is no evidence.
-      peers.connectivity.recordResponse(nowNanos);
+      peers.connectivity.recordProbeReply(nowNanos);
       return;
     }
     long[] sortedMeans = getSortedMeans();

@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.PeerMessage.Leaving;
 import io.gemlog.protocol.message.PeerMessage.SpaceReport;
 import io.gemlog.replication.ReplicationSettings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,27 @@ public final class Peer {
     return handoffBackoff.isAdmitted(nowNanos);
   }
 
+  /** Returns whether its replies have been late for long, even if no other server finds so. */
+  public boolean hasSlowPath() {
+    return latency.isHarmful();
+  }
+
+  /** Returns whether this peer is healthy and punctual, and its reports are current. */
+  public boolean isPunctual() {
+    return status == PeerStatus.HEALTHY && !latency.isLate() && probing.lastReceived != null;
+  }
+
+  /** Returns whether this peer finds one of {@code serverIds} late or silent. */
+  public boolean reportsLateServer(List<Integer> serverIds) {
+    LatencyProbe probe = probing.lastReceived;
+    return probe != null && !Collections.disjoint(probe.lateServerIds(), serverIds);
+  }
+
+  /** Delays the handoffs to this peer, for longer after each relapse. */
+  public void delayHandoffs(long nowNanos) {
+    handoffBackoff.recordFailing(nowNanos);
+  }
+
   /** Returns false if the peer has failed, or has had no link since its links stalled. */
   public boolean isPossiblyReachable() {
     return status != PeerStatus.FAILED && !linksStalled;
@@ -180,7 +202,7 @@ public final class Peer {
   void setSlow(boolean newSlow, long nowNanos) {
     slow = newSlow;
     if (slow) {
-      handoffBackoff.recordFailing(nowNanos);
+      delayHandoffs(nowNanos);
     }
   }
 

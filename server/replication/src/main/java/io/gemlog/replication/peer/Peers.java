@@ -204,9 +204,20 @@ public final class Peers {
     return !watchedPeers.isEmpty() && watchedPeers.stream().allMatch(this::isUnreachable);
   }
 
-  private boolean isUnreachable(Peer peer) {
+  /** Returns whether {@code peer} has been failed for some seconds, and not for its disk. */
+  public boolean isUnreachable(Peer peer) {
     return peer.getUnreachableNanos(getNanoTime()) >= UNREACHABLE_TIMEOUT_NANOS
         && getFeatureLevel() >= 2;
+  }
+
+  /**
+   * Returns whether this server may become the only member of a shard. If it is cut off, it would
+   * name witnesses that it cannot reach, so it waits until none is left to name. The controllers
+   * then see that it would be alone.
+   */
+  public boolean mayBecomeOnlyMember() {
+    return connectivity.hasRecentReply(getNanoTime())
+        || countPeers(PeerStatus.FAILED) == watchedPeers.size();
   }
 
   /** Returns whether a stream that has been stalled for {@code stalledNanos} has failed. */
@@ -400,6 +411,9 @@ public final class Peers {
   /** Redials at once: if the peer has crashed, the refusal is the quickest proof. */
   void onLinkClosed(Peer peer, PeerLink link, boolean stopped) {
     long nowNanos = node.loop().getNanoTime();
+    if (stopped && peer.getStatus() != PeerStatus.FAILED) {
+      connectivity.recordFirstRefusal();
+    }
     peer.onLinkClosed(link, stopped, nowNanos);
     if (stopped) {
       connectivity.recordResponse(nowNanos);

@@ -20,6 +20,7 @@ final class Verdicts {
 
   private final List<Integer> reportedSlowIds = new ArrayList<>();
 
+  /** Returns the peers that are late or failed. */
   List<Integer> getLateServerIds() {
     return lateServerIds;
   }
@@ -40,12 +41,14 @@ final class Verdicts {
   boolean update(Collection<Peer> peers, long nowNanos) {
     collectReports(peers);
     lateServerIds = new ArrayList<>();
+    int lateCount = 0;
     for (Peer peer : peers) {
-      if (peer.getLatency().isLate()) {
+      lateCount += peer.getLatency().isLate() ? 1 : 0;
+      if (peer.getLatency().isLate() || peer.getStatus() == PeerStatus.FAILED) {
         lateServerIds.add(peer.getMember().serverId());
       }
     }
-    boolean confident = 2 * lateServerIds.size() <= peers.size();
+    boolean confident = 2 * lateCount <= peers.size();
     List<Integer> previousIds = slowServerIds;
     slowServerIds = new ArrayList<>();
     for (Peer peer : peers) {

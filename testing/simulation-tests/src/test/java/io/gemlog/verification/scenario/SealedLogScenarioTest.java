@@ -92,6 +92,7 @@ final class SealedLogScenarioTest extends ShardScenario {
   @Test
   void survivingLogStaysSealedUntilItIsDeleted() {
     acceptLoss();
+    waitForNewPrimary();
     assertSealed(client.append(LOG, encode("refused")));
     assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a");
 
