@@ -42,6 +42,7 @@ export class DocumentSync {
   /** An update from the log may also integrate changes from another provider that were waiting for it. */
   isStored(transaction: Y.Transaction): boolean {
     return (
+      !transaction.local &&
       transaction.origin === this.context.origin &&
       this.read?.stored.hasInsertions(transaction) === true &&
       (!this.hadPendingDeletions ||
@@ -98,9 +99,11 @@ export class DocumentSync {
     const updates = read.stored.applyPage(page, onError);
     this.hadPendingDeletions = doc.store.pendingDs !== null;
     try {
-      doc.transact(
+      Y.transact(
+        doc,
         () => updates.forEach((update) => Y.applyUpdate(doc, update)),
         origin,
+        /* local= */ false,
       );
     } catch (observerError) {
       onError(toError(observerError));

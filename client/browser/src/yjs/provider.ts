@@ -6,6 +6,7 @@ import { checkInteger, RejectedError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import type { Context } from "./context.js";
 import { DocumentSync } from "./document-sync.js";
+import { RedundantMarks } from "./redundant-marks.js";
 import { SaveProgress } from "./save-progress.js";
 import type {
   ConnectionStatus,
@@ -22,6 +23,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly ownsAwareness: boolean;
   private readonly compactionThresholdBytes: number;
   private readonly progress = new SaveProgress();
+  private readonly redundantMarks = new RedundantMarks();
   private readonly removeStatusListener: () => void;
   private connection?: { controller: AbortController; sync: DocumentSync };
   /** Why the provider will never save again. */
@@ -59,6 +61,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.progress.recordChange();
     }
     doc.on("beforeTransaction", this.handleTransactionStart);
+    doc.on("afterTransaction", this.redundantMarks.recordTransaction);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
     doc.on("update", this.handleUpdate);
     doc.on("destroy", this.handleDocumentDestroy);
@@ -116,6 +119,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       doc: this.doc,
       origin: this,
       progress: this.progress,
+      redundantMarks: this.redundantMarks,
       compactionThresholdBytes: this.compactionThresholdBytes,
       signal: controller.signal,
       onStateChange: () => this.scheduleEvents(),
@@ -159,6 +163,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     );
     this.removeStatusListener();
     this.doc.off("beforeTransaction", this.handleTransactionStart);
+    this.doc.off("afterTransaction", this.redundantMarks.recordTransaction);
     this.doc.off("afterAllTransactions", this.handleTransactionsEnd);
     this.doc.off("update", this.handleUpdate);
     this.doc.off("destroy", this.handleDocumentDestroy);
@@ -170,12 +175,16 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   private readonly handleDocumentDestroy = () => this.destroy();
 
-  private readonly handleTransactionStart = ({ origin }: Y.Transaction) => {
-    this.inTransaction ||= origin !== this;
+  private readonly handleTransactionStart = ({
+    local,
+    origin,
+  }: Y.Transaction) => {
+    this.inTransaction ||= local || origin !== this;
   };
 
   private readonly handleTransactionsEnd = () => {
     this.inTransaction = false;
+    this.redundantMarks.recordTransactionsEnd();
   };
 
   private readonly handleUpdate = (

@@ -25,7 +25,7 @@ export class StoredDocument {
   /** Returns the updates of the valid entries. */
   applyPage(page: Page, onError: (error: Error) => void): Uint8Array[] {
     this.nextEntryNumber = page.nextEntryNumber;
-    return this.doc.transact(() =>
+    return this.runWithoutCleanup(() =>
       page.entries.flatMap(({ number, data }) => {
         this.firstEntryNumber ??= number;
         this.baseEntryNumber ??= number;
@@ -48,6 +48,15 @@ export class StoredDocument {
     );
   }
 
+  /** Yjs deletes redundant format marks after a remote transaction, and `applyUpdate` makes it one. */
+  private runWithoutCleanup<T>(action: () => T): T {
+    return this.doc.transact((transaction) => {
+      const result = action();
+      transaction.local = true;
+      return result;
+    });
+  }
+
   /** Returns whether the log has everything that `transaction` of another document has inserted. */
   hasInsertions({ beforeState, afterState }: Y.Transaction): boolean {
     return [...afterState].every(
@@ -57,18 +66,28 @@ export class StoredDocument {
   }
 
   /** Takes time in proportion to the document's size. */
-  hasDeletions(deletions: Y.Snapshot["ds"]): boolean {
-    const stored = Y.snapshot(this.doc).ds;
+  hasDeletions(
+    deletions: Y.Snapshot["ds"],
+    ignoredDeletions: Y.Snapshot["ds"] = Y.createDeleteSet(),
+  ): boolean {
+    const stored = Y.mergeDeleteSets([
+      Y.snapshot(this.doc).ds,
+      ignoredDeletions,
+    ]);
     return Y.equalDeleteSets(stored, Y.mergeDeleteSets([stored, deletions]));
+  }
+
+  hasDocument(local: Y.Doc, ignoredDeletions?: Y.Snapshot["ds"]): boolean {
+    const { sv: clocks, ds: deletions } = Y.snapshot(local);
+    return (
+      [...clocks].every(([client, clock]) => this.hasClock(client, clock)) &&
+      this.hasDeletions(deletions, ignoredDeletions)
+    );
   }
 
   /** Returns an update with what `local` has and the log lacks, if there is anything. */
   findMissingUpdate(local: Y.Doc): Uint8Array | undefined {
-    const { sv: clocks, ds: deletions } = Y.snapshot(local);
-    const complete =
-      [...clocks].every(([client, clock]) => this.hasClock(client, clock)) &&
-      this.hasDeletions(deletions);
-    return complete
+    return this.hasDocument(local)
       ? undefined
       : Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
   }
@@ -76,12 +95,12 @@ export class StoredDocument {
   /** Returns whether the log would have all of `local` after the append of `updates`. */
   isCompletedBy(updates: Uint8Array[], local: Y.Doc): boolean {
     const copy = new StoredDocument(this.doc);
-    copy.doc.transact(() =>
+    copy.runWithoutCleanup(() =>
       [Y.encodeStateAsUpdate(this.doc), ...updates].forEach((update) =>
         Y.applyUpdate(copy.doc, update),
       ),
     );
-    return copy.findMissingUpdate(local) === undefined;
+    return copy.hasDocument(local);
   }
 
   private hasClock(client: number, clock: number): boolean {

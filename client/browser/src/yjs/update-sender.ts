@@ -84,6 +84,15 @@ export class UpdateSender {
       this.error = undefined;
       onStateChange();
     } catch (error) {
+      const { doc, redundantMarks } = this.context;
+      if (
+        hasCode(error, "forbidden") &&
+        this.stored.hasDocument(doc, redundantMarks.deletions)
+      ) {
+        queue.length = 0;
+        progress.recordSave(progress.version);
+        return;
+      }
       if (hasCode(error, "too-large", "invalid")) {
         this.queue.updates = undefined; // A comparison omits oversized content once the user has deleted it.
       }

@@ -1,0 +1,17 @@
+# J3, J4: changes that follow a remote update had the wrong save state
+
+**Found by** an independent tester of the browser client (a model).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| J3: an observer's deletion showed as `saved`, and was never stored. | It reused the provider's origin. | Only a remote transaction counts as stored. |
+| J4: a viewer turned `offline` for good when two editors made a word bold. | Yjs deletes redundant format marks in a local transaction, and its append was forbidden. | `RedundantMarks` records those deletions. A forbidden append is dropped if the log lacks nothing else. |
+| A snapshot deleted format marks that no editor had deleted. This was shown only in a test. | The provider's second document made the same cleanup. | Its transactions count as local. |
+
+**Rejected.** Never sending the cleanup would let editors diverge. Only comparing the documents again fails when no editor has stored the same cleanup.
+
+**Subdocuments.** Edits in one are not stored either. It is a separate `Y.Doc` that needs its own provider, which the manual now states.
+
+**Cost.** A viewer makes one refused request for each cleanup.
+
+**Test.** `yjs-derived-changes.test.ts`.

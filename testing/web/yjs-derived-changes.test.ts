@@ -1,0 +1,115 @@
+/** Changes that a document makes in reaction to an update from its log. */
+
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import * as Y from "yjs";
+import {
+  decodeEntry,
+  encodeEntry,
+} from "../../client/browser/src/yjs/entry-format.js";
+import { StoredDocument } from "../../client/browser/src/yjs/stored-document.js";
+import { openClient, pollValue } from "./client-fixtures.js";
+import { Cluster } from "./cluster.js";
+import { loadEditor } from "./yjs-fixtures.js";
+
+let cluster: Cluster;
+let url: string;
+
+beforeAll(async () => {
+  vi.stubEnv("NODE_TLS_REJECT_UNAUTHORIZED", "0"); // The cluster has a CA of its own.
+  cluster = await Cluster.start(
+    {},
+    "--secure",
+    "--servers=1",
+    "--controllers=1",
+  );
+  [{ httpUrl: url }] = await cluster.getServers();
+});
+
+afterAll(() => cluster?.remove());
+
+async function openClientWith(operations: string) {
+  const token = await cluster.createToken("ada", operations, "--prefix=");
+  return openClient(url, { getToken: () => token });
+}
+
+/** Returns a word that two editors have made bold concurrently. */
+function encodeRedundantFormatting(
+  getText = (doc: Y.Doc) => doc.getText(),
+): Uint8Array {
+  const docs = [new Y.Doc(), new Y.Doc()];
+  getText(docs[0]).insert(0, "word");
+  Y.applyUpdate(docs[1], Y.encodeStateAsUpdate(docs[0]));
+  docs.forEach((doc) => getText(doc).format(0, 4, { bold: true }));
+  return encodeEntry(docs.map((doc) => Y.encodeStateAsUpdate(doc)));
+}
+
+test("an observer's deletion with the provider's origin is saved", async () => {
+  const client = await openClientWith("read,append");
+  const { provider, doc, text } = await loadEditor(client, "limited");
+  const flushed = new Promise((resolve) =>
+    text.observe((_, { origin }) => {
+      if (text.length > 5) {
+        doc.transact(() => text.delete(5, text.length - 5), origin);
+        resolve(provider.flush());
+      }
+    }),
+  );
+
+  await (await loadEditor(client, "limited")).saveText("hello world");
+  await flushed;
+
+  expect((await loadEditor(client, "limited")).getText()).toBe("hello");
+});
+
+test("only a viewer's own formatting is an unsaved change", async () => {
+  const writer = await openClientWith("read,append");
+  await writer.append("formatted", encodeRedundantFormatting());
+  const { provider, text } = await loadEditor(
+    await openClientWith("read"),
+    "formatted",
+  );
+  const errors: Error[] = [];
+  provider.on("connection-error", (error) => errors.push(error));
+  await pollValue(() => provider.saveState).toBe("saved");
+
+  await writer.append("formatted", encodeRedundantFormatting());
+  await pollValue(() => text.length).toBe(8);
+  await pollValue(() => provider.saveState).toBe("saved");
+  expect(errors).toEqual([]);
+
+  text.format(0, 8, { bold: null });
+  await pollValue(() => provider.error).toMatchObject({ code: "forbidden" });
+  expect(provider.hasUnsavedChanges).toBe(true);
+});
+
+test("a snapshot deletes no format mark that the log has", () => {
+  const data = encodeRedundantFormatting((doc) => {
+    const texts = doc.getMap<Y.Text>();
+    return texts.get("nested") ?? texts.set("nested", new Y.Text());
+  });
+  const stored = new StoredDocument(new Y.Doc());
+  decodeEntry(data).forEach((update, index) =>
+    stored.applyPage(
+      {
+        entries: [
+          {
+            number: index + 1,
+            timestampMillis: 0,
+            data: encodeEntry([update]),
+          },
+        ],
+        nextEntryNumber: index + 2,
+        upToDate: true,
+        closed: false,
+      },
+      (error) => expect.fail(error.message),
+    ),
+  );
+
+  const { structs, ds } = Y.decodeUpdate(
+    decodeEntry(stored.encodeSnapshot())[1],
+  );
+
+  expect(structs).toHaveLength(6);
+  expect(ds.clients.size).toBe(0);
+});
