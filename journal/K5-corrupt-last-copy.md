@@ -6,7 +6,7 @@
 
 **Fix.** The member advises `admin salvage`, and the controllers accept the command while it does. After the seal, it copies its intact changes into a scratch replica, marks each gap as lost, and repeats lost trims, deletes and properties from its index. One entry of the write-ahead log then swaps the two replicas' logs. The seal keeps numbers from being reused, and makes every read end with an error.
 
-A block can mix entries that had one copy with entries that had three. An ordinary repair uses only a replica that has committed the whole chunk, so the salvage first collects the parts from shorter replicas, their uncommitted records and the segments.
+A block can mix entries that had one copy with entries that had three. A repair needs a copy of the whole chunk, so the salvage first collects the parts from shorter replicas, their uncommitted records and the segments.
 
 **Rejected.** Dropping the block in place leaves index slots for logs whose names were all in it, so the members would disagree.
 

@@ -3,17 +3,21 @@ package io.gemlog.replication;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.ShardStorage.DamagedRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * Replaces the stored changes that failed their checksum, one range at a time. Any replica that has
  * committed the range can supply it, so it asks the members, then the targets, and then every other
  * server, which may hold a retired replica. Each source, this replica included, supplies the
- * changes up to its own next damaged block, so one intact copy of each block suffices.
+ * changes up to its own next damaged block, so one intact copy of each block suffices. Failing
+ * that, it combines shorter replicas and segments.
  *
  * <p>Only a running member repairs. A source omits the changes that a committed trim or delete has
  * made obsolete, and another replica might never receive that trim or delete.
@@ -87,7 +92,8 @@ final class DamageRepair {
   }
 
   /** Restores the changes of one damaged range, in passes over the servers while any adds some. */
-  private final class Search implements ShardStorage.Callback<ChangePage> {
+  private final class Search implements ShardStorage.Callback<ChangePage>, PartialRepair.Listener {
+    private final PartialRepair partialRepair = new PartialRepair(context, replica, this);
     private final DamagedRange damaged;
 
     private final Deque<Integer> serverIds = new ArrayDeque<>();
@@ -153,11 +159,65 @@ final class DamageRepair {
         connectDeadlineNanos = context.loop().getNanoTime() + CONNECT_TIMEOUT_NANOS;
       } else if (suppliedByPeer) {
         startPass();
+      } else if (context.view().getFeatureLevel() >= 2) {
+        collectInventories(replica.getConfiguration().getServerIds().iterator(), new TreeMap<>());
       } else {
-        LOGGER.debug("No server supplied the damaged {} of shard={}", damaged, replica.getShard());
-        nextSearchNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
-        finish();
+        onFailure("no replica has committed it");
       }
+    }
+
+    private void collectInventories(
+        Iterator<Integer> remainingIds, Map<Integer, Inventory> inventories) {
+      while (!finished && remainingIds.hasNext()) {
+        Peer peer = context.peers().findLatestPeer(remainingIds.next());
+        if (peer != null) {
+          context
+              .transfers()
+              .fetchInventory(
+                  peer,
+                  replica.getShard(),
+                  inventory -> {
+                    if (inventory != null) {
+                      inventories.put(peer.getMember().serverId(), inventory);
+                    }
+                    collectInventories(remainingIds, inventories);
+                  });
+          return;
+        }
+      }
+      if (!finished) {
+        restoreFromIntervals(inventories);
+      }
+    }
+
+    private void restoreFromIntervals(Map<Integer, Inventory> inventories) {
+      List<StoredInterval> intervals =
+          StoredInterval.listAll(
+              inventories,
+              replica.getStorage().getCommitPosition(),
+              replica.getConfiguration().recoveries());
+      List<StoredInterval> cover =
+          StoredInterval.selectCover(intervals, getRemainingRange(), context.loop().getRandom());
+      if (cover.isEmpty()) {
+        onFailure("the replicas and segments leave a gap");
+      } else {
+        partialRepair.restoreRange(getRemainingRange(), cover);
+      }
+    }
+
+    @Override
+    public void onComplete() {
+      LOGGER.debug(
+          "Several replicas and segments supplied the repair of shard={}", replica.getShard());
+      restorePage(new ChangePage(List.of(), /* last= */ true));
+    }
+
+    @Override
+    public void onFailure(String reason) {
+      LOGGER.debug(
+          "No server supplied the damaged {} of shard={}: {}", damaged, replica.getShard(), reason);
+      nextSearchNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
+      finish();
     }
 
     void onTick(long nowNanos) {
@@ -218,6 +278,7 @@ final class DamageRepair {
 
     void finish() {
       finished = true;
+      partialRepair.close();
       releaseSource();
       search = null;
     }

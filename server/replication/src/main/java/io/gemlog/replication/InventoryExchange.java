@@ -87,7 +87,7 @@ final class InventoryExchange {
   }
 
   /** A salvage also takes what earlier recoveries abandoned, in case nothing later has survived. */
-  private Inventory createInventory() {
+  Inventory createInventory() {
     boolean salvaging = configuration.hasFenceState(Fence.State.SALVAGING);
     return new Inventory(
         configuration.shard(),

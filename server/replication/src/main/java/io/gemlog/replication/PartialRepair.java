@@ -1,49 +1,43 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.cluster.RecoveryHistory;
-import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
-import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.recovery.StoredInterval;
+import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.witness.SegmentCallback;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores whatever the servers of a fenced shard hold of a damaged range. Unlike {@link
- * DamageRepair}, it also uses segments, and replicas that end within the range, so the result may
- * be incomplete. Owned by the loop.
+ * Restores the changes of a damaged range from several {@link StoredInterval}s. Owned by the loop.
  */
-final class PartialRepair {
+final class PartialRepair implements SegmentCallback {
   private static final int MAX_CONSECUTIVE_FAILURES = 20;
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Receives the results. */
   interface Listener {
-    void onUncommittedRecord(ShardRecord record);
+    default void onUncommittedRecord(ShardRecord record) {}
 
     void onComplete();
 
     void onFailure(String reason);
   }
 
-  private record Fetch(Member holder, Runnable action) {}
+  private record Fetch(Member holder, StoredInterval interval, ChangeRange remaining) {}
 
   private final ReplicationContext context;
   private final Replica replica;
-  private final Map<Integer, Inventory> inventories;
-  private final SegmentFetcher.PageReader segmentReader;
   private final Listener listener;
 
   /** The first is in progress. */
@@ -52,24 +46,22 @@ final class PartialRepair {
   private int failureCount;
   private boolean closed;
 
-  PartialRepair(
-      ReplicationContext context,
-      Replica replica,
-      Map<Integer, Inventory> inventories,
-      SegmentFetcher.PageReader segmentReader,
-      Listener listener) {
+  PartialRepair(ReplicationContext context, Replica replica, Listener listener) {
     this.context = context;
     this.replica = replica;
-    this.inventories = inventories;
-    this.segmentReader = segmentReader;
     this.listener = listener;
   }
 
   /** The previous range must be complete. */
-  void restoreRange(ChangeRange range) {
-    inventories.forEach(
-        (serverId, inventory) ->
-            addFetches(context.view().getServer(serverId).toMember(), inventory, range));
+  void restoreRange(ChangeRange range, List<StoredInterval> intervals) {
+    for (StoredInterval interval : intervals) {
+      Member holder = context.view().getServer(interval.serverId()).toMember();
+      ChangeRange part =
+          range.limitToSequences(interval.afterSequence(), interval.throughSequence());
+      if (part.afterSequence() < part.throughSequence()) {
+        fetches.add(new Fetch(holder, interval, part));
+      }
+    }
     startNextFetch();
   }
 
@@ -77,118 +69,65 @@ final class PartialRepair {
     closed = true;
   }
 
-  private void addFetches(Member holder, Inventory inventory, ChangeRange range) {
-    RecoveryHistory recoveries = replica.getConfiguration().recoveries();
-    List<SegmentRange> segments = new ArrayList<>(inventory.segments());
-    Position commit = inventory.commit();
-    if (!holder.equals(context.self()) && !recoveries.excludesPosition(commit)) {
-      segments.add(new SegmentRange(SegmentRange.REPLICA_SLOT, commit, commit, inventory.tail()));
-      if (commit.sequence() > range.afterSequence()) {
-        fetches.add(createChangeFetch(holder, range.limitToSequence(commit.sequence())));
-      }
-    }
-    for (SegmentRange segment : segments) {
-      ChangeRange stored = range.limitToSequence(segment.tail().sequence());
-      long afterSequence = Math.max(range.afterSequence(), segment.start().sequence());
-      if (afterSequence < stored.throughSequence()
-          && !recoveries.excludesPosition(segment.commit())) {
-        fetches.add(
-            createRecordFetch(new SegmentFetcher.Source(holder, segment), stored, afterSequence));
-      }
-    }
-  }
-
-  private Fetch createChangeFetch(Member holder, ChangeRange range) {
-    return new Fetch(
-        holder,
-        () -> {
-          Peer peer = context.peers().findPeer(holder);
-          if (peer == null) {
-            retryFetch();
-          } else {
-            context
-                .transfers()
-                .fetchChanges(peer, replica.getShard(), range, page -> onPage(holder, range, page));
-          }
-        });
-  }
-
-  private void onPage(Member holder, ChangeRange range, @Nullable ChangePage page) {
+  private void onPage(@Nullable ChangePage page) {
     if (page == null) {
       retryFetch();
     } else {
+      ChangeRange range = fetches.getFirst().remaining();
       completeFetch(
           page.changes(),
-          page.last()
-              ? null
-              : createChangeFetch(holder, range.resumeAfter(page.changes().getLast().getKey())));
+          page.last() ? null : range.resumeAfter(page.changes().getLast().getKey()));
     }
   }
 
-  private Fetch createRecordFetch(
-      SegmentFetcher.Source source, ChangeRange range, long afterSequence) {
-    SegmentCallback callback =
-        new SegmentCallback() {
-          @Override
-          public void onResult(List<ShardRecord> records) {
-            onRecords(source, range, records);
-          }
-
-          @Override
-          public void onUnavailable(String reason) {
-            retryFetch();
-          }
-
-          @Override
-          public void onUnreadable() {
-            retryFetch();
-          }
-        };
-    return new Fetch(
-        source.holder(), () -> segmentReader.readPage(source, afterSequence, callback));
-  }
-
-  private void onRecords(
-      SegmentFetcher.Source source, ChangeRange range, List<ShardRecord> records) {
-    if (closed) {
-      return;
-    }
+  @Override
+  public void onResult(List<ShardRecord> records) {
+    Fetch fetch = fetches.getFirst();
+    ChangeRange range = fetch.remaining();
     List<StoredChange> committed = new ArrayList<>();
     for (ShardRecord record : records) {
       StoredChange stored =
           record.change() instanceof LogChange change
               ? new StoredChange(record.sequence(), change)
               : null;
-      if (stored == null || !range.containsKey(stored.getKey())) {
+      if (closed || stored == null || !range.containsKey(stored.getKey())) {
         continue;
       }
-      if (record.sequence() <= source.range().commit().sequence()) {
+      if (record.sequence() <= fetch.interval().committedSequence()) {
         committed.add(stored);
       } else if (isWithinLog(stored)) {
         listener.onUncommittedRecord(record);
       }
     }
-    long lastSequence = records.getLast().sequence();
+    long last = records.getLast().sequence();
     completeFetch(
         committed,
-        lastSequence < range.throughSequence()
-            ? createRecordFetch(source, range, lastSequence)
-            : null);
+        last < range.throughSequence() ? range.limitToSequences(last, Long.MAX_VALUE) : null);
+  }
+
+  @Override
+  public void onUnavailable(String reason) {
+    retryFetch();
+  }
+
+  @Override
+  public void onUnreadable() {
+    retryFetch();
   }
 
   private boolean isWithinLog(StoredChange stored) {
     return stored.sequence() <= replica.getStorage().getLogSequence(stored.change().name());
   }
 
-  private void completeFetch(List<StoredChange> changes, @Nullable Fetch continuation) {
+  private void completeFetch(List<StoredChange> changes, @Nullable ChangeRange remaining) {
     if (closed) {
       return;
     }
     replica.getStorage().restoreChanges(changes.stream().filter(this::isWithinLog).toList());
     failureCount = 0;
-    fetches.removeFirst();
-    if (continuation != null) {
-      fetches.addFirst(continuation);
+    Fetch fetch = fetches.removeFirst();
+    if (remaining != null) {
+      fetches.addFirst(new Fetch(fetch.holder(), fetch.interval(), remaining));
     }
     startNextFetch();
   }
@@ -207,7 +146,22 @@ final class PartialRepair {
     } else if (failureCount >= MAX_CONSECUTIVE_FAILURES) {
       listener.onFailure(fetches.getFirst().holder() + " may have a copy, but does not supply it");
     } else {
-      fetches.getFirst().action().run();
+      sendFetch(fetches.getFirst());
+    }
+  }
+
+  private void sendFetch(Fetch fetch) {
+    Peer peer = context.peers().findPeer(fetch.holder());
+    SegmentRange segment = fetch.interval().segment();
+    TransferClient transfers = context.transfers();
+    if (peer == null) {
+      retryFetch();
+    } else if (segment == null) {
+      transfers.fetchChanges(peer, replica.getShard(), fetch.remaining(), this::onPage);
+    } else {
+      long after = fetch.remaining().afterSequence();
+      transfers.runWhenWritable(
+          () -> transfers.fetchRecords(peer, replica.getShard(), segment, after, this));
     }
   }
 }

@@ -249,9 +249,7 @@ final class Recovering implements ReplicaRole {
     // Only its own damage makes a running member advise a salvage. Other salvages give up no block.
     if (configuration.getPrimary().equals(context.self())
         && !storage.getDamagedRanges().isEmpty()) {
-      rebuild =
-          new ReplicaRebuild(
-              context, replica, proof.inventories(), this::readSegmentPage, () -> rebuild = null);
+      rebuild = new ReplicaRebuild(context, replica, proof.inventories(), () -> rebuild = null);
       rebuild.start();
     }
   }

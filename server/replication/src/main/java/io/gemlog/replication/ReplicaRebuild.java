@@ -8,9 +8,11 @@ import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.recovery.LogRewriter;
+import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.storage.ChunkId;
 import io.gemlog.storage.ShardStorage;
@@ -18,6 +20,7 @@ import io.gemlog.storage.ShardStorage.DamagedRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
   private final ShardStorage copy;
   private final LogRewriter rewriter;
   private final PartialRepair repair;
+  private final List<StoredInterval> intervals;
   private final Runnable onFinished;
 
   /** The chunks for which the other servers have been asked. */
@@ -56,14 +60,18 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
       ReplicationContext context,
       Replica replica,
       Map<Integer, Inventory> inventories,
-      SegmentFetcher.PageReader segmentReader,
       Runnable onFinished) {
     this.context = context;
     this.shard = replica.getShard();
     this.damaged = replica.getStorage();
     this.copy = context.storage().openShard(Segment.getScratchKey(shard));
     this.rewriter = new LogRewriter(damaged, copy);
-    this.repair = new PartialRepair(context, replica, inventories, segmentReader, this);
+    this.repair = new PartialRepair(context, replica, this);
+    this.intervals =
+        StoredInterval.listAll(inventories, Position.ZERO, replica.getConfiguration().recoveries())
+            .stream()
+            .filter(interval -> interval.serverId() != context.self().serverId())
+            .toList();
     this.onFinished = onFinished;
     this.remaining = new ChangeRange(0, damaged.getCommitSequence(), null, null);
   }
@@ -107,7 +115,7 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
   public void onUnavailable(String reason) {
     for (DamagedRange range : damaged.getDamagedRanges()) {
       if (abandonedChunks.add(range.chunkId())) {
-        repair.restoreRange(range.range());
+        repair.restoreRange(range.range(), intervals);
         return;
       }
     }

@@ -7,9 +7,11 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchInventory;
 import io.gemlog.protocol.message.PeerMessage.FetchRecords;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.InventoryResult;
 import io.gemlog.protocol.message.PeerMessage.RecordsResult;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
@@ -300,6 +302,15 @@ public final class Replicator {
       case FetchChanges fetch -> transferSource.respondToFetch(sender, fetch);
       case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
       case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
+      case FetchInventory fetch ->
+          sender.send(
+              new InventoryResult(
+                  fetch.shard(),
+                  fetch.requestId(),
+                  replica == null
+                      ? null
+                      : new InventoryExchange(context, replica).createInventory()));
+      case InventoryResult result -> context.transfers().onReply(result.requestId(), result);
       case FetchRecords fetch -> transferSource.respondToFetch(sender, fetch);
       case RecordsResult result -> context.transfers().onReply(result.requestId(), result);
       default -> {

@@ -71,6 +71,8 @@ public final class MessageCodec {
     registerType(74, PeerMessage.Inventory.class, PeerMessage.Inventory::readFrom);
     registerType(75, PeerMessage.FetchRecords.class, PeerMessage.FetchRecords::readFrom);
     registerType(76, PeerMessage.RecordsResult.class, PeerMessage.RecordsResult::readFrom);
+    registerType(77, PeerMessage.FetchInventory.class, PeerMessage.FetchInventory::readFrom);
+    registerType(78, PeerMessage.InventoryResult.class, PeerMessage.InventoryResult::readFrom);
     registerType(70, PeerMessage.Leaving.class, PeerMessage.Leaving::readFrom);
     registerType(71, PeerMessage.SpaceReport.class, PeerMessage.SpaceReport::readFrom);
     registerType(80, ControlMessage.Leadership.class, ControlMessage.Leadership::readFrom);

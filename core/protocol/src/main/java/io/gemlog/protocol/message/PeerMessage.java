@@ -389,6 +389,35 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /** Asks what the recipient holds of a shard that need not be fenced. */
+  record FetchInventory(int shard, long requestId) implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId);
+    }
+
+    static FetchInventory readFrom(ByteReader reader) {
+      return new FetchInventory(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /** Answers a {@link FetchInventory}, with null if the sender has no part in the shard. */
+  record InventoryResult(int shard, long requestId, @Nullable Inventory inventory)
+      implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeVarLong(shard)
+          .writeVarLong(requestId)
+          .writeNullable(inventory, Inventory::writeTo);
+    }
+
+    static InventoryResult readFrom(ByteReader reader) {
+      return new InventoryResult(
+          reader.readVarInt(), reader.readVarLong(), reader.readNullable(Inventory::readFrom));
+    }
+  }
+
   /**
    * Asks for the first records after {@code afterSequence} in a {@code segment} of an inventory.
    */

@@ -19,10 +19,10 @@ public record ChangeRange(
     return new ChangeRange(afterSequence, throughSequence, key, throughKey);
   }
 
-  /** Returns the part of this range at or below {@code sequence}. */
-  public ChangeRange limitToSequence(long sequence) {
+  /** Returns the part of this range with a sequence in {@code (after, through]}. */
+  public ChangeRange limitToSequences(long after, long through) {
     return new ChangeRange(
-        afterSequence, Math.min(throughSequence, sequence), afterKey, throughKey);
+        Math.max(afterSequence, after), Math.min(throughSequence, through), afterKey, throughKey);
   }
 
   public boolean containsKey(ChangeKey key) {

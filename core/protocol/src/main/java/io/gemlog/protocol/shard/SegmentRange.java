@@ -14,6 +14,11 @@ public record SegmentRange(int slot, Position start, Position commit, Position t
   /** The slot of no segment. It stands for the uncommitted records of the server's replica. */
   public static final int REPLICA_SLOT = 0;
 
+  /** Returns whether this describes the same segment as {@code earlier}, which may have grown. */
+  public boolean extendsRange(SegmentRange earlier) {
+    return slot == earlier.slot && start.equals(earlier.start) && !earlier.tail.isAfter(tail);
+  }
+
   public void writeTo(ByteWriter writer) {
     start.writeTo(writer.writeVarLong(slot));
     commit.writeTo(writer);

@@ -4,8 +4,11 @@ import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchInventory;
 import io.gemlog.protocol.message.PeerMessage.FetchRecords;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
+import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.protocol.message.PeerMessage.InventoryResult;
 import io.gemlog.protocol.message.PeerMessage.RecordsResult;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
 import io.gemlog.protocol.shard.ChangePage;
@@ -117,6 +120,15 @@ public final class TransferClient {
         };
     runWhenWritable(
         () -> sendRequest(source, requestId -> new FetchChanges(shard, requestId, range), onReply));
+  }
+
+  /** Passes the inventory of {@code source}, or null after any failure, to {@code callback}. */
+  public void fetchInventory(Peer source, int shard, Consumer<@Nullable Inventory> callback) {
+    sendRequest(
+        source,
+        requestId -> new FetchInventory(shard, requestId),
+        reply ->
+            callback.accept(reply instanceof InventoryResult result ? result.inventory() : null));
   }
 
   /** Fetches the page of {@code segment} that follows {@code afterSequence}. */

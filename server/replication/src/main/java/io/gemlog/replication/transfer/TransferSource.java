@@ -100,6 +100,7 @@ public final class TransferSource {
     ShardStorage storage =
         sources.findSource(request.shard(), request.segment().commit().sequence());
     return storage == null
+            || request.segment().tail().isAfter(storage.getLastPosition())
             || request.afterSequence() < storage.getCommitSequence()
             || request.afterSequence() >= storage.getLastSequence()
         ? List.of()

@@ -50,7 +50,7 @@ public final class Segments {
   public void readRecords(
       int shard, SegmentRange range, long afterSequence, SegmentCallback callback) {
     getSegments(shard).stream()
-        .filter(segment -> segment.getRange().equals(range))
+        .filter(segment -> segment.getRange().extendsRange(range))
         .findAny()
         .ifPresentOrElse(
             segment -> segment.readRecords(afterSequence, pageBytes, callback),
