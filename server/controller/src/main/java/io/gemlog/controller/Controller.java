@@ -257,6 +257,13 @@ public final class Controller implements Node {
             refusePeer(
                 "the controllers do not know this disk with incarnation=%d, which may be from another bootstrap: the server can join only with an empty data directory. Keep this one while any shard is blocked"
                     .formatted(register.disk().incarnation()));
+        case Register _
+            when role == Role.SERVER
+                && leader != null
+                && peer.hasBootstrapId()
+                && getView().getFeatureLevel() < 2 ->
+            // The server has seen feature level 2, so this log is behind it.
+            serverViewIndex = Math.max(serverViewIndex, getView().getIndex() + 1);
         case ControlMessage command when role == Role.SERVER -> {
           if (leader != null) {
             leader.handleCommand(command, connection);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.server.DataServer;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario.Caller;
@@ -83,6 +84,34 @@ final class UpgradeScenarioTest extends ShardScenario {
       runFor(Duration.ofSeconds(5));
     }
     recoverCluster();
+    assertEntries("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllerDisksFromBeforeTheUpgradeNeedAForcedRecovery(boolean startsAllServers) {
+    List<ClusterNode> controllers = cluster.getControllers();
+    List<Snapshot> oldDisks =
+        controllers.stream().map(controller -> controller.getDisk().takeSnapshot()).toList();
+    cluster.getNodes().forEach(this::upgradeNode);
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    append("b");
+    cluster.getNodes().forEach(this::powerOff);
+    network.removeObserver(cluster.getMonitor());
+    for (int index = 0; index < controllers.size(); index++) {
+      controllers.get(index).getDisk().restoreSnapshot(oldDisks.get(index));
+    }
+    cluster.getNodes().stream()
+        .filter(node -> startsAllServers || !node.equals(primary))
+        .forEach(this::restart);
+    runFor(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().getStatus()))
+        .hasMessageContaining("force-recovery");
+
+    restart(primary);
+    awaitResult(cluster.getAdmin().forceRecovery());
     assertEntries("a", "b");
   }
 
