@@ -6,6 +6,6 @@
 
 **Cause.** That server's inventory still arrived over TCP, so the others deferred to it. It took all peers for failed, and fetched no segment.
 
-**Fix.** The highest replica among the servers that have not failed tries too. It must still reach the highest tail of all inventories. Only the highest of all reports an incomplete shard, or salvages.
+**Fix.** A server ignores the inventory of a failed peer, unless it is likely at fault itself. That peer then counts as down.
 
 **Test.** `SilentHolderScenarioTest`.

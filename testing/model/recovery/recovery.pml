@@ -115,15 +115,14 @@ inline note_unavoidable_loss(s) {
   skip
 }
 
-/* Any usable replica may reopen the shard. Only the highest of `responders` gives up. */
+/* `s` acts if it has the highest replica of `responders`. */
 inline recover_shard(s, responders, omitted, new_witnesses) {
   evaluate_inventories(responders, omitted);
   found = IS_USABLE(REPLICA(s));
   for (i : 0 .. SERVERS - 1) {
     found = found && !(CONTAINS(responders, i) && IS_USABLE(REPLICA(i)) && TAIL(REPLICA(i)) > TAIL(REPLICA(s)))
   }
-  is_highest = found;
-  WHEN(IS_USABLE(REPLICA(s)) && (is_proven || (is_highest && has_all_responses && omitted == damaged_servers)))
+  WHEN(found && (is_proven || (has_all_responses && omitted == damaged_servers)))
     for (i : 0 .. SERVERS - 1) {
       WHEN(HAS(FENCE) && CONTAINS(responders, i)) advance_view(i, version) END
     }
@@ -137,7 +136,7 @@ inline recover_shard(s, responders, omitted, new_witnesses) {
       END;
       publish_members(s, SET(s), new_witnesses, ALL_SERVERS)
     :: else ->
-      WHEN(is_highest && has_all_responses && omitted == damaged_servers)
+      WHEN(has_all_responses && omitted == damaged_servers)
         check_real_loss();
 #if SALVAGE
         WHEN(seal_epoch == 0)

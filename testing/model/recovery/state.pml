@@ -118,7 +118,7 @@ bool has_committed_alone;
 bool is_loss_unavoidable;
 
 /* Scratch variables, which live within one d_step. */
-hidden byte i, j, k, limit, count, found, highest, is_highest, is_proven;
+hidden byte i, j, k, limit, count, found, highest, is_proven;
 
 #define ALL_SERVERS ((1 << SERVERS) - 1)
 #define SET(s) (1 << (s))

@@ -152,6 +152,7 @@ final class Leader {
                 .filter(
                     proposal ->
                         isUndecided(proposal) && !isNeedlessFence(propose.proposer(), proposal))
+                .flatMap(proposal -> liveness.filterProposal(propose.proposer(), proposal).stream())
                 .toList();
         if (!undecided.isEmpty()) {
           commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));

@@ -8,6 +8,7 @@ import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.PeerMessage.CommitBound;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.peer.PeerStatus;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -79,11 +80,20 @@ final class InventoryExchange {
     receivedByServerId.forEach(
         (serverId, received) -> {
           if (context.loop().getNanoTime() - received.receivedNanos() <= TIMEOUT_NANOS
-              && context.peers().findPeer(received.sender()) != null) {
+              && canReopen(received.sender())) {
             inventories.put(serverId, received.inventory());
           }
         });
     return inventories;
+  }
+
+  /**
+   * A server whose heartbeats fail would reopen the shard alone, so the others do not defer to it.
+   */
+  private boolean canReopen(Member sender) {
+    Peer peer = context.peers().findPeer(sender);
+    return peer != null
+        && (peer.getStatus() != PeerStatus.FAILED || context.peers().isLikelyAtFault());
   }
 
   /** A salvage also takes what earlier recoveries abandoned, in case nothing later has survived. */

@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,10 +108,7 @@ final class Recovering implements ReplicaRole {
     if (!proof.hasTwoBounds()) {
       twoBoundsSinceNanos = context.loop().getNanoTime();
     }
-    // A failed peer may keep sending its inventory, although it cannot fetch a segment.
-    Map<Integer, Inventory> candidates = new TreeMap<>(proof.inventories());
-    candidates.keySet().removeIf(this::hasFailed);
-    if (!isSelectedAmong(candidates)) {
+    if (selectRecoveringServer(proof.inventories()) != context.self().serverId()) {
       return;
     }
     if (!configuration.hasFenceState(Fence.State.SALVAGING)) {
@@ -120,18 +116,9 @@ final class Recovering implements ReplicaRole {
         proof = proof.omitSegmentsIfRedundant(serverId);
       }
       recoverShard(proof);
-    } else if (hasAllResponses(proof) && isSelectedAmong(proof.inventories())) {
+    } else if (hasAllResponses(proof)) {
       salvageShard(proof);
     }
-  }
-
-  private boolean hasFailed(int serverId) {
-    Peer peer = context.peers().findLatestPeer(serverId);
-    return peer != null && peer.getStatus() == PeerStatus.FAILED;
-  }
-
-  private boolean isSelectedAmong(Map<Integer, Inventory> inventories) {
-    return selectRecoveringServer(inventories) == context.self().serverId();
   }
 
   /** Breaks ties in the order of the members and then the targets, which keeps primaries spread. */
@@ -230,7 +217,6 @@ final class Recovering implements ReplicaRole {
   private void reportIfIncomplete(CompletenessProof proof, String reason) {
     long nowNanos = context.loop().getNanoTime();
     if (hasAllResponses(proof)
-        && isSelectedAmong(proof.inventories())
         && configuration.hasFenceState(Fence.State.RECOVERING)
         && nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + context.settings().coldRecoveryWaitNanos();

@@ -72,7 +72,7 @@ public sealed interface PeerMessage extends Message {
    * @param id rises with each request of the sender, and is repeated by the reply; 0 if unsolicited
    * @param stallMicros how long the sender's current sync has taken or is expected to take
    * @param pauseMicros how long the sender's event loop has just been held up
-   * @param lateServerIds the peers whose replies to the sender are late
+   * @param lateServerIds the peers whose replies to the sender are late, or that it finds failed
    * @param slowServerIds those of them that the sender has found slow
    * @param reachesLeader whether the leader of the controllers responds to the sender
    * @param paddingBytes the number of zero bytes that follow, to test the path with full packets
