@@ -58,8 +58,24 @@ final class QuorumFilter {
       }
       // The voters would start the next election before slow arbiters have responded.
       case PreVoteRequest _ when votes != null && votes.isWaitingForArbiters() -> {}
+      case PreVoteRequest request when request.getTerm() < term -> node.accept(raiseTerm(request));
       default -> node.accept(message);
     }
+  }
+
+  /**
+   * MicroRaft refuses a pre-vote for an earlier term, and its sender does not adopt the later one.
+   * If only that sender's log can win, no election would start. The election corrects its term.
+   */
+  private PreVoteRequest raiseTerm(PreVoteRequest request) {
+    return LogCodec.MODELS
+        .createPreVoteRequestBuilder()
+        .setGroupId(request.getGroupId())
+        .setSender(request.getSender())
+        .setTerm(term)
+        .setLastLogTerm(request.getLastLogTerm())
+        .setLastLogIndex(request.getLastLogIndex())
+        .build();
   }
 
   void handleArbiterState(ArbiterState state, boolean newlyConnected) {

@@ -101,6 +101,25 @@ class QuorumFilterTest {
     assertThat(filter.tryCastVote(createVote(1, TERM + 1))).isTrue();
   }
 
+  @Test
+  void preVoteRequestOfAnEarlierTermIsJudgedByItsLog() {
+    filter.handleMessage(
+        LogCodec.MODELS
+            .createPreVoteRequestBuilder()
+            .setGroupId(0L)
+            .setSender(new Endpoint(new ControllerId(2, 0)))
+            .setTerm(TERM - 1)
+            .setLastLogTerm(1)
+            .setLastLogIndex(9)
+            .build(),
+        new LogEnd(0, 1, 9));
+
+    assertThat(passed)
+        .singleElement()
+        .extracting("term", "lastLogTerm", "lastLogIndex")
+        .containsExactly(TERM, 1, 9L);
+  }
+
   private void receiveVotes(int... voterIds) {
     IntStream.of(voterIds).forEach(id -> filter.handleMessage(createVote(id, TERM), LOG_END));
   }
