@@ -129,6 +129,18 @@ final class HttpPositionAcceptanceTest {
   }
 
   @Test
+  void entityTagOfThePreviousJsonEncodingDoesNotMatch() {
+    String offset = getHeader(api.send("POST", path, "1", JSON), "Stream-Next-Offset");
+    String previousTag = "\"1:%s:end:%x\"".formatted(offset, "application/json".hashCode());
+
+    var response = api.send("GET", path, "", "If-None-Match", previousTag);
+
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(api.send("GET", path, "", "If-None-Match", getHeader(response, "ETag")).statusCode())
+        .isEqualTo(304);
+  }
+
+  @Test
   void delayedYjsUpdateDoesNotHideTheFirstAfterAReconnection() {
     String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
     api.send("PUT", documentPath, "");

@@ -23,6 +23,9 @@ final class ReadCursor {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_ENTRIES = 10_000;
 
+  /** Part of an ETag. Version 0 returned a message that is not UTF-8 as it was stored. */
+  private static final int JSON_ENCODING_VERSION = 1;
+
   /** Values of {@link #position} that the first read resolves. */
   private static final long START = -1;
 
@@ -237,6 +240,7 @@ final class ReadCursor {
   void respondWithPage(Page page, ResponseHeaders headers) {
     String contentType = entriesFormat ? "application/json" : page.contentType.toString();
     String ending = page.closed ? "closed" : page.upToDate ? "end" : "partial";
+    int encodingVersion = getFormat(page) == EntryFormat.JSON_MESSAGES ? JSON_ENCODING_VERSION : 0;
     String tag =
         "\""
             + page.getFirstEntryNumber()
@@ -245,7 +249,7 @@ final class ReadCursor {
             + ":"
             + ending
             + ":"
-            + Integer.toHexString(contentType.hashCode())
+            + Integer.toHexString(contentType.hashCode() + encodingVersion)
             + "\"";
     headers.add(HttpHeaderNames.ETAG, tag);
     String cachedTags = exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH);
