@@ -32,6 +32,9 @@ public record ReplicationSettings(
 
   public static final int TICKS_PER_HEARTBEAT = 4;
 
+  /** A page just below its size takes one more change, which can fill 3/4 of a frame. */
+  private static final int MAX_TRANSFER_PAGE_BYTES = Limits.MAX_FRAME_BYTES / 8;
+
   public static final Setting<String> ZONE =
       Setting.ofText(
           "zone", "", "Failure domain above the host, such as a rack or an availability zone.");
@@ -127,7 +130,7 @@ public record ReplicationSettings(
       Setting.ofPositiveBytes(
           "transfer-page-size",
           "256KiB",
-          "Size of one catch-up message, which live traffic may have to wait behind.");
+          "Size of one catch-up message, which live traffic may wait behind. Capped at 2 MiB.");
 
   public static final List<Setting<?>> ALL =
       List.of(
@@ -179,7 +182,7 @@ public record ReplicationSettings(
         settings.get(MIN_REPLICAS),
         settings.get(MAX_PENDING_BYTES),
         Math.max(1, settings.get(TRANSFER_RATE)),
-        Math.clamp(settings.get(TRANSFER_PAGE_SIZE), 1, Limits.MAX_ENTRY_BYTES));
+        Math.clamp(settings.get(TRANSFER_PAGE_SIZE), 1, MAX_TRANSFER_PAGE_BYTES));
   }
 
   private static void checkAtMost(Settings settings, Setting<Long> lower, Setting<Long> upper) {
