@@ -70,10 +70,14 @@ final class Eraser {
 
   private void startRequestedPass() {
     if (requestedPass > startedPass && startedPass == status.completedPass()) {
-      startedPass++;
-      passStartNanos = loop.getNanoTime();
-      eraseSegments();
+      startPass();
     }
+  }
+
+  private void startPass() {
+    startedPass++;
+    passStartNanos = loop.getNanoTime();
+    eraseSegments();
   }
 
   private void eraseSegments() {
@@ -100,12 +104,23 @@ final class Eraser {
               search.getRunsByName().keySet(),
               () -> {
                 if (search.isComplete() && store.damage.getRepairCount() == checkpointRepairCount) {
-                  waitForDeletion(compactor.properties.requestFullMerge(), this::finishPass);
+                  waitForPropertyMerge(compactor.properties.requestFullMerge());
                 } else {
                   eraseSegments();
                 }
               });
         });
+  }
+
+  /** While the merge cannot start, a requested pass supersedes this one, and erases entries. */
+  private void waitForPropertyMerge(Set<String> inputNames) {
+    if (Collections.disjoint(inputNames, store.getCheckpoint().getFileNames())) {
+      waitForDeletion(inputNames, this::finishPass);
+    } else if (requestedPass > startedPass && !compactor.properties.isMerging()) {
+      startPass();
+    } else if (!store.workers.isStopping()) {
+      loop.schedule(POLL_INTERVAL_NANOS, () -> waitForPropertyMerge(inputNames));
+    }
   }
 
   private void finishPass() {

@@ -60,6 +60,10 @@ final class PropertyCompactor {
     return obsoleteNames;
   }
 
+  boolean isMerging() {
+    return merging;
+  }
+
   void startDueMerge() {
     if (merging || workers.isStopping()) {
       return;
