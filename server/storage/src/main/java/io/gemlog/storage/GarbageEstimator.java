@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Estimates how much of each run is obsolete without reading its blocks: the last keys of the
+ * Estimates how much of each run is obsolete without reading most blocks: the last keys of the
  * blocks are a sample of the changes, weighted by size. Runs on a worker.
  */
 final class GarbageEstimator {
@@ -30,13 +30,16 @@ final class GarbageEstimator {
           liveBytes[index] +=
               section.sizeBytes()
                   * estimateLiveFraction(runs.get(index), section, resets, maxSampledChunks);
+          liveBytes[index] -=
+              new PartialTrimEstimator(runs.get(index), section, resets)
+                  .estimateTrimmedBytes(maxSampledChunks);
         }
       }
     }
     return IntStream.range(0, runs.size())
         .filter(
             i -> liveBytes[i] <= (1 - minObsoleteFraction) * runs.get(i).footer().extent.offset())
-        .mapToObj(i -> new Compactor.Rewrite(runs.get(i), (long) liveBytes[i]))
+        .mapToObj(i -> new Compactor.Rewrite(runs.get(i), (long) Math.max(0, liveBytes[i])))
         .toList();
   }
 

@@ -47,6 +47,10 @@ final class ResetTable {
     return resets.isEmpty();
   }
 
+  boolean hasReset(LogName name) {
+    return resets.containsKey(name);
+  }
+
   List<LogName> getSortedNames() {
     return resets.keySet().stream().sorted().toList();
   }
