@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives one shard and its model with the same operations, and compares them. */
 final class ShardChecker {
+  private record ReadEnd(LogName name, long nextEntryNumber) {}
+
   private final StorageFixture fixture;
   private final RandomGenerator random;
   private final int number;
   private final ShardModel model = new ShardModel();
+  private final Set<ReadEnd> readEnds = new HashSet<>();
 
   /** The last snapshot sequence of a transfer, through which logs may be ahead of the commit. */
   private long transferSequence;
@@ -204,12 +207,25 @@ final class ShardChecker {
       expected.add(all.get((int) next - 1));
       cost += expected.getLast().getCostBytes();
     }
+    // Only a read that continues another may end early, with the last entry of the read-ahead.
+    boolean followsRead = readEnds.contains(new ReadEnd(name, from));
     return StorageFixture.<List<Entry>>startQuery(
             callback -> getShard().readEntries(name, from, through, maxBytes, callback))
-        .thenAccept(
-            entries ->
-                assertThat(encodeList(entries, Entry::writeTo))
-                    .isEqualTo(encodeList(expected, Entry::writeTo)));
+        .thenCompose(
+            entries -> {
+              int count =
+                  followsRead
+                      ? Math.clamp(entries.size(), Math.min(1, expected.size()), expected.size())
+                      : expected.size();
+              assertThat(encodeList(entries, Entry::writeTo))
+                  .isEqualTo(encodeList(expected.subList(0, count), Entry::writeTo));
+              long next = from + count;
+              readEnds.add(new ReadEnd(name, next));
+              return count < expected.size()
+                      && next >= getShard().getLogState(name).firstEntryNumber()
+                  ? readEntries(name, next, expected.getLast().number(), maxBytes)
+                  : CompletableFuture.completedFuture(null);
+            });
   }
 
   private void startPropertyLoad() {
