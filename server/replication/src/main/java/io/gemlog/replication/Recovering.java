@@ -44,6 +44,7 @@ final class Recovering implements ReplicaRole {
   private final ShardConfiguration configuration;
   private final InventoryExchange exchange;
   private final SegmentFetcher fetcher;
+  private SegmentFetcher.PageReader segmentReader = this::readSegmentPage;
 
   /** When two tails were last not available, or the start. */
   private long twoBoundsSinceNanos;
@@ -61,7 +62,9 @@ final class Recovering implements ReplicaRole {
     this.storage = replica.getStorage();
     this.configuration = replica.getConfiguration();
     this.exchange = new InventoryExchange(context, replica);
-    this.fetcher = new SegmentFetcher(this::readSegmentPage);
+    this.fetcher =
+        new SegmentFetcher(
+            (source, after, callback) -> segmentReader.readPage(source, after, callback));
     this.twoBoundsSinceNanos = context.loop().getNanoTime();
     this.nextReportNanos = twoBoundsSinceNanos + context.settings().coldRecoveryWaitNanos();
   }
@@ -176,6 +179,11 @@ final class Recovering implements ReplicaRole {
     if (sources.isEmpty()) {
       return false;
     }
+    if (sources.stream()
+        .allMatch(source -> fetcher.getDamagedServerIds().contains(source.holder().serverId()))) {
+      reportIfIncomplete(
+          proof, "every copy of the record after " + storage.getLastPosition() + " is corrupt");
+    }
     // A random one, so that a damaged segment does not keep an intact one from being tried.
     SegmentFetcher.Source source = sources.get(context.loop().getRandom().nextInt(sources.size()));
     LOGGER.debug("Extending shard={} from {}", replica.getShard(), source);
@@ -232,6 +240,9 @@ final class Recovering implements ReplicaRole {
         findHigherSegments(proof)
             .sorted(Comparator.comparing(source -> source.range().start()))
             .toList();
+    if (findStalledSource() != null) {
+      segmentReader = new SurvivingRecords(this::readSegmentPage, sources);
+    }
     Position seal = new Position(configuration.epoch(), selectSealSequence(sources));
     LOGGER.warn(
         "Salvaging shard={} through {} with segmentCount={}",

@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -106,7 +107,8 @@ final class ReplicaReporter {
     }
     Integer damagedServerId =
         replica.getRole() instanceof Recovering recovering ? recovering.findStalledSource() : null;
-    if (damagedServerId != null) {
+    if (damagedServerId != null
+        && replica.getConfiguration().hasFenceState(Fence.State.RECOVERING)) {
       return createDamageAlert(replica, ServerInfo.formatId(damagedServerId));
     }
     return replica.isRepairStalled() ? createDamageAlert(replica, server) : null;

@@ -17,12 +17,16 @@ import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.storage.ChunkId;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.RecordLog;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageMemory;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The records that this server has stored as a witness during one appointment. Owned by the loop.
@@ -159,33 +163,34 @@ public final class Segment implements RecordLog {
   void readRecords(long afterSequence, int maxBytes, SegmentCallback callback) {
     if (afterSequence < getCommitSequence()) {
       ChangeKey afterKey = new ChangeKey(RECORDS, afterSequence + 1);
-      entries.readChanges(
-          new ChangeRange(afterKey.sequence(), entries.getCommitSequence(), afterKey, null),
-          maxBytes,
-          new ShardStorage.Callback<>() {
-            @Override
-            public void onResult(ChangePage page) {
-              passRecords(
-                  callback,
-                  page.changes().stream()
-                      .map(StoredChange::change)
-                      .filter(change -> change.name().equals(RECORDS))
-                      .map(Segment::decodeRecord)
-                      .toList());
-            }
-
-            @Override
-            public void onUnavailable(String reason) {
-              if (entries.getDamagedRanges().isEmpty()) {
-                callback.onUnavailable(reason);
-              } else {
-                callback.onUnreadable();
-              }
-            }
-          });
+      ChangeRange range =
+          new ChangeRange(afterKey.sequence(), entries.getCommitSequence(), afterKey, null);
+      ShardStorage.Callback<ChangePage> handler =
+          callback.withResultHandler(
+              page -> passRecords(callback, decodeConsecutiveRecords(page, afterSequence)));
+      Set<ChunkId> damagedChunks =
+          entries.getDamagedRanges().stream()
+              .map(ShardStorage.DamagedRange::chunkId)
+              .collect(Collectors.toSet());
+      if (damagedChunks.isEmpty()) {
+        entries.readChanges(range, maxBytes, handler);
+      } else {
+        entries.readIntactChanges(range, damagedChunks, maxBytes, handler);
+      }
       return;
     }
     passRecords(callback, getRecordsAfter(afterSequence, maxBytes));
+  }
+
+  private static List<ShardRecord> decodeConsecutiveRecords(ChangePage page, long afterSequence) {
+    List<ShardRecord> records = new ArrayList<>();
+    for (StoredChange stored : page.changes()) {
+      long nextSequence = afterSequence + records.size() + 1;
+      if (stored.change().name().equals(RECORDS) && stored.sequence() - 1 == nextSequence) {
+        records.add(decodeRecord(stored.change()));
+      }
+    }
+    return records;
   }
 
   private static void passRecords(SegmentCallback callback, List<ShardRecord> records) {
