@@ -1,5 +1,6 @@
 package io.gemlog.verification.fault;
 
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.replication.control.Arbiter;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedDisk;
@@ -7,6 +8,7 @@ import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.simulation.SimulatedDisk.SyncFailure;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.fault.LossBudget.Loss;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,19 +79,50 @@ final class DiskFaults {
   void restoreDisk(ClusterNode faultyNode, Snapshot snapshot) {
     if (budget.tryAcquire(faultyNode, Loss.OLD_DISK)) {
       LOGGER.debug("Rolling back the disk of {}", faultyNode);
-      processes.losePower(faultyNode);
-      SimulatedDisk disk = faultyNode.getDisk();
-      disk.restoreSnapshot(
-          budget.hasOldController()
-              ? snapshot.withFileFrom(disk.takeSnapshot(), Arbiter.FILE_NAME)
-              : snapshot);
+      restoreSnapshot(faultyNode, snapshot, budget.hasOldController());
     }
+  }
+
+  /**
+   * Restarts a group of servers, and later rolls them back together to before that start. Such a
+   * rollback is detected, and so counts like an empty disk.
+   */
+  void rollBackGroup(ClusterNode faultyNode) {
+    Duration delay = context.drawDuration().multipliedBy(2).plusSeconds(1);
+    for (ClusterNode server : context.drawGroup(faultyNode)) {
+      if (!server.isServer()) {
+        continue;
+      }
+      Snapshot snapshot = server.getDisk().takeSnapshot();
+      ServerInfo info = context.cluster.getMonitor().getView().getServer(server.getId());
+      boolean intact = info.ready() && !budget.isLost(info.toMember());
+      processes.crashProcess(server);
+      context.scheduleFault(
+          delay,
+          () -> {
+            if (intact
+                && budget.isRollbackDetectable(info.toMember())
+                && budget.tryAcquire(server, Loss.EMPTY_DISK)) {
+              LOGGER.debug("Rolling back the disk of {} to before a start", server);
+              restoreSnapshot(server, snapshot, /* keepsArbiter= */ true);
+            }
+          });
+    }
+  }
+
+  private void restoreSnapshot(ClusterNode node, Snapshot snapshot, boolean keepsArbiter) {
+    processes.losePower(node);
+    SimulatedDisk disk = node.getDisk();
+    disk.restoreSnapshot(
+        keepsArbiter ? snapshot.withFileFrom(disk.takeSnapshot(), Arbiter.FILE_NAME) : snapshot);
   }
 
   void flipBit(ClusterNode faultyNode) {
     SimulatedDisk disk = faultyNode.getDisk();
     List<String> files =
-        disk.listFiles().stream().filter(name -> disk.getFileSize(name) > 0).toList();
+        disk.listFiles().stream()
+            .filter(name -> disk.getFileSize(name) > 0 && budget.permitsFlipIn(faultyNode, name))
+            .toList();
     if (!files.isEmpty() && budget.tryAcquire(faultyNode, Loss.BIT_FLIP)) {
       String name = context.choices.drawElement(files);
       long bitIndex = context.choices.random().nextLong(disk.getFileSize(name) * Byte.SIZE);

@@ -3,11 +3,14 @@ package io.gemlog.verification.fault;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.replication.control.Arbiter;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.ConfigurationMonitor;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +35,15 @@ public final class LossBudget {
     BIT_FLIP
   }
 
+  private static final int MAX_CORRUPT_SERVERS = 2;
+
   private final ConfigurationMonitor monitor;
   private final int controllerCount;
   private final boolean strandingPermitted;
   private final Map<Integer, Long> lostIncarnations = new HashMap<>();
 
   private @Nullable Member oldDisk;
-  private @Nullable ClusterNode corruptServer;
+  private final Set<ClusterNode> corruptServers = new HashSet<>();
   private @Nullable ClusterNode lossyController;
   private @Nullable ClusterNode firstOldNode;
 
@@ -62,6 +67,22 @@ public final class LossBudget {
     return firstOldNode != null && !firstOldNode.isServer();
   }
 
+  /**
+   * A flip in the last frame of these files is an undetected rollback, of which one is tolerated.
+   */
+  boolean permitsFlipIn(ClusterNode node, String fileName) {
+    return corruptServers.stream().allMatch(node::equals)
+        || !(fileName.startsWith("wal-") || fileName.startsWith(Arbiter.FILE_NAME));
+  }
+
+  /** Returns whether the controllers will notice a rollback to a state of {@code earlier}. */
+  boolean isRollbackDetectable(Member earlier) {
+    ServerInfo server = monitor.getView().getServer(earlier.serverId());
+    return server.ready()
+        && server.incarnation() > earlier.incarnation()
+        && server.hasDiskOf(earlier);
+  }
+
   /** Records the loss and returns true, if the fault model permits it. */
   boolean tryAcquire(ClusterNode node, Loss loss) {
     if (loss != Loss.OLD_DISK) {
@@ -82,8 +103,11 @@ public final class LossBudget {
       return node.equals(lossyController);
     }
     // Damage in cold data stays unnoticed for an unknown time, and so uses up the whole budget.
-    if (corruptServer != null) {
-      return node.equals(corruptServer) && loss == Loss.BIT_FLIP;
+    if (!corruptServers.isEmpty() && loss != Loss.BIT_FLIP) {
+      return false;
+    }
+    if (corruptServers.contains(node) || corruptServers.size() == MAX_CORRUPT_SERVERS) {
+      return corruptServers.contains(node);
     }
     Member member = monitor.getView().getServer(node.getId()).toMember();
     if (loss != Loss.EMPTY_DISK && oldDisk != null && isOutstanding(oldDisk)) {
@@ -97,7 +121,7 @@ public final class LossBudget {
     if (loss == Loss.OLD_DISK) {
       oldDisk = member;
     } else if (loss == Loss.BIT_FLIP) {
-      corruptServer = node;
+      corruptServers.add(node);
     }
     return true;
   }
@@ -106,13 +130,18 @@ public final class LossBudget {
   private boolean permitsLoss(ShardConfiguration shard, Member faultyMember, Loss loss) {
     boolean hasIntactMember = hasOtherIntactDisk(shard.members(), faultyMember);
     if (loss == Loss.BIT_FLIP) {
-      return hasIntactMember && shard.members().stream().noneMatch(this::isLost);
+      return hasIntactMember
+          && shard.members().stream().noneMatch(member -> isLost(member) && !isCorrupt(member));
     }
     return hasIntactMember
         || streamCopySets(shard.shard())
             .allMatch(
                 copySet ->
                     hasOtherIntactDisk(copySet, faultyMember) || permitsStranding(copySet, loss));
+  }
+
+  private boolean isCorrupt(Member member) {
+    return corruptServers.stream().anyMatch(server -> server.getId() == member.serverId());
   }
 
   private boolean hasOtherIntactDisk(List<Member> members, Member faultyMember) {
