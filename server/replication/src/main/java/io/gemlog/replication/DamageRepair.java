@@ -4,6 +4,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
@@ -121,8 +122,7 @@ final class DamageRepair {
       if (finished) {
         return;
       }
-      restorePage(localPage);
-      context.transfers().runWhenWritable(this::startPass);
+      restorePage(localPage, () -> context.transfers().runWhenWritable(this::startPass));
     }
 
     @Override
@@ -209,7 +209,7 @@ final class DamageRepair {
     public void onComplete() {
       LOGGER.debug(
           "Several replicas and segments supplied the repair of shard={}", replica.getShard());
-      restorePage(new ChangePage(List.of(), /* last= */ true));
+      restorePage(new ChangePage(List.of(), /* last= */ true), () -> {});
     }
 
     @Override
@@ -250,30 +250,47 @@ final class DamageRepair {
       if (!replica.getConfiguration().members().contains(peer.getMember())) {
         LOGGER.debug("The source of the repair, {}, is not a member", peer);
       }
-      restorePage(page);
-      if (!finished) {
-        fetchChanges(peer);
-      }
+      restorePage(page, () -> fetchChanges(peer));
     }
 
-    private void restorePage(ChangePage page) {
+    private void restorePage(ChangePage page, Runnable readNextPage) {
       ShardStorage storage = replica.getStorage();
       // After a salvage, the source may have changes that a partial transfer never supplied here.
       List<StoredChange> changes =
           page.changes().stream()
               .filter(stored -> stored.sequence() <= storage.getLogSequence(stored.change().name()))
               .toList();
-      progressNanos = context.loop().getNanoTime();
-      if (page.last()) {
-        LOGGER.info("Repairing changeCount={} of shard={}", changes.size(), replica.getShard());
-        storage.repairRange(damaged, changes);
-        remainingRanges.remove(damaged);
-        finish();
-      } else {
-        storage.restoreChanges(changes);
-        remainingRanges.put(
-            damaged, damaged.range().resumeAfter(page.changes().getLast().getKey()));
-      }
+      // The page's memory may be reused before the callback.
+      ChangeKey lastKey = page.last() ? null : page.changes().getLast().getKey();
+      storage.selectMissingChanges(
+          changes,
+          new ShardStorage.Callback<>() {
+            @Override
+            public void onResult(List<StoredChange> missing) {
+              if (finished) {
+                return;
+              }
+              progressNanos = context.loop().getNanoTime();
+              if (lastKey == null) {
+                LOGGER.info(
+                    "Repairing changeCount={} of shard={}", missing.size(), replica.getShard());
+                storage.repairRange(damaged, missing);
+                remainingRanges.remove(damaged);
+                finish();
+              } else {
+                storage.restoreChanges(missing);
+                remainingRanges.put(damaged, damaged.range().resumeAfter(lastKey));
+                readNextPage.run();
+              }
+            }
+
+            @Override
+            public void onUnavailable(String reason) {
+              if (!finished) {
+                onFailure(reason);
+              }
+            }
+          });
     }
 
     void finish() {

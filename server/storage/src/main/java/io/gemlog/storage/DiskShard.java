@@ -244,6 +244,12 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public void selectMissingChanges(
+      List<StoredChange> changes, Callback<List<StoredChange>> callback) {
+    pageReader.selectMissingChanges(getAppliedState().logs, changes, callback);
+  }
+
+  @Override
   public void restoreChanges(List<StoredChange> changes) {
     changes.forEach(getAppliedState().logs::restoreChange);
     groupCommit.checkMemtableSize();

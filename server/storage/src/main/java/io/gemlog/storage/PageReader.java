@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.Settings;
@@ -104,6 +105,16 @@ final class PageReader {
           return new ChangeScan(new MergingCursor(cursors), range, buffers).readPage(maxBytes);
         },
         callback);
+  }
+
+  /** Implements {@link ShardStorage#selectMissingChanges}. */
+  void selectMissingChanges(
+      ShardLogs logs,
+      List<StoredChange> changes,
+      ShardStorage.Callback<List<StoredChange>> callback) {
+    MissingChangeSearch search =
+        new MissingChangeSearch(changes, store.damage.getUnrepairedChunks(logs.replicaId));
+    queries.submitQuery(store.workers.transfer, logs, search, callback);
   }
 
   /** Returns what resumes the idle scan of {@code key}, or else opens one, on the worker. */

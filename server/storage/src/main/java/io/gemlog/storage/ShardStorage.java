@@ -152,6 +152,12 @@ public interface ShardStorage extends RecordLog {
   /** Returns the ranges that failed their checksum and are not yet repaired. */
   List<DamagedRange> getDamagedRanges();
 
+  /**
+   * Returns {@code changes}, which are in key order, without those that an intact chunk holds. A
+   * damaged range can include far more changes than its chunk.
+   */
+  void selectMissingChanges(List<StoredChange> changes, Callback<List<StoredChange>> callback);
+
   /** Stores further copies of {@code changes}, which are part of a damaged range. */
   void restoreChanges(List<StoredChange> changes);
 
