@@ -6,12 +6,14 @@
 
 **Fix.** The member advises `admin salvage`, and the controllers accept the command while it does. After the seal, it copies its intact changes into a scratch replica, marks each gap as lost, and repeats lost trims, deletes and properties from its index. One entry of the write-ahead log then swaps the two replicas' logs. The seal keeps numbers from being reused, and makes every read end with an error.
 
-A block can mix entries that had one copy with entries that had three. A repair needs a copy of the whole chunk, so the salvage first collects the parts from shorter replicas, their uncommitted records and the segments.
+A block can mix entries that had one copy with entries that had three. A repair needs a copy of the whole chunk, so the salvage first collects the parts from shorter replicas and the segments.
 
 **Rejected.** Dropping the block in place leaves index slots for logs whose names were all in it, so the members would disagree.
 
-**Failed attempt.** The first version removed damaged blocks in every salvage. `SealedRepairScenarioTest` showed that this gave up entries which a returning disk could still repair.
+**Failed attempt.** The first version removed damaged blocks in every salvage. `SealedRepairScenarioTest` showed that this gave up entries which a returning disk could still repair. The second filled gaps with any uncommitted record that fitted, and an independent tester (a model) read a replaced write at an acknowledged number (Q2). A record now needs a known commit in its epoch.
+
+**What remains.** If the removed members lost power before they stored an epoch's last commit, and no segment or recovery records it, its records look like replaced ones. Those in the corrupt block become gaps.
 
 **Cost.** Disk space for a second copy of the shard, which is fenced meanwhile. An inventory carries the commit position. The Spin models have no corrupt blocks, so only the simulator checks this.
 
-**Test.** `CorruptLastCopyScenarioTest`.
+**Test.** `CorruptLastCopyScenarioTest`; the remaining case is expected to fail.

@@ -6,7 +6,6 @@ import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.controller.state.ServerRules;
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
@@ -16,7 +15,6 @@ import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.Register;
-import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.ControllerMessage;
 import io.gemlog.protocol.message.Message;
@@ -245,13 +243,12 @@ public final class Controller implements Node {
       switch (message) {
         case ControllerMessage raft when role == Role.CONTROLLER ->
             group.handleMessage(raft, connection);
-        case StoredView(ClusterDelta stored, long diskIncarnation, List<ReplicaTail> tails)
-            when role == Role.SERVER -> {
-          long bootstrapId = stored.metadata().bootstrapId();
+        case StoredView stored when role == Role.SERVER -> {
+          long bootstrapId = stored.delta().metadata().bootstrapId();
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
-            serverViewIndex = Math.max(serverViewIndex, stored.index());
+            serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
-          formation.handleView((int) peer.id(), stored, diskIncarnation, tails);
+          formation.handleStoredView((int) peer.id(), stored);
         }
         case Register register when role == Role.SERVER && isForeignDisk(register) ->
             refusePeer(
@@ -280,8 +277,7 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            formation.handleView(
-                (int) peer.id(), update.delta(), ViewCollection.RUNNING, List.of());
+            formation.handleView((int) peer.id(), update.delta(), ViewCollection.RUNNING);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);

@@ -17,7 +17,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
-import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
+import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -133,9 +133,16 @@ final class GroupFormation {
   }
 
   /** Takes the part of its view that a server sent; see {@link ViewCollection#addView}. */
-  void handleView(int serverId, ClusterDelta view, long diskIncarnation, List<ReplicaTail> tails) {
+  void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
     if (collection != null) {
-      collection.addView(serverId, view, diskIncarnation, tails);
+      collection.addView(serverId, view, diskIncarnation);
+    }
+  }
+
+  void handleStoredView(int serverId, StoredView stored) {
+    handleView(serverId, stored.delta(), stored.diskIncarnation());
+    if (collection != null) {
+      collection.getTails().addServer(serverId, stored.address(), stored.tails());
     }
   }
 

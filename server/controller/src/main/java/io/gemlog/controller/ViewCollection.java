@@ -4,7 +4,6 @@ import io.gemlog.controller.state.ReportedTails;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,8 +40,7 @@ final class ViewCollection {
   }
 
   /** Adds a server's response, with the last incarnation on its disk or {@link #RUNNING}. */
-  void addView(
-      int serverId, ClusterDelta delta, long diskIncarnation, List<ReplicaTail> replicaTails) {
+  void addView(int serverId, ClusterDelta delta, long diskIncarnation) {
     long bootstrapId = delta.metadata().bootstrapId();
     if (delta.shardCount() > 0
         && (isOtherBootstrap(logView, bootstrapId) || isOtherBootstrap(serverView, bootstrapId))) {
@@ -53,9 +51,6 @@ final class ViewCollection {
         serverIdsWithView.add(serverId);
       }
       diskIncarnationsByServerId.put(serverId, diskIncarnation);
-      if (diskIncarnation != RUNNING) {
-        tails.addServer(serverId, replicaTails);
-      }
       // A restarted server of protocol version 1 responds like a running one, but without shards.
       if (diskIncarnation == RUNNING && delta.shardCount() > 0) {
         runningServerIds.add(serverId);

@@ -12,7 +12,6 @@ import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.witness.SegmentCallback;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +26,6 @@ final class PartialRepair implements SegmentCallback {
 
   /** Receives the results. */
   interface Listener {
-    default void onUncommittedRecord(ShardRecord record) {}
-
     void onComplete();
 
     void onFailure(String reason);
@@ -82,23 +79,13 @@ final class PartialRepair implements SegmentCallback {
 
   @Override
   public void onResult(List<ShardRecord> records) {
-    Fetch fetch = fetches.getFirst();
-    ChangeRange range = fetch.remaining();
-    List<StoredChange> committed = new ArrayList<>();
-    for (ShardRecord record : records) {
-      StoredChange stored =
-          record.change() instanceof LogChange change
-              ? new StoredChange(record.sequence(), change)
-              : null;
-      if (closed || stored == null || !range.containsKey(stored.getKey())) {
-        continue;
-      }
-      if (record.sequence() <= fetch.interval().committedSequence()) {
-        committed.add(stored);
-      } else if (isWithinLog(stored)) {
-        listener.onUncommittedRecord(record);
-      }
-    }
+    ChangeRange range = fetches.getFirst().remaining();
+    List<StoredChange> committed =
+        records.stream()
+            .filter(record -> record.change() instanceof LogChange)
+            .map(record -> new StoredChange(record.sequence(), (LogChange) record.change()))
+            .filter(stored -> range.containsKey(stored.getKey()))
+            .toList();
     long last = records.getLast().sequence();
     completeFetch(
         committed,

@@ -9,7 +9,6 @@ import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.Position;
-import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.recovery.LogRewriter;
 import io.gemlog.replication.recovery.StoredInterval;
@@ -123,11 +122,6 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
   }
 
   @Override
-  public void onUncommittedRecord(ShardRecord record) {
-    rewriter.addUncommittedRecord(record);
-  }
-
-  @Override
   public void onComplete() {
     readPage();
   }
@@ -153,7 +147,7 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
         context.transfers().runWhenWritable(this::readPage);
         return;
       }
-      LogName name = currentLog == null ? rewriter.findUnfinishedLog() : currentLog;
+      LogName name = currentLog;
       currentLog = null;
       if (name == null) {
         replaceLogs();

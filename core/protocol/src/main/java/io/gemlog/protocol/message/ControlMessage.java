@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
@@ -68,12 +69,14 @@ public sealed interface ControlMessage extends Message {
    * @param diskIncarnation the last incarnation written to that disk, or 0
    * @param tails those of the disk's replicas, unless its view has feature level 2
    */
-  record StoredView(ClusterDelta delta, long diskIncarnation, List<ReplicaTail> tails)
+  record StoredView(
+      ClusterDelta delta, long diskIncarnation, Address address, List<ReplicaTail> tails)
       implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       delta.writeTo(writer);
-      writer.writeVarLong(diskIncarnation).writeList(tails, ReplicaTail::writeTo);
+      address.writeTo(writer.writeVarLong(diskIncarnation));
+      writer.writeList(tails, ReplicaTail::writeTo);
     }
 
     @Override
@@ -85,6 +88,7 @@ public sealed interface ControlMessage extends Message {
       return new StoredView(
           ClusterDelta.readFrom(reader),
           reader.readVarLong(),
+          Address.readFrom(reader),
           reader.readList(ReplicaTail::readFrom));
     }
   }

@@ -38,7 +38,7 @@ public final class AdoptionRules {
         if (Collections.disjoint(runningServerIds, adopted.getServerIds())) {
           state.publishShard(
               tails
-                  .distrustOutdatedMembers(adopted, view)
+                  .distrustOutdatedMembers(adopted, state)
                   .withFenceAfter(LOST_VERSION_LIMIT, null));
         }
       } else if (runningServerIds.containsAll(adopted.getServerIds())) {

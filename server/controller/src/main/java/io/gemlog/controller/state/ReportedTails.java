@@ -1,17 +1,19 @@
 package io.gemlog.controller.state;
 
-import io.gemlog.protocol.cluster.ClusterView;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -22,11 +24,11 @@ public final class ReportedTails {
   /** No disk counts as holding what a member of this incarnation stored. */
   private static final long UNTRUSTED_INCARNATION = 0;
 
-  private final Set<Integer> serverIds = new HashSet<>();
+  private final Map<Integer, Address> addressesByServerId = new HashMap<>();
   private final Map<Integer, Map<Integer, Position>> tailsByShard = new HashMap<>();
 
-  public void addServer(int serverId, List<ReplicaTail> tails) {
-    serverIds.add(serverId);
+  public void addServer(int serverId, Address address, List<ReplicaTail> tails) {
+    addressesByServerId.put(serverId, address);
     for (ReplicaTail tail : tails) {
       tailsByShard
           .computeIfAbsent(tail.shard(), _ -> new TreeMap<>())
@@ -38,7 +40,7 @@ public final class ReportedTails {
    * Keeps each member that is behind another server from recovering the shard. If all are, it names
    * the servers with the highest tail too, which then keep their replicas for a salvage.
    */
-  ShardConfiguration distrustOutdatedMembers(ShardConfiguration adopted, ClusterView view) {
+  ShardConfiguration distrustOutdatedMembers(ShardConfiguration adopted, ClusterState state) {
     Map<Integer, Position> tails = tailsByShard.getOrDefault(adopted.shard(), Map.of());
     Position highest = tails.values().stream().max(Comparator.naturalOrder()).orElse(Position.ZERO);
     List<Integer> highestIds =
@@ -49,13 +51,21 @@ public final class ReportedTails {
     List<Member> members = new ArrayList<>();
     for (Member member : adopted.members()) {
       boolean outdated =
-          serverIds.contains(member.serverId()) && !highestIds.contains(member.serverId());
+          addressesByServerId.containsKey(member.serverId())
+              && !highestIds.contains(member.serverId());
       members.add(outdated ? new Member(member.serverId(), UNTRUSTED_INCARNATION) : member);
     }
     if (highestIds.stream().noneMatch(adopted::hasCopyOn)) {
-      highestIds.stream()
-          .filter(id -> view.findServer(id) != null)
-          .forEach(id -> members.add(new Member(id, UNTRUSTED_INCARNATION)));
+      for (int serverId : highestIds) {
+        members.add(new Member(serverId, UNTRUSTED_INCARNATION));
+        if (state.getView().findServer(serverId) == null) {
+          // It joined after the log ends, and would be refused as a disk of another bootstrap.
+          Address address = requireNonNull(addressesByServerId.get(serverId));
+          state.publishServer(
+              new ServerInfo(
+                  serverId, new ServerLocation(address, "", address.host()), 1, 0, false, 1));
+        }
+      }
     }
     return new ShardConfiguration(
         adopted.shard(),

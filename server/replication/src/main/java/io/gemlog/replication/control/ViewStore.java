@@ -1,5 +1,6 @@
 package io.gemlog.replication.control;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.codec.ByteReader;
@@ -13,6 +14,7 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
 import java.util.List;
@@ -46,13 +48,18 @@ public final class ViewStore {
     this.file = new FrameFile(node.loop(), node.disk(), FILE_NAME, this::retryWrite);
     ClusterView stored = new ClusterView();
     long diskIncarnation = storage.getRecoveredState().incarnation();
+    Address address = node.settings().get(NodeSettings.ADDRESS);
     boolean readable = tryReadView(node.disk(), stored);
     List<ReplicaTail> tails = stored.getFeatureLevel() < 2 ? listTails(storage) : List.of();
     // Without its view, the server must not count as asked by a forced recovery.
-    views.setStoredView(stored, readable ? diskIncarnation : 0, tails);
+    views.setStoredView(
+        index ->
+            new StoredView(
+                stored.getDeltaAfter(index), readable ? diskIncarnation : 0, address, tails));
     if (stored.getFeatureLevel() >= 2) {
       StoredView announcement =
-          new StoredView(stored.getDeltaAfter(stored.getIndex()), diskIncarnation, List.of());
+          new StoredView(
+              stored.getDeltaAfter(stored.getIndex()), diskIncarnation, address, List.of());
       controllers.addLeaderListener(
           () -> {
             if (!started) {
@@ -65,7 +72,7 @@ public final class ViewStore {
   /** Replaces the stored view, now that the controllers have accepted this server. */
   public void startWriting() {
     started = true;
-    views.setStoredView(null, 0, List.of());
+    views.setStoredView(null);
     views.addListener(_ -> writeChanges());
     writeChanges();
   }

@@ -4,7 +4,6 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A server's view of the cluster: applies changes from any source, and passes them on. */
@@ -28,11 +28,8 @@ public final class ViewTracker {
   private final Map<Connection, Long> followerIndexes = new LinkedHashMap<>();
   private final List<Address> configuredControllers;
 
-  /** The view of an earlier process, or null once this one is ready. */
-  private @Nullable ClusterView storedView;
-
-  private long storedIncarnation;
-  private List<ReplicaTail> storedTails = List.of();
+  /** Returns the stored view after an index. It is null once this process is ready. */
+  private @Nullable LongFunction<StoredView> storedView;
 
   public ViewTracker(List<Address> configuredControllers) {
     this.configuredControllers = configuredControllers;
@@ -42,10 +39,8 @@ public final class ViewTracker {
     return view;
   }
 
-  void setStoredView(@Nullable ClusterView stored, long incarnation, List<ReplicaTail> tails) {
-    storedTails = tails;
+  void setStoredView(@Nullable LongFunction<StoredView> stored) {
     storedView = stored;
-    storedIncarnation = incarnation;
   }
 
   /** Adds a listener, which runs after each change and before any other event. */
@@ -87,9 +82,7 @@ public final class ViewTracker {
     if (refusal != null) {
       connection.send(new Goodbye(refusal));
     } else if (storedView != null && connection.getVersion() >= 2) {
-      connection.send(
-          new StoredView(
-              storedView.getDeltaAfter(request.afterIndex()), storedIncarnation, storedTails));
+      connection.send(storedView.apply(request.afterIndex()));
     } else {
       respondToFetch(connection, request);
     }

@@ -7,14 +7,9 @@ import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.LostEntries;
-import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ShardStorage;
-import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the surviving changes of a damaged replica to an empty one, log by log, and marks the
@@ -27,12 +22,6 @@ public final class LogRewriter {
   private final long sealSequence;
 
   /**
-   * By log and sequence. They may have been replaced, so they only fill gaps into which they fit.
-   */
-  private final NavigableMap<LogName, NavigableMap<Long, ShardRecord>> uncommitted =
-      new TreeMap<>();
-
-  /**
    * {@code damaged} must be at a new seal, so that no change has either of its last two sequences.
    */
   public LogRewriter(ShardStorage damaged, ShardStorage copy) {
@@ -42,28 +31,12 @@ public final class LogRewriter {
     copy.beginTransfer(damaged.takeSnapshot());
   }
 
-  /** Adds a record that another server holds without knowing of its commit. */
-  public void addUncommittedRecord(ShardRecord record) {
-    if (record.change() instanceof LogChange.Append append) {
-      uncommitted
-          .computeIfAbsent(append.name(), _ -> new TreeMap<>())
-          .merge(
-              record.sequence(),
-              record,
-              (left, right) -> left.epoch() > right.epoch() ? left : right);
-    }
-  }
-
-  /** Returns a log that has uncommitted records and awaits {@link #finishEntries}, or null. */
-  public @Nullable LogName findUnfinishedLog() {
-    return uncommitted.isEmpty() ? null : uncommitted.firstKey();
-  }
-
   /** Takes the next change of its log. Earlier marks are omitted, since their gaps get new ones. */
   public void addChange(StoredChange stored) {
     LogChange change = stored.change();
     if (!(change instanceof LogChange.Append append && append.marksLostEntries())) {
-      fillGap(change.name(), SalvageMerge.getPreviousEntryNumber(change), stored.sequence());
+      markLostEntries(
+          change.name(), SalvageMerge.getPreviousEntryNumber(change), stored.sequence());
       storeChange(stored.sequence(), change);
     }
   }
@@ -71,8 +44,7 @@ public final class LogRewriter {
   /** Follows the last change of a log, and returns whether the log needs {@link #resetState}. */
   public boolean finishEntries(LogName name) {
     LogState expected = damaged.getLogState(name);
-    fillGap(name, expected.lastEntryNumber(), sealSequence);
-    uncommitted.remove(name);
+    markLostEntries(name, expected.lastEntryNumber(), sealSequence);
     return PropertySummary.isPartial(expected.properties())
         || !copy.getLogState(name).equals(expected);
   }
@@ -82,27 +54,6 @@ public final class LogRewriter {
     storeChange(
         sealSequence,
         new LogChange.Reset(name, damaged.getLogState(name).withProperties(properties)));
-  }
-
-  private void fillGap(LogName name, long lastEntryNumber, long nextSequence) {
-    NavigableMap<Long, ShardRecord> records =
-        uncommitted.getOrDefault(name, Collections.emptyNavigableMap());
-    while (!records.isEmpty() && records.firstKey() < nextSequence) {
-      ShardRecord record = records.pollFirstEntry().getValue();
-      LogChange.Append append = (LogChange.Append) record.change();
-      long countBefore = append.firstEntryNumber() - 1 - copy.getLogState(name).lastEntryNumber();
-      long countAfter = lastEntryNumber - append.getLastEntryNumber();
-      if (isPossibleGap(countBefore, record.sequence() - copy.getLogSequence(name) - 1)
-          && isPossibleGap(countAfter, nextSequence - record.sequence() - 1)) {
-        markLostEntries(name, append.firstEntryNumber() - 1, record.sequence());
-        storeChange(record.sequence(), append);
-      }
-    }
-    markLostEntries(name, lastEntryNumber, nextSequence);
-  }
-
-  private static boolean isPossibleGap(long entryCount, long sequenceCount) {
-    return entryCount >= 0 && sequenceCount >= Math.min(entryCount, 1);
   }
 
   private void markLostEntries(LogName name, long lastEntryNumber, long nextSequence) {

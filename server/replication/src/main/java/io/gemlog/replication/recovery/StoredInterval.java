@@ -1,6 +1,8 @@
 package io.gemlog.replication.recovery;
 
+import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.Position;
@@ -12,21 +14,24 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequences in {@code (afterSequence, throughSequence]} of a shard, which one server holds.
+ * The provably committed sequences in {@code (afterSequence, throughSequence]} of a shard, which
+ * one server holds.
  *
  * @param segment has them as records, or is null for the committed changes of the replica
- * @param committedSequence later records may have been replaced
  */
 public record StoredInterval(
-    int serverId,
-    @Nullable SegmentRange segment,
-    long afterSequence,
-    long committedSequence,
-    long throughSequence) {
+    int serverId, @Nullable SegmentRange segment, long afterSequence, long throughSequence) {
   /** Returns the intervals in {@code inventories}, given a further known {@code commit}. */
   public static List<StoredInterval> listAll(
       Map<Integer, Inventory> inventories, Position commit, RecoveryHistory recoveries) {
     List<Position> commits = new ArrayList<>(List.of(commit));
+    for (ShardLineage.Ancestor ancestor : recoveries.lineage().ancestors()) {
+      Position tail = ancestor.tail();
+      HistoryMark mark = new HistoryMark(ancestor.branchId(), tail.epoch(), tail.sequence());
+      if (recoveries.lineage().containsMark(mark) && !recoveries.excludesPosition(tail)) {
+        commits.add(tail);
+      }
+    }
     for (Inventory inventory : inventories.values()) {
       for (SegmentRange segment : listSegments(inventory, recoveries)) {
         commits.add(segment.start());
@@ -39,23 +44,19 @@ public record StoredInterval(
           for (SegmentRange segment : listSegments(inventory, recoveries)) {
             long start = segment.start().sequence();
             if (segment.slot() == SegmentRange.REPLICA_SLOT) {
-              intervals.add(new StoredInterval(serverId, null, 0, start, start));
+              intervals.add(new StoredInterval(serverId, null, 0, start));
             }
             intervals.add(
                 new StoredInterval(
-                    serverId,
-                    segment,
-                    start,
-                    findCommittedSequence(segment, commits),
-                    segment.tail().sequence()));
+                    serverId, segment, start, findCommittedSequence(segment, commits)));
           }
         });
     return intervals;
   }
 
   /**
-   * Returns committed parts of {@code intervals} that cover {@code range}, or none if there is a
-   * gap. They are random, so that a damaged one does not keep an intact one from being tried.
+   * Returns parts of {@code intervals} that cover {@code range}, or none if there is a gap. They
+   * are random, so that a damaged one does not keep an intact one from being tried.
    */
   public static List<StoredInterval> selectCover(
       List<StoredInterval> intervals, ChangeRange range, RandomGenerator random) {
@@ -65,14 +66,14 @@ public record StoredInterval(
       List<StoredInterval> candidates =
           intervals.stream()
               .filter(
-                  interval -> interval.afterSequence <= after && after < interval.committedSequence)
+                  interval -> interval.afterSequence <= after && after < interval.throughSequence)
               .toList();
       if (candidates.isEmpty()) {
         return List.of();
       }
       StoredInterval chosen = candidates.get(random.nextInt(candidates.size()));
-      next = chosen.committedSequence;
-      cover.add(new StoredInterval(chosen.serverId, chosen.segment, after, next, next));
+      next = chosen.throughSequence;
+      cover.add(new StoredInterval(chosen.serverId, chosen.segment, after, next));
     }
     return cover;
   }

@@ -27,6 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
@@ -121,6 +122,27 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     forEachSoleMember(() -> assertThat(readSurvivingNumbers(LOG)).startsWith(1L, 2L, 4L));
   }
 
+  @Test
+  void salvageDoesNotFillTheGapWithAReplacedRecord() {
+    storeUncommitted(List.of("replaced", "replaced"), backup1, backup2);
+    continueAloneOn(backup1);
+    salvageFirstBlockOf(backup1);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(1L, 81L).doesNotContain(2L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no disk proves that the last record of the former primary's epoch committed",
+      withExceptions = AssertionError.class)
+  void salvageKeepsTheLastEntryBeforeAFailover() {
+    appendEntries(LOG, 1);
+    continueAloneOn(backup1);
+    salvageFirstBlockOf(backup1);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
   /** The block may hold whole logs, trims, deletes and property updates. */
   @ParameterizedTest
   @MethodSource("listSeeds")
@@ -192,17 +214,31 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
   }
 
   private void continueAlone() {
-    powerOff(backup1, backup2);
-    waitForMembers(primary);
+    continueAloneOn(primary);
+  }
+
+  private void continueAloneOn(ClusterNode survivor) {
+    listOtherServers(survivor).forEach(this::powerOff);
+    waitForMembers(survivor);
   }
 
   private void continueAloneAndDamageFirstBlock() {
     continueAlone();
+    appendAndDamageFirstBlock(primary);
+  }
+
+  private void salvageFirstBlockOf(ClusterNode member) {
+    appendAndDamageFirstBlock(member);
+    restart(primary, backup1, backup2);
+    salvageAsAdvised();
+  }
+
+  private void appendAndDamageFirstBlock(ClusterNode member) {
     appendEntries(LOG, 80);
     runFor(ofSeconds(1));
     String firstRun =
-        listRuns(primary).stream().min(Comparator.comparingInt(String::length)).orElseThrow();
-    primary.getDisk().flipBit(firstRun, /* bitIndex= */ 1_000);
+        listRuns(member).stream().min(Comparator.comparingInt(String::length)).orElseThrow();
+    member.getDisk().flipBit(firstRun, /* bitIndex= */ 1_000);
   }
 
   private void appendEntries(String log, int count) {

@@ -49,7 +49,7 @@ final class CorruptSegmentScenarioTest extends ShardScenario {
     for (int index = 0; index < witnesses.size(); index++) {
       ClusterNode witness = witnesses.get(index);
       corruptRun(witness, listRuns(witness).getFirst(), /* offset= */ 500);
-      corruptRun(witness, listRuns(witness).getFirst(), /* offset= */ 11_000 * (index + 1));
+      corruptRun(witness, listRuns(witness).getFirst(), /* offset= */ 11_000L * (index + 1));
     }
     wipe(primary);
 

@@ -27,13 +27,18 @@ final class Level1DiskScenarioTest extends ShardScenario {
   private void moveShardAndLoseControllers(ClusterNode... stoppedMembers) {
     ClusterNode staleController = cluster.getControllers().getLast();
     powerOff(staleController);
+    holders.forEach(this::restart);
+    runFor(ofSeconds(5));
     for (ClusterNode member : stoppedMembers) {
       member.setDowntime(Duration.ofDays(1));
       member.getMachine().stopNode();
     }
     List.of(primary, backup1, backup2)
         .forEach(member -> awaitResult(cluster.getAdmin().drain(member.getId())));
-    waitUntil(() -> holders.containsAll(getMembers()));
+    waitUntil(
+        () ->
+            awaitResult(cluster.getAdmin().getView()).getShard(0).members().stream()
+                .allMatch(member -> holders.contains(cluster.getServer(member.serverId()))));
     append("b");
     runFor(ofSeconds(5));
     Snapshot withoutView = staleController.getDisk().takeSnapshot();
@@ -74,6 +79,23 @@ final class Level1DiskScenarioTest extends ShardScenario {
 
     assertThat(getBlockedShards()).hasSize(1);
     salvageAsAdvised();
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a", "b");
+  }
+
+  @Test
+  void salvageHasTheEntriesOfServersThatTheLogNeverSaw() {
+    network.removeObserver(cluster.getMonitor());
+    cluster.getNodes().forEach(this::wipe);
+    cluster.getNodes().stream().filter(node -> !holders.contains(node)).forEach(this::restart);
+    awaitResult(cluster.getAdmin().bootstrap(1, 3));
+    client = createCaller(cluster.getServerAddresses()).client();
+    append("a");
+    runFor(ofSeconds(1));
+    moveShardAndLoseControllers(backup2);
+    forceRecovery();
+
+    salvageAsAdvised();
+
     assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a", "b");
   }
 
