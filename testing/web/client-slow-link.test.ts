@@ -81,13 +81,13 @@ function sendRequest(bodyBytes = 0): void {
   void connection.sendRequest(createRequest(bodyBytes), lifetime.signal);
 }
 
-function fetchWithRetries() {
+function fetchWithRetries(bodyBytes = 0) {
   // The fake connector has no other connection for a further attempt.
   void connection.closed.then(() => lifetime.abort());
   const connector = { getConnection: () => Promise.resolve(connection) };
   const tokens = new TokenCache(undefined, () => {}, lifetime);
   return new Requester(connector as unknown as Connector, tokens).fetchSuccess({
-    createRequest: () => createRequest(0),
+    createRequest: () => createRequest(bodyBytes),
     signal: lifetime.signal,
   });
 }
@@ -164,7 +164,17 @@ test("refusals end the connection only after another request's download", async 
   await refuseRequests([2, 3, 4, 5]);
   expect(connection.isOpen()).toBe(true);
   socket.emitMessage(MessageKind.End, 1);
-  await refuseRequests([6, 7, 8, 9]);
+  await refuseRequests([6]);
+  expect(connection.isOpen()).toBe(false);
+});
+
+test("refusals of an upload end its connection", async () => {
+  fetchWithRetries(LARGE_BODY_BYTES).catch(() => {});
+  for (const requestId of [1, 2, 3, 4]) {
+    await runLink(0.15);
+    refuseRequest(requestId, 503, "overloaded");
+  }
+  await runLink(0.05);
   expect(connection.isOpen()).toBe(false);
 });
 

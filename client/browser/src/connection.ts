@@ -40,6 +40,8 @@ export class Connection implements MonitoredConnection {
   private readonly unansweredIds = new Set<number>();
   /** The requests whose response body or chunk has arrived only in part. */
   private readonly downloadingIds = new Set<number>();
+  /** The incomplete requests whose body has several parts. */
+  private readonly uploadingIds = new Set<number>();
   private readonly sendWindow: SendWindow;
   private readonly monitor: HealthMonitor;
   private resolveHello?: (hello: Hello) => void;
@@ -90,6 +92,9 @@ export class Connection implements MonitoredConnection {
     this.lastRequestId = requestId;
     const messages = encodeRequest(requestId, request);
     this.unansweredIds.add(requestId);
+    if (messages.length > 1) {
+      this.uploadingIds.add(requestId);
+    }
     const response = new Promise<HttpResponse | undefined>((resolve) =>
       this.requests.set(requestId, { parts: [], onChunk, resolve }),
     );
@@ -99,6 +104,7 @@ export class Connection implements MonitoredConnection {
     return raceAbort(response, signal).finally(() => {
       this.unansweredIds.delete(requestId);
       this.downloadingIds.delete(requestId);
+      this.uploadingIds.delete(requestId);
       if (this.requests.delete(requestId) && this.isOpen()) {
         this.sendWindow.sendMessage(
           encodeMessage(MessageKind.Abort, requestId),
@@ -118,7 +124,10 @@ export class Connection implements MonitoredConnection {
 
   /** Returns whether a large body is in transit, which a new connection would send from its start. */
   isTransferring(): boolean {
-    return this.downloadingIds.size > 0 || this.sendWindow.isUploading();
+    return (
+      this.downloadingIds.size > 0 ||
+      (this.uploadingIds.size > 0 && this.sendWindow.isUploading())
+    );
   }
 
   findOldestUnansweredId(): number | undefined {

@@ -69,9 +69,10 @@ export class Requester {
       tokenRefreshed = false; // The token may expire before the next attempt.
       if (
         response &&
-        ++refusalCount % REFUSALS_BEFORE_FAILOVER === 0 &&
+        ++refusalCount >= REFUSALS_BEFORE_FAILOVER &&
         !connection.isTransferring()
       ) {
+        refusalCount = 0;
         connection.close(parseError(response).message);
       }
       if (connection.isOpen()) {
