@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.message.PeerMessage.ViewMarker;
 import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 /** One of four servers keeps sending heartbeats or reports, but cannot do its work. */
 final class PartialFailureScenarioTest extends ShardScenario {
   private static final Duration MAX_REMOVAL_TIME = ofSeconds(7);
+  private static final int JUMBO_FRAME_BYTES = 9_000;
 
   private final ClusterNode spare = listSpareServers().getFirst();
 
@@ -39,15 +41,30 @@ final class PartialFailureScenarioTest extends ShardScenario {
   }
 
   @Test
+  void replacesIdlePrimaryThatCannotConnect() {
+    for (ClusterNode other : listOtherServers(primary)) {
+      messages.select(ViewMarker.class).from(primary).to(other).drop();
+      messages.select(ViewMarker.class).from(other).to(primary).drop();
+      network.resetConnections(primary.getMachine(), other.getMachine());
+    }
+
+    assertPrimaryIsReplaced();
+  }
+
+  @Test
   void keepsOutServerWhoseLargeMessagesAreLost() {
     messages.select(Replicate.class).from(primary).drop();
-    messages.select(LatencyProbe.class).from(primary).where(sent -> sent.paddingBytes() > 0).drop();
+    messages
+        .select(LatencyProbe.class)
+        .from(primary)
+        .where(sent -> sent.paddingBytes() > JUMBO_FRAME_BYTES)
+        .drop();
     for (ClusterNode other : listOtherServers(primary)) {
       messages
           .select(LatencyProbe.class)
           .to(primary)
           .from(other)
-          .where(sent -> sent.paddingBytes() > 0)
+          .where(sent -> sent.paddingBytes() > JUMBO_FRAME_BYTES)
           .drop();
       network.resetConnections(primary.getMachine(), other.getMachine());
     }
