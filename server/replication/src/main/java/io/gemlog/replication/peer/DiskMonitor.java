@@ -35,6 +35,7 @@ final class DiskMonitor {
   private final ReplicationSettings settings;
   private final ReadmissionBackoff backoff;
   private long stalledAloneNanos;
+  private long stalledWhileAnyAdvancesNanos;
   private long slowNanos;
   private long fullAloneNanos;
   private long nextProbeNanos;
@@ -82,12 +83,16 @@ final class DiskMonitor {
     boolean mostPeersAdvance = 2 * stalledCount < responsiveCount;
     stalledAloneNanos =
         mostPeersAdvance ? Math.min(stalledAloneNanos + elapsedNanos, storage.getStallNanos()) : 0;
+    stalledWhileAnyAdvancesNanos =
+        anyPeerAdvances
+            ? Math.min(stalledWhileAnyAdvancesNanos + elapsedNanos, storage.getStallNanos())
+            : 0;
     slowNanos = 2 * comparableCount < responsiveCount ? slowNanos + elapsedNanos : 0;
     fullAloneNanos =
         shouldLeaveForSpace(ampleCount, notFullCount, responsiveCount)
             ? fullAloneNanos + elapsedNanos
             : 0;
-    updateQuarantine(anyPeerAdvances, nowNanos);
+    updateQuarantine(nowNanos);
     if (quarantined || anyDiskSlow || stalledCount > 0) {
       probeDisk(nowNanos);
     }
@@ -105,9 +110,9 @@ final class DiskMonitor {
     };
   }
 
-  private void updateQuarantine(boolean anyPeerAdvances, long nowNanos) {
+  private void updateQuarantine(long nowNanos) {
     if (stalledAloneNanos >= settings.stallTimeoutNanos()
-        || (anyPeerAdvances && storage.getStallNanos() >= settings.soleStallTimeoutNanos())
+        || stalledWhileAnyAdvancesNanos >= settings.soleStallTimeoutNanos()
         || slowNanos >= SLOW_TIMEOUT_NANOS
         || fullAloneNanos >= FULL_TIMEOUT_NANOS) {
       if (!quarantined) {

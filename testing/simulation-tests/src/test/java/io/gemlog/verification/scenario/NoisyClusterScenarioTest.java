@@ -140,6 +140,18 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
+  void removesNobodyWhenOneDiskResumesFirstAfterALongStall() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 6, Settings.DEFAULTS);
+    scenario.cluster.getServer(1).getDisk().stall(ofMillis(5_500));
+    scenario.cluster.getServer(2).getDisk().stall(ofSeconds(7));
+    scenario.cluster.getServer(3).getDisk().stall(ofSeconds(7));
+
+    scenario.runFor(ofSeconds(9));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
   void withoutASpareServerOnlyOneCopyIsGivenUp() {
     TimedLoadScenario scenario = new TimedLoadScenario(3, 1, Settings.DEFAULTS);
     List<Member> members = scenario.cluster.getMonitor().getView().getShard(0).members();
