@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of six servers with default settings dies silently or becomes slow. Times are simulated. */
 class SlowServerScenarioTest extends TimedLoadScenario {
@@ -99,6 +100,16 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   @ValueSource(doubles = {0.05, 0.3})
   void removesServerThatLosesPackets(double probability) {
     forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, probability));
+    assertExcludedFor(Cause.NETWORK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the server is overdue for less than a sixth of the time",
+      withExceptions = AssertionError.class)
+  void removesServerThatLosesFewPackets() {
+    forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, 0.005));
+
     assertExcludedFor(Cause.NETWORK);
   }
 
