@@ -10,6 +10,8 @@
 
 **Fix.** The queue outlasts a read. If the difference is large, and the log with the queued updates has the whole document, the provider sends those instead.
 
-**Cost.** A third copy of the document during that check. A provider's own compaction can still cause the second read.
+**Z2.** A tester of this fix (a model) found that the queue was still discarded at 100,000 updates. That limit is gone. It is also discarded after an oversized update, whose range Yjs cannot encode again by itself. Over 10 MiB of edits behind such an update therefore stay unsaved, and that test is expected to fail.
+
+**Cost.** The queue grows with the unsaved edits. A third copy of the document during that check. A provider's own compaction can still cause the second read.
 
 **Test.** `yjs-backlog.test.ts`.

@@ -1,3 +1,4 @@
+import type { GemlogProvider } from "@gemlog/client/yjs";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { openClient, openProxiedClient } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
@@ -12,6 +13,18 @@ beforeAll(async () => {
 });
 
 afterAll(() => cluster?.remove());
+
+/** Resolves with the error if an append is too large. */
+function flushUntilRefused(provider: GemlogProvider): Promise<unknown> {
+  const refusal = new Promise((resolve) =>
+    provider.on("connection-error", (error) => {
+      if ("code" in error && error.code === "too-large") {
+        resolve(error);
+      }
+    }),
+  );
+  return Promise.race([provider.flush(), refusal]);
+}
 
 test.each([
   { cause: "compaction", imageCount: 12 },
@@ -34,18 +47,40 @@ test.each([
       await (await loadEditor(openClient(url), cause)).provider.compact();
     }
 
-    const refusal = new Promise((resolve) =>
-      provider.on("connection-error", (error) => {
-        if ("code" in error && error.code === "too-large") {
-          resolve(error);
-        }
-      }),
-    );
     proxy.setOnline(true);
 
-    expect(await Promise.race([provider.flush(), refusal])).toBeUndefined();
+    expect(await flushUntilRefused(provider)).toBeUndefined();
     const reader = await loadEditor(openClient(url), cause);
     expect(reader.doc.getArray("images").length).toBe(imageCount);
     expect(reader.getText()).toContain("first");
+  },
+);
+
+test("101,000 small edits at once are saved", async () => {
+  const { provider, doc } = await loadEditor(openClient(url), "rows", {
+    compactionThresholdBytes: Infinity,
+  });
+  for (let index = 0; index < 101_000; index++) {
+    doc.getMap("rows").set(`row-${index}`, "x".repeat(100));
+  }
+
+  expect(await flushUntilRefused(provider)).toBeUndefined();
+  const reader = await loadEditor(openClient(url), "rows");
+  expect(reader.doc.getMap("rows").size).toBe(101_000);
+}, 120_000);
+
+test.fails(
+  "12 MB of edits behind a deleted oversized edit are saved",
+  async () => {
+    const { provider, doc } = await loadEditor(openClient(url), "oversized");
+    const images = doc.getArray("images");
+    images.push([new Uint8Array(11 << 20)]);
+    for (let index = 0; index < 12; index++) {
+      images.push([new Uint8Array(1_000_000)]);
+    }
+    await flushUntilRefused(provider);
+    images.delete(0);
+
+    expect(await flushUntilRefused(provider)).toBeUndefined();
   },
 );

@@ -1,5 +1,3 @@
-const MAX_QUEUED_UPDATES = 100_000;
-
 export interface QueuedUpdate {
   update: Uint8Array;
   version: number;
@@ -12,8 +10,5 @@ export class UpdateQueue {
 
   addUpdate(update: Uint8Array, version: number): void {
     this.updates?.push({ update, version });
-    if (this.updates?.length === MAX_QUEUED_UPDATES) {
-      this.updates = undefined;
-    }
   }
 }
