@@ -6,8 +6,8 @@
 
 **Cause.** No server had a stored view, and only an empty replica was taken as a sign of a move.
 
-**Fix.** At feature level 1, restarted servers report the tails of their replicas. If one has no view, the recovery waits for every server. A member that is behind another server loses its trust. If all are, the shard is blocked, and the servers with the highest tail become holders, so a salvage has their entries. A tester of this fix (a model) found that servers which joined after the log ends were refused instead (Q1). The recovery now adds them to the view.
+**Fix.** At feature level 1, restarted servers report the tails of their replicas. If one has no view, the recovery waits for every server. A member that is behind another server loses its trust. If all are, the shard is blocked, and the servers with the highest tail become holders, so a salvage has their entries. A tester of this fix (a model) found that servers which joined after the log ends were refused instead (Q1). The recovery now adds them to the view. It also refuses while a restarted server runs 0.1.0, which reports no tails (Q3).
 
-**What remains.** Such a shard does not reopen by itself: the highest tail is not provably complete, since a later member may be a server that the log never saw. If such servers are the only later holders and are stopped, or still run 0.1.0, nothing shows the move, as in [K11](K11-old-controller-disks.md).
+**What remains.** Such a shard does not reopen by itself: the highest tail is not provably complete, since a later member may be a server that the log never saw. If such servers are the only later holders and are stopped, nothing shows the move, as in [K11](K11-old-controller-disks.md).
 
 **Tests.** `Level1DiskScenarioTest`; `forcedRecoveryReopensTheMovedShard` is expected to fail.

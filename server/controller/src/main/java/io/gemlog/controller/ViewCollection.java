@@ -4,6 +4,7 @@ import io.gemlog.controller.state.ReportedTails;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +110,17 @@ final class ViewCollection {
     if (!unknown.isEmpty()) {
       return "--lost names " + unknown + ", which has never registered";
     }
+    String outdated =
+        formatIds(
+            diskIncarnationsByServerId.keySet().stream()
+                .filter(
+                    id ->
+                        diskIncarnationsByServerId.getOrDefault(id, 0L) == RUNNING
+                            && !runningServerIds.contains(id)));
+    if (!outdated.isEmpty() && view.getFeatureLevel() < 2 && hasShardWithoutRunningServer(view)) {
+      return "first upgrade %s: a restarted server of protocolVersion=1 can show neither a view nor its replicas"
+          .formatted(outdated);
+    }
     String missing =
         formatIds(
             selectAwaitedServerIds(view).stream()
@@ -118,6 +130,12 @@ final class ViewCollection {
         ? null
         : "waiting for %s, which may know later configurations: start them with their latest disks, or name those whose disks are gone for good in --lost"
             .formatted(missing);
+  }
+
+  private boolean hasShardWithoutRunningServer(ClusterView view) {
+    return IntStream.range(0, view.getShardCount())
+        .anyMatch(
+            shard -> Collections.disjoint(runningServerIds, view.getShard(shard).getServerIds()));
   }
 
   /** A server without a view may have passed its shards to any other. */

@@ -100,6 +100,16 @@ final class Level1DiskScenarioTest extends ShardScenario {
   }
 
   @Test
+  void forcedRecoveryWaitsForTheUpgradeOfARestartedServer() {
+    moveShardAndLoseControllers(backup2);
+    powerOff(backup2);
+    backup2.getMachine().setMaxProtocolVersion(1);
+    restart(backup2);
+
+    assertThatThrownBy(this::forceRecovery).hasMessageContaining("upgrade " + backup2);
+  }
+
+  @Test
   void forcedRecoveryWaitsForServersThatTheLogGivesNoReplica() {
     moveShardAndLoseControllers(backup2);
     holders.forEach(this::powerOff);
