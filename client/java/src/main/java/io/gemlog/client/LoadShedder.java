@@ -17,6 +17,15 @@ import org.agrona.collections.MutableInteger;
 final class LoadShedder {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /**
+   * On a long link, an interval spans this many round trips. In a shorter one, the requests in
+   * flight would look like a backlog, and a limit would shrink from one interval to the next.
+   */
+  private static final int MIN_ROUND_TRIPS_PER_INTERVAL = 2;
+
+  /** A longer wait for a single request shows an outage, and not the length of the link. */
+  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Shedding starts after this many saturated intervals. */
   private static final int DECISION_INTERVALS = 4;
 
@@ -48,6 +57,10 @@ final class LoadShedder {
   private int nonEmptyQueueCount;
 
   private long latestDeadlineNanos;
+  private long intervalNanos = INTERVAL_NANOS;
+  private long minRoundTripNanos = MAX_ROUND_TRIP_NANOS;
+  private boolean measuringRoundTrip;
+  private long roundTripStartNanos;
   private long intervalStartNanos;
   private int intervalStartCount;
   private int resultCount;
@@ -101,6 +114,12 @@ final class LoadShedder {
     nonEmptyQueueCount += Integer.signum(newLength) - Integer.signum(oldLength);
   }
 
+  /** Measures the time to the next result. No other request may be in flight. */
+  void startRoundTrip() {
+    measuringRoundTrip = true;
+    roundTripStartNanos = nanoClock.getAsLong();
+  }
+
   void recordResult(Progress queue, int queueLength) {
     resultCount++;
     advancingCount +=
@@ -108,7 +127,12 @@ final class LoadShedder {
     queue.intervalStartNanos = intervalStartNanos;
     queue.length = queueLength;
     long nowNanos = nanoClock.getAsLong();
-    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+    if (measuringRoundTrip && nowNanos - roundTripStartNanos < minRoundTripNanos) {
+      minRoundTripNanos = nowNanos - roundTripStartNanos;
+      intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * minRoundTripNanos);
+    }
+    measuringRoundTrip = false;
+    if (nowNanos - intervalStartNanos >= intervalNanos) {
       endInterval(nowNanos);
     }
   }
@@ -134,7 +158,7 @@ final class LoadShedder {
     sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
     limitCount =
         shedding
-            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * INTERVAL_NANOS))
+            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * intervalNanos))
             : UNLIMITED;
     saturationPeakCount =
         Math.max(totalCount.value, saturatedIntervals == 0 ? 0 : saturationPeakCount);
@@ -154,7 +178,7 @@ final class LoadShedder {
             > Math.max(
                 saturationPeakCount * MIN_INTERVAL_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
     return growing
-        && waitNanos > DECISION_INTERVALS * INTERVAL_NANOS
-        && Math.max(waitNanos, (double) saturatedIntervals * INTERVAL_NANOS) > maxNanos;
+        && waitNanos > DECISION_INTERVALS * intervalNanos
+        && Math.max(waitNanos, (double) saturatedIntervals * intervalNanos) > maxNanos;
   }
 }
