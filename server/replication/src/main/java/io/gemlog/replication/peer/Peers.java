@@ -199,9 +199,14 @@ public final class Peers {
     return 2 * lateCount > peerCount;
   }
 
-  /** Returns whether this server has peers, and all have been unreachable for some seconds. */
+  /**
+   * Returns whether this server has peers, and all have been unreachable for some seconds. One that
+   * still sends probes can take requests, although its heartbeats fail.
+   */
   public boolean areAllUnreachable() {
-    return !watchedPeers.isEmpty() && watchedPeers.stream().allMatch(this::isUnreachable);
+    return !watchedPeers.isEmpty()
+        && watchedPeers.stream()
+            .allMatch(peer -> isUnreachable(peer) && peer.probing.lastReceived == null);
   }
 
   /** Returns whether {@code peer} has been failed for some seconds, and not for its disk. */

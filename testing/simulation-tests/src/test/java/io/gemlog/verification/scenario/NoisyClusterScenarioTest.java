@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -147,6 +148,22 @@ class NoisyClusterScenarioTest {
     scenario.cluster.getServer(3).getDisk().stall(ofSeconds(7));
 
     scenario.runFor(ofSeconds(9));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the earlier start of its stall counts as a lag for as long as the stall lasts",
+      withExceptions = AssertionError.class)
+  void removesNobodyWhenOneDiskEntersALongStallFirst() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 6, Settings.DEFAULTS);
+    scenario.cluster.getServer(1).getDisk().stall(ofSeconds(4));
+    scenario.runFor(ofMillis(100));
+    scenario.cluster.getServer(2).getDisk().stall(ofSeconds(4));
+    scenario.cluster.getServer(3).getDisk().stall(ofSeconds(4));
+
+    scenario.runFor(ofSeconds(6));
 
     assertThat(scenario.removedServerIds).isEmpty();
   }

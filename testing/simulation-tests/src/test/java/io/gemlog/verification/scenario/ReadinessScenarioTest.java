@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.server.DataServer;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
@@ -64,6 +65,13 @@ final class ReadinessScenarioTest extends ShardScenario {
     restart(backup2);
 
     assertReadyServersRemain(listOtherServers(backup2));
+  }
+
+  @Test
+  void serversStayReadyWithoutHeartbeats() {
+    messages.select(Heartbeat.class).drop();
+
+    assertReadyServersRemain(cluster.getServers());
   }
 
   @Test

@@ -1,0 +1,33 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Of two servers, the survivor has no rivals that could keep more copies. */
+final class TwoServerScenarioTest extends SingleShardScenario {
+  TwoServerScenarioTest() {
+    super(/* serverCount= */ 2, SERVER_SETTINGS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new leader first waits 2 s for the reports of all servers",
+      withExceptions = AssertionError.class)
+  void serverCrashesTogetherWithTheControllerLeader() {
+    for (ClusterNode node : List.of(cluster.getServer(1), findController(ControllerRole.LEADER))) {
+      node.setDowntime(ofHours(1));
+      node.getMachine().crash();
+    }
+
+    runFor(ofMillis(1_900));
+
+    assertThat(getMembers()).containsExactly(cluster.getServer(2));
+  }
+}
