@@ -10,6 +10,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.replication.control.ViewStore;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
@@ -195,9 +196,15 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   private List<Integer> selectLostServerIds(List<String> serverNames) {
     return cluster.getMonitor().getView().getServers().stream()
         .filter(server -> serverNames.contains(ServerInfo.formatId(server.id())))
-        .filter(server -> budget.isLost(server.toMember()))
+        .filter(server -> budget.isLost(server.toMember()) || lacksViewAfterLoss(server))
         .map(ServerInfo::id)
         .toList();
+  }
+
+  /** A server on a replaced disk stores its first view only once it is ready. */
+  private boolean lacksViewAfterLoss(ServerInfo server) {
+    return budget.isLost(new Member(server.id(), 1))
+        && !cluster.getServer(server.id()).getDisk().listFiles().contains(ViewStore.FILE_NAME);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {
