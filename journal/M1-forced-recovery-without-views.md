@@ -10,4 +10,6 @@
 
 **What remains.** Such a shard does not reopen by itself: the highest tail is not provably complete, since a later member may be a server that the log never saw. If such servers are the only later holders and are stopped, nothing shows the move, as in [K11](K11-old-controller-disks.md).
 
+Level 1 cannot tell such a server from one of [an earlier bootstrap](N1b-nodes-without-bootstrap-id.md). One that runs during the recovery with a higher tail blocks the shard, and a salvage would take its entries.
+
 **Tests.** `Level1DiskScenarioTest`; `forcedRecoveryReopensTheMovedShard` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Cost.** With 16,000 shards each keeps 8, and with 65,536 only 2. A server or client that misses more is reported or refused, which is the safe error.
 
+**What remains.** A reviewer (a model) saw that a merged point can exclude a member that commits nothing through that many recoveries. Its shard then needs a salvage. Points with equal tails are now merged first, which covers a member that stores nothing. For the other case, the proposal would have to carry the commit position. That was not built, and its test in `RecoveryHistoryTest` is expected to fail.
+
 **Test.** `RecoveryHistoryTest.historiesOfAllShardsFitAQuarterOfAFrame`.

@@ -79,20 +79,29 @@ public record RecoveryHistory(
     return points.stream().anyMatch(point -> !point.accepted() && point.excludesPosition(position));
   }
 
-  /** Beyond {@code maxLength}, the oldest two consecutive points without a seal are merged. */
+  /** Beyond {@code maxLength}, two consecutive points without a seal are merged. */
   public RecoveryHistory withPoint(RecoveryPoint added, int maxLength) {
     List<RecoveryPoint> next = new ArrayList<>(points);
+    mergePoints(next, maxLength, /* needsEqualTails= */ true);
+    mergePoints(next, maxLength, /* needsEqualTails= */ false);
+    next.add(added);
+    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount);
+  }
+
+  /** Merging points with equal tails excludes no further position. */
+  private static void mergePoints(
+      List<RecoveryPoint> next, int maxLength, boolean needsEqualTails) {
     for (int index = 1; index < next.size() && next.size() >= maxLength; index++) {
       RecoveryPoint earlier = next.get(index - 1);
       RecoveryPoint later = next.get(index);
-      if (earlier.seal() == null && later.seal() == null) {
+      if (earlier.seal() == null
+          && later.seal() == null
+          && (!needsEqualTails || earlier.tail().equals(later.tail()))) {
         // It excludes all that either did. Forgetting one would admit a replica that has diverged.
         next.set(index, earlier.mergeWith(later));
         next.remove(index - 1);
       }
     }
-    next.add(added);
-    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount);
   }
 
   /** Adds {@linkplain ShardLineage#withBranch a branch} to the lineage. */

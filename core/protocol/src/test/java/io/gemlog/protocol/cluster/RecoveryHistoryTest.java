@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryHistoryTest {
   private static final int MAX_LENGTH = RecoveryHistory.getMaxLength(/* shardCount= */ 1);
@@ -77,6 +78,33 @@ class RecoveryHistoryTest {
         .isLessThan(Limits.MAX_FRAME_BYTES / 4);
     assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
     assertThat(history.admitsPosition(history.getLatestPoint().tail())).isTrue();
+  }
+
+  @Test
+  void memberThatStoresNothingInALongCrashLoopIsAdmitted() {
+    assertAdmitsCommitAfterCrashLoop(/* storesRecords= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the merged point covers the epoch of the member's last commit",
+      withExceptions = AssertionError.class)
+  void memberThatCommitsNothingInALongCrashLoopIsAdmitted() {
+    assertAdmitsCommitAfterCrashLoop(/* storesRecords= */ true);
+  }
+
+  private static void assertAdmitsCommitAfterCrashLoop(boolean storesRecords) {
+    Position commit = new Position(5, 20);
+    Position tail = commit;
+    RecoveryHistory history = RECOVERED;
+    for (int epoch = 7; epoch < 1_000; epoch += 2) {
+      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false), MAX_LENGTH);
+      tail = storesRecords ? new Position(epoch, tail.sequence() + 1) : tail;
+    }
+
+    assertThat(history.admitsPosition(commit)).isTrue();
+    assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
+    assertThat(history.points()).hasSize(MAX_LENGTH);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.PeerMessage.FetchRecords;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -48,6 +49,20 @@ final class WitnessRepairScenarioTest extends ShardScenario {
     runFor(ofSeconds(10));
 
     assertRepaired();
+  }
+
+  @Test
+  void statusAdvisesGivingUpTheDiskIfTheOthersCanRecoverEveryEntry() {
+    var fetches = messages.select(FetchRecords.class).drop();
+    removeBackup2();
+    damageFirstBlockAndLoseOtherMember(primary, backup1);
+
+    assertThat(waitForBlockedShard().command()).endsWith("declare-lost " + primary);
+
+    powerOff(primary);
+    fetches.stopDropping();
+    declareLost(primary);
+    assertEntries(entries.toArray(String[]::new));
   }
 
   private void damageFirstBlockAndLoseOtherMember(ClusterNode damaged, ClusterNode lost) {
