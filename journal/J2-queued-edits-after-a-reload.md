@@ -12,6 +12,8 @@
 
 **Z2.** A tester of this fix (a model) found that the queue was still discarded at 100,000 updates. That limit is gone. It is also discarded after an oversized update, whose range Yjs cannot encode again by itself. Over 10 MiB of edits behind such an update therefore stay unsaved, and that test is expected to fail.
 
+Each reload also started another compaction, which caused the next reload: 12 snapshots for 40 edits of 200 KB. Compaction now waits until the log is loaded, which leaves 4.
+
 **Cost.** The queue grows with the unsaved edits. A third copy of the document during that check. A provider's own compaction can still cause the second read.
 
 **Test.** `yjs-backlog.test.ts`.

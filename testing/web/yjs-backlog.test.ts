@@ -1,6 +1,6 @@
 import type { GemlogProvider } from "@gemlog/client/yjs";
-import { afterAll, beforeAll, expect, test } from "vitest";
-import { openClient, openProxiedClient } from "./client-fixtures.js";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { loadEditor } from "./yjs-fixtures.js";
 
@@ -84,3 +84,19 @@ test.fails(
     expect(await flushUntilRefused(provider)).toBeUndefined();
   },
 );
+
+test("loading its own edits again starts no compaction", async () => {
+  const client = openClient(url);
+  const { provider, doc, saveText } = await loadEditor(client, "reloaded", {
+    compactionThresholdBytes: Infinity,
+  });
+  await saveText("x".repeat(200_000));
+  provider.destroy();
+  const trim = vi.spyOn(client, "trim");
+
+  const editor = await loadEditor(client, "reloaded", {}, doc);
+  expect(trim).not.toHaveBeenCalled();
+
+  await editor.saveText("x".repeat(100_000));
+  await pollValue(() => trim).toHaveBeenCalled();
+});

@@ -23,8 +23,11 @@ export class Compactor {
     this.dueBytes = context.compactionThresholdBytes;
   }
 
-  /** Every editor sees the same entry reach the threshold, and only its author compacts. */
-  recordEntry(data: Uint8Array): void {
+  /**
+   * Every editor sees the same entry reach the threshold, and only its author compacts. Until the
+   * log is `loaded`, a snapshot may still follow that entry.
+   */
+  recordEntry(data: Uint8Array, loaded: boolean): void {
     if (isSnapshotEntry(data)) {
       this.bytesSinceSnapshot = 0;
       this.dueBytes = Math.max(
@@ -44,7 +47,11 @@ export class Compactor {
     if (authors.length > 0) {
       this.dueBytes = this.bytesSinceSnapshot * RETRY_GROWTH_FACTOR;
     }
-    if (authors.includes(this.context.doc.clientID) && !this.running) {
+    if (
+      loaded &&
+      authors.includes(this.context.doc.clientID) &&
+      !this.running
+    ) {
       void this.compactIfPermitted();
     }
   }

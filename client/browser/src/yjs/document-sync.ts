@@ -108,7 +108,9 @@ export class DocumentSync {
     } catch (observerError) {
       onError(toError(observerError));
     }
-    page.entries.forEach(({ data }) => read.compactor.recordEntry(data));
+    page.entries.forEach(({ data }) =>
+      read.compactor.recordEntry(data, this.isLoaded()),
+    );
     if (page.upToDate) {
       read.sender ??= new UpdateSender(
         read.context,
