@@ -10,4 +10,4 @@
   - `Connectivity`: between two remaining servers, the one without any TCP response since the fault waits a quarter longer. A refusal by a killed server's host is such a response.
 - **Cost:** If both peers of a server lose power together, it continues alone after about 2 s instead of 1.5 s. If all links between servers fail, shards wait 10 s longer.
 - **Limits:** After that wait, any server may continue alone, since the controllers see the same as when it is the only one that works. If two servers remain and the third machine was already unreachable, either may win.
-- **Tests:** `SoleMemberScenarioTest`, `IsolatedServerScenarioTest`.
+- **Tests:** `SoleMemberScenarioTest`, `IsolatedServerScenarioTest`. `TwoServerScenarioTest` shows that a new leader delays nothing in a cluster of two (I4).

@@ -161,7 +161,8 @@ final class Liveness {
       return Optional.of(proposal);
     }
     ShardConfiguration shard = state.getView().getShard(proposal.shard());
-    boolean warm = isWarm();
+    // Without two other servers, no further report could change the result.
+    boolean warm = isWarm() || state.getView().getServerCount() <= 2;
     if (shard.getCopyCount() == 1 || (warm && !canOthersServe(shard, proposer, Long.MAX_VALUE))) {
       return Optional.of(proposal);
     }

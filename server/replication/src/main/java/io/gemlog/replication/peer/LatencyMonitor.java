@@ -68,8 +68,8 @@ final class LatencyMonitor {
       peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
       peers.connectivity.recordProbeReply(nowNanos);
-      // A disk is at fault only for the time by which it lags behind this server's.
-      long ownDiskNanos = Math.max(storage.getStallNanos(), 2 * storage.getSyncLatencyNanos());
+      // A disk is at fault only for the time beyond twice that of this server's.
+      long ownDiskNanos = 2 * Math.max(storage.getStallNanos(), storage.getSyncLatencyNanos());
       latency.discountPause(getPauseNanos(nowNanos), nowNanos);
       latency.recordReply(
           nowNanos,

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -153,9 +152,6 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the earlier start of its stall counts as a lag for as long as the stall lasts",
-      withExceptions = AssertionError.class)
   void removesNobodyWhenOneDiskEntersALongStallFirst() {
     TimedLoadScenario scenario = new TimedLoadScenario(3, 6, Settings.DEFAULTS);
     scenario.cluster.getServer(1).getDisk().stall(ofSeconds(4));

@@ -8,7 +8,6 @@ import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two servers, the survivor has no rivals that could keep more copies. */
 final class TwoServerScenarioTest extends SingleShardScenario {
@@ -17,9 +16,6 @@ final class TwoServerScenarioTest extends SingleShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new leader first waits 2 s for the reports of all servers",
-      withExceptions = AssertionError.class)
   void serverCrashesTogetherWithTheControllerLeader() {
     for (ClusterNode node : List.of(cluster.getServer(1), findController(ControllerRole.LEADER))) {
       node.setDowntime(ofHours(1));
