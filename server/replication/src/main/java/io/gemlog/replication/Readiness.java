@@ -60,6 +60,14 @@ final class Readiness {
             .anyMatch(shard -> !shard.isFenced() && !shard.getPrimary().equals(context.self()));
   }
 
+  private boolean hasOnlyFailedLearners(ShardConfiguration configuration) {
+    List<Integer> learnerIds = configuration.getLearners();
+    return !learnerIds.isEmpty()
+        && learnerIds.stream()
+            .map(serverId -> context.view().getServer(serverId).toMember())
+            .allMatch(learner -> context.peers().getStatus(learner) == PeerStatus.FAILED);
+  }
+
   private boolean lacksOwnCopy(ShardConfiguration configuration) {
     long currentMemberCount =
         configuration.members().stream()
@@ -77,7 +85,8 @@ final class Readiness {
   private boolean canProgress(ShardConfiguration configuration) {
     long uptimeNanos = context.loop().getNanoTime() - startNanos;
     int serverId = context.self().serverId();
-    if (!configuration.targets().contains(serverId) && uptimeNanos >= REPLACEMENT_TIMEOUT_NANOS) {
+    if (!configuration.targets().contains(serverId)
+        && (uptimeNanos >= REPLACEMENT_TIMEOUT_NANOS || hasOnlyFailedLearners(configuration))) {
       return false;
     }
     return !configuration.involvesServer(serverId)

@@ -16,7 +16,7 @@ final class ReadinessScenarioTest extends ShardScenario {
 
   ReadinessScenarioTest() {
     super(/* serverCount= */ 4, SERVER_SETTINGS);
-    // In its first minute, a server without a replica is unready while it is a witness.
+    // In its first minute, a witness is unready while a running learner has not joined.
     runFor(ofSeconds(60));
     assertThat(listReadyServers()).isEqualTo(cluster.getServers());
   }
@@ -72,6 +72,15 @@ final class ReadinessScenarioTest extends ShardScenario {
     messages.select(Heartbeat.class).drop();
 
     assertReadyServersRemain(cluster.getServers());
+  }
+
+  @Test
+  void witnessDoesNotWaitForAServerThatStaysDown() {
+    powerOff(primary, backup1, backup2, spare);
+    restart(primary, backup1, spare);
+    runFor(ofSeconds(10));
+
+    assertReadyServersRemain(listOtherServers(backup2));
   }
 
   @Test
