@@ -13,12 +13,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message needs longer than the first ping timeout to cross a link. */
 class SlowLinkTest {
@@ -79,6 +81,20 @@ class SlowLinkTest {
     client.append("large", new byte[ENTRY_BYTES]).join();
 
     assertThat(connectionCount).as("further connections").hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a connection sends whole requests in order",
+      withExceptions = CompletionException.class)
+  void smallAppendPassesALongUploadToAnotherLog() {
+    client.append("small", new byte[1]).join();
+    slow = true;
+    var _ = client.append("large", new byte[ENTRY_BYTES]);
+
+    var append = client.withTimeout(Duration.ofMillis(500)).append("small", new byte[1]);
+
+    assertThat(append.join().lastEntryNumber()).isEqualTo(2);
   }
 
   private Void acceptConnections(Address address) throws IOException {

@@ -49,6 +49,24 @@ final class ControllerOutageScenarioTest extends ShardScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a member cannot know whether it was left alone",
+      withExceptions = AssertionError.class)
+  void controllersFailDuringAProposalToContinueAlone() {
+    var proposals = selectProposals(primary).drop();
+    cluster.getServers().forEach(server -> selectProposals(server).drop());
+    cluster.getServers().forEach(server -> cutLinks(server, listOtherServers(server)));
+    runFor(ofSeconds(3));
+    if (!proposals.wasSent()) {
+      throw new IllegalStateException("the primary has proposed no removal");
+    }
+    powerOff(controllers);
+    network.healAllLinks();
+
+    assertServing();
+  }
+
+  @Test
   void onlyTheLinksBetweenServersRecover() {
     cluster.getServers().forEach(server -> cutLinks(server, listOtherServers(server)));
     powerOff(controllers);
