@@ -6,8 +6,8 @@
 
 **Cause.** A pass ends by merging all property runs at once, but the server kept free only the size of its largest ordinary run. The pass waited for space, and no later pass started.
 
-**Fix.** The server keeps free the size of all property runs, if that is larger. If the merge still cannot start, the next requested pass supersedes the waiting one and erases entries. No pass counts as complete before the merge.
+**Fix, in part.** If the merge cannot start, the next requested pass supersedes the waiting one and erases entries. No pass counts as complete before the merge.
 
-**Cost.** Properties can count three times against the disk instead of twice, so a disk that holds mostly properties is full sooner.
+**Undone (F11).** Keeping free the size of all property runs let every pass end. But an independent tester of that fix (a model) showed that it exhausted the disks of an upgraded cluster, and that deletes no longer restored appends. Deleted properties therefore still wait for room.
 
-**Tests.** `FullDiskTest.erasureCompletesOnADiskThatPropertiesHaveFilled` and `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`.
+**Tests.** `FullDiskTest.erasureCompletesOnADiskThatPropertiesHaveFilled`, expected to fail, and `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`.

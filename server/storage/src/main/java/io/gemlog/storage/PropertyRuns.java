@@ -40,10 +40,6 @@ record PropertyRuns(List<Run> runs, boolean complete) {
     writer.writeList(runs, Run::writeReference).writeBoolean(complete);
   }
 
-  long getSizeBytes() {
-    return runs.stream().mapToLong(Run::getSizeBytes).sum();
-  }
-
   PropertyRuns addRuns(List<Run> newest) {
     return new PropertyRuns(Stream.concat(runs.stream(), newest.stream()).toList(), complete);
   }

@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Measures the free space, and decides what it may be used for. Space is freed by rewriting a run,
- * so the disk is full once only {@code disk-reserve} and the size of the largest rewrite remain.
- * Owned by the loop. See journal/full-disk.md.
+ * so the disk is full once only {@code disk-reserve} and the size of the largest run remain. Owned
+ * by the loop. See journal/full-disk.md.
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
@@ -111,7 +111,7 @@ final class SpaceMonitor {
         freeBytes
             + measurement.transientBytes()
             - memtables.memory.writes().getUsedBytes()
-            - getRewriteBytes();
+            - getLargestRunBytes();
     headroomBytes = spareBytes - reserveBytes;
     boolean wasFull = space.isFull();
     if (spareBytes < workingBytes / 2) {
@@ -123,18 +123,13 @@ final class SpaceMonitor {
     }
     if (space.isFull() && !wasFull) {
       LOG.warn(
-          "The disk is full: freeBytes={} are needed for disk-reserve={} and rewriteBytes={}",
+          "The disk is full: freeBytes={} are needed for disk-reserve={} and to rewrite largestRunBytes={}",
           freeBytes,
           reserveBytes,
-          getRewriteBytes());
+          getLargestRunBytes());
     } else if (wasFull && !space.isFull()) {
       LOG.info("The disk is no longer full: freeBytes={}", freeBytes);
     }
-  }
-
-  /** An erasure rewrites ordinary runs one at a time, and then all property runs at once. */
-  private long getRewriteBytes() {
-    return Math.max(getLargestRunBytes(), store.getCheckpoint().propertyRuns().getSizeBytes());
   }
 
   private long getLargestRunBytes() {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private static final List<LogName> NAMES =
@@ -102,6 +103,7 @@ class FullDiskTest {
   }
 
   @Test
+  @ExpectedToFail("nothing reserves the room to merge all property runs")
   void erasureCompletesOnADiskThatPropertiesHaveFilled() {
     fixture.disk.setCapacityBytes(4 << 20);
     fixture.simulation.runFor(Duration.ofSeconds(2));
