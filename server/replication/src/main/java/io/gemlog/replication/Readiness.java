@@ -36,7 +36,8 @@ final class Readiness {
     }
     List<ShardConfiguration> pendingShards =
         replicas.stream().map(Replica::getConfiguration).filter(this::lacksOwnCopy).toList();
-    restored = pendingShards.isEmpty() && !replicas.isEmpty();
+    restored =
+        pendingShards.stream().allMatch(this::dependsOnMissingTargets) && !replicas.isEmpty();
     return pendingShards.stream().noneMatch(this::canProgress);
   }
 
@@ -58,6 +59,12 @@ final class Readiness {
         || (hadShard && shards.isEmpty())
         || shards.stream()
             .anyMatch(shard -> !shard.isFenced() && !shard.getPrimary().equals(context.self()));
+  }
+
+  private boolean dependsOnMissingTargets(ShardConfiguration configuration) {
+    return !configuration.targets().contains(context.self().serverId())
+        && (context.loop().getNanoTime() - startNanos >= REPLACEMENT_TIMEOUT_NANOS
+            || hasOnlyFailedLearners(configuration));
   }
 
   private boolean hasOnlyFailedLearners(ShardConfiguration configuration) {
@@ -85,8 +92,7 @@ final class Readiness {
   private boolean canProgress(ShardConfiguration configuration) {
     long uptimeNanos = context.loop().getNanoTime() - startNanos;
     int serverId = context.self().serverId();
-    if (!configuration.targets().contains(serverId)
-        && (uptimeNanos >= REPLACEMENT_TIMEOUT_NANOS || hasOnlyFailedLearners(configuration))) {
+    if (dependsOnMissingTargets(configuration)) {
       return false;
     }
     return !configuration.involvesServer(serverId)

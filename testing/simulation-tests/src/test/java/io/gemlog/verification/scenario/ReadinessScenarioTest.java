@@ -84,6 +84,16 @@ final class ReadinessScenarioTest extends ShardScenario {
   }
 
   @Test
+  void witnessStaysReadyWhileTheLastServerCatchesUp() {
+    witnessDoesNotWaitForAServerThatStaysDown();
+    cluster.getServers().forEach(server -> selectProposals(server).drop());
+    restart(backup2);
+    runFor(ofSeconds(5));
+
+    assertReadyServersRemain(listOtherServers(backup2));
+  }
+
+  @Test
   void lastServerStaysReady() {
     powerOff(primary, backup2, spare);
 
