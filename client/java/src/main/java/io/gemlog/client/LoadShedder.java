@@ -58,7 +58,6 @@ final class LoadShedder {
 
   private long latestDeadlineNanos;
   private long intervalNanos = INTERVAL_NANOS;
-  private long minRoundTripNanos = MAX_ROUND_TRIP_NANOS;
   private boolean measuringRoundTrip;
   private long roundTripStartNanos;
   private long intervalStartNanos;
@@ -127,9 +126,9 @@ final class LoadShedder {
     queue.intervalStartNanos = intervalStartNanos;
     queue.length = queueLength;
     long nowNanos = nanoClock.getAsLong();
-    if (measuringRoundTrip && nowNanos - roundTripStartNanos < minRoundTripNanos) {
-      minRoundTripNanos = nowNanos - roundTripStartNanos;
-      intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * minRoundTripNanos);
+    long roundTripNanos = nowNanos - roundTripStartNanos;
+    if (measuringRoundTrip && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
+      intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos);
     }
     measuringRoundTrip = false;
     if (nowNanos - intervalStartNanos >= intervalNanos) {
