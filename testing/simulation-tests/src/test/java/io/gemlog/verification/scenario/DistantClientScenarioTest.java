@@ -1,6 +1,7 @@
 package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.Acknowledgment;
@@ -28,7 +29,7 @@ final class DistantClientScenarioTest extends ShardScenario {
     awaitResult(distant.client().append(LOG, encode("b")));
     awaitResult(distant.client().append(LOG, encode("b")));
 
-    assertRisingRateIsAccepted(350, distant.client().withTimeout(ofMillis(10_000)));
+    assertRisingRateIsAccepted(350, distant.client().withTimeout(ofSeconds(10)));
   }
 
   @Test
@@ -43,7 +44,7 @@ final class DistantClientScenarioTest extends ShardScenario {
       runFor(ofMillis(50));
     }
 
-    assertRisingRateIsAccepted(350, distant.client().withTimeout(ofMillis(10_000)));
+    assertRisingRateIsAccepted(350, distant.client().withTimeout(ofSeconds(10)));
   }
 
   private void setRoundTrip(int roundTripMillis) {
