@@ -85,7 +85,10 @@ final class ReadinessScenarioTest extends ShardScenario {
 
   @Test
   void witnessStaysReadyWhileTheLastServerCatchesUp() {
-    witnessDoesNotWaitForAServerThatStaysDown();
+    powerOff(primary, backup1, backup2, spare);
+    restart(primary, backup1, spare);
+    runFor(ofSeconds(10));
+    assertReadyServersRemain(listOtherServers(backup2));
     cluster.getServers().forEach(server -> selectProposals(server).drop());
     restart(backup2);
     runFor(ofSeconds(5));
