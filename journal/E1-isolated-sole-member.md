@@ -4,10 +4,16 @@
 - **Symptom:** A server that reached the controllers but no peer kept up to all of its shards on one copy, while healthy servers ran. Losing its disk then lost acknowledged appends. Triggers were a rejecting firewall, an outage of all links or of the leader, a restart without UDP, and a third server that was down.
 - **Cause:** Only a shorter timeout let the larger side win the compare-and-set. After a commit on one copy, nothing can reverse the result.
 - **Fix:**
-  - `SoleMemberGuard`: the leader delays a proposal to continue alone by 10 s while two other usable servers report, one of them with a copy. It rejects it meanwhile, so that a server whose links recover can propose again.
-  - Without a recent reply to a probe, a server becomes the only member only once all its peers have failed. Otherwise it would pass the guard by naming witnesses that it cannot reach.
+  - `SoleMemberGuard`: the leader delays a proposal to continue alone for as long as two other usable servers report, one of them with a copy. A draining or low-disk server is usable if it has a copy. After an interruption of the proposer's own reports, the leader first waits 4 s for the others to reconnect. It rejects it meanwhile, so that a server whose links recover can propose again.
+  - Without a recent reply to a probe, a server becomes the only member, or replaces a witness as the only member, only once all its peers have failed. Otherwise it would pass the guard by naming witnesses that it cannot reach.
   - A recovery does not defer to a failed server.
   - `Connectivity`: between two remaining servers, the one without any TCP response since the fault waits a quarter longer. A refusal by a killed server's host is such a response.
-- **Cost:** If both peers of a server lose power together, it continues alone after about 2 s instead of 1.5 s. If all links between servers fail, shards wait 10 s longer.
-- **Limits:** After that wait, any server may continue alone, since the controllers see the same as when it is the only one that works. If two servers remain and the third machine was already unreachable, either may win.
+  - Replies to probes replace heartbeats that have been missing for 5 s.
+- **Failed attempts:**
+  - The delay first ended after 10 s. A longer outage of all links then left shards on a server whose links stayed down: on real processes, 75 of 100 appends had one copy, against 0 now. The controllers cannot tell that outage from a permanent one, so only waiting keeps the copies.
+  - With the unlimited delay alone, a firewall that dropped all UDP stopped shards for good in the simulator. Before, it had left every shard on one copy. Now all have three.
+  - An isolated sole member kept naming witnesses that it could not reach, so that no other server could prove a recovery.
+  - Holding a proposal until its proposer had reported again blocked a last server whose reports were lost.
+- **Cost:** If both peers of a server lose power together, it continues alone after about 2 s instead of 1.5 s. While three or more servers report and no two reach each other, their shards serve nothing. So does a shard whose only complete replica is isolated, while one of its witnesses and another server report.
+- **Limits:** If only two usable servers remain, or no other server with a copy runs, a server continues alone. Of two, either may win if the third machine was already unreachable.
 - **Tests:** `SoleMemberScenarioTest`, `IsolatedServerScenarioTest`. `TwoServerScenarioTest` shows that a new leader delays nothing in a cluster of two (I4).

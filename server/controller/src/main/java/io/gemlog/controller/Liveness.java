@@ -1,5 +1,7 @@
 package io.gemlog.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.controller.placement.Availability;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.ServerDetails;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which servers are reporting to this leader. It is local to one term, and never replicated. */
@@ -33,6 +36,9 @@ final class Liveness {
 
   /** The time within which every running server reports to a new leader. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The time within which all servers reconnect and report after an outage of the network. */
+  private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** How long a server that a new leader has not seen may take to start, as in a cold start. */
   private static final long STARTUP_GRACE_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -56,6 +62,7 @@ final class Liveness {
   private final long repairDelayNanos;
   private final long startNanos;
   private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Map<Integer, Long> reconnectionNanosByServerId = new HashMap<>();
   private final Map<Integer, Long> lowDiskNanosByServerId = new HashMap<>();
   private final Map<Integer, ReceivedAlerts> alertsByServerId = new TreeMap<>();
 
@@ -75,6 +82,9 @@ final class Liveness {
       relapses.recordSlowness(report.sender(), nowNanos);
     }
     long healthyNanos = report.quarantined() || slow ? getHealthyNanos(serverId) : nowNanos;
+    if (hasLostContact(report.sender())) {
+      reconnectionNanosByServerId.put(serverId, nowNanos);
+    }
     contacts.put(
         serverId, new Contact(report.sender().incarnation(), nowNanos, healthyNanos, connection));
     if (report.lowDisk()) {
@@ -112,13 +122,17 @@ final class Liveness {
         alerts.sender().serverId(), new ReceivedAlerts(loop.getNanoTime(), alerts));
   }
 
-  /** Returns the alerts that running servers are still repeating. */
+  /** Returns the alerts that running servers are still repeating, and those of the guard. */
   List<BlockedShard> getAlerts() {
-    return alertsByServerId.values().stream()
-        .filter(received -> loop.getNanoTime() - received.receivedNanos() < REPORT_TIMEOUT_NANOS)
-        .map(ReceivedAlerts::alerts)
-        .filter(alerts -> isRunning(alerts.sender()))
-        .flatMap(alerts -> alerts.shards().stream())
+    Stream<BlockedShard> reported =
+        alertsByServerId.values().stream()
+            .filter(
+                received -> loop.getNanoTime() - received.receivedNanos() < REPORT_TIMEOUT_NANOS)
+            .map(ReceivedAlerts::alerts)
+            .filter(alerts -> isRunning(alerts.sender()))
+            .flatMap(alerts -> alerts.shards().stream());
+    return Stream.concat(
+            reported, soleMembers.listBlockedShards(state.getView(), loop.getNanoTime()))
         .toList();
   }
 
@@ -157,12 +171,14 @@ final class Liveness {
 
   /** Returns what to submit now for {@code proposal}: see {@link SoleMemberGuard}. */
   Optional<Proposal> filterProposal(Member proposer, Proposal proposal) {
-    if (proposal.getCopySet().size() != 1 || state.getView().getFeatureLevel() < 2) {
+    if ((proposal.getCopySet().size() != 1 && !proposal.isDryRun())
+        || state.getView().getFeatureLevel() < 2) {
       return Optional.of(proposal);
     }
     ShardConfiguration shard = state.getView().getShard(proposal.shard());
+    recordReconnectionByProposal(proposer);
     // Without two other servers, no further report could change the result.
-    boolean warm = isWarm() || state.getView().getServerCount() <= 2;
+    boolean warm = (isWarm() && !isReconnecting(proposer)) || state.getView().getServerCount() <= 2;
     if (shard.getCopyCount() == 1 || (warm && !canOthersServe(shard, proposer, Long.MAX_VALUE))) {
       return Optional.of(proposal);
     }
@@ -172,26 +188,56 @@ final class Liveness {
         loop.getNanoTime());
   }
 
+  private boolean hasLostContact(Member member) {
+    Contact contact = contacts.get(member.serverId());
+    return contact != null
+        && contact.incarnation() == member.incarnation()
+        && !hasReported(member.serverId(), RECENT_REPORT_NANOS);
+  }
+
+  /** A server that reconnects repeats its proposals before it reports. */
+  private void recordReconnectionByProposal(Member proposer) {
+    if (hasLostContact(proposer)) {
+      long reportNanos = requireNonNull(contacts.get(proposer.serverId())).reportNanos();
+      reconnectionNanosByServerId.merge(
+          proposer.serverId(),
+          loop.getNanoTime(),
+          (previousNanos, nowNanos) -> previousNanos > reportNanos ? previousNanos : nowNanos);
+    }
+  }
+
+  /** Returns whether an outage that has interrupted {@code member} may still hide other servers. */
+  private boolean isReconnecting(Member member) {
+    Long reconnectionNanos = reconnectionNanosByServerId.get(member.serverId());
+    return reconnectionNanos != null && loop.getNanoTime() - reconnectionNanos < RECONNECTION_NANOS;
+  }
+
   /**
    * Returns whether two usable servers besides {@code proposer}, one of them with a copy of {@code
    * shard}, are connected and have reported within {@code maxAgeNanos}.
    */
   private boolean canOthersServe(ShardConfiguration shard, Member proposer, long maxAgeNanos) {
-    Predicate<Integer> usable = serverId -> isUsable(serverId, proposer, maxAgeNanos);
+    Predicate<Integer> usable =
+        serverId ->
+            serverId != proposer.serverId()
+                && hasReported(serverId, maxAgeNanos)
+                && canKeepCopy(serverId, shard);
     return shard.getCopySet().stream().map(Member::serverId).anyMatch(usable)
         && contacts.keySet().stream().filter(usable).skip(1).findAny().isPresent();
   }
 
-  private boolean isUsable(int serverId, Member proposer, long maxAgeNanos) {
+  private boolean hasReported(int serverId, long maxAgeNanos) {
     Contact contact = contacts.get(serverId);
-    long nowNanos = loop.getNanoTime();
-    return serverId != proposer.serverId()
-        && contact != null
+    return contact != null
         && contact.connection() != null
-        && nowNanos - contact.reportNanos() < maxAgeNanos
-        && !state.getServerDetails(serverId).isQuarantined()
-        && !state.getView().getServer(serverId).draining()
-        && !hasLowDisk(serverId);
+        && loop.getNanoTime() - contact.reportNanos() < maxAgeNanos;
+  }
+
+  /** A server that is draining or has a low disk keeps its copies, but may get no new one. */
+  private boolean canKeepCopy(int serverId, ShardConfiguration shard) {
+    return !state.getServerDetails(serverId).isQuarantined()
+        && (shard.hasCopyOn(serverId)
+            || (!state.getView().getServer(serverId).draining() && !hasLowDisk(serverId)));
   }
 
   Availability getAvailability(ServerInfo server) {

@@ -43,6 +43,7 @@ final class Replica {
   private final ShardStorage storage;
   private final DamageRepair damageRepair;
   private final WitnessDuty witnessDuty;
+  private final SoleMemberDryRun dryRun;
   private ShardConfiguration configuration;
   private @Nullable ShardConfiguration predecessor;
 
@@ -71,6 +72,7 @@ final class Replica {
     this.follower = new Follower(context, this, storage);
     this.sealCheck = new SealCheck(context, this);
     this.witnessDuty = new WitnessDuty(context, this);
+    this.dryRun = new SoleMemberDryRun(context, this);
     this.damageRepair = new DamageRepair(context, this);
   }
 
@@ -330,7 +332,10 @@ final class Replica {
       @Nullable RecoveryPoint recovery,
       String reason) {
     boolean removesLastPeer =
-        members.size() == 1 && (configuration.isFenced() || configuration.members().size() > 1);
+        members.size() == 1
+            && (configuration.isFenced()
+                || configuration.members().size() > 1
+                || !removed.isEmpty());
     if (undecidedProposal != null
         || isForming()
         || (removesLastPeer && !context.peers().mayBecomeOnlyMember())) {
@@ -339,18 +344,19 @@ final class Replica {
     List<Member> witnesses =
         new WitnessSelector(context, configuration).selectWitnesses(members, removed);
     boolean alone = members.size() + witnesses.size() == 1;
+    Proposal proposal = createProposal(kind, members, witnesses, recovery, reason);
     // Going alone caps acknowledgments until the controllers answer, even if the others return.
-    if (!alone || context.controllers().hasResponsiveLeader()) {
+    if (!alone || (context.controllers().hasResponsiveLeader() && dryRun.tryComplete(proposal))) {
       LOGGER.debug(
           "Proposing members={} witnesses={} for shard={}: {}",
           members,
           witnesses,
           getShard(),
           reason);
-      undecidedProposal = createProposal(kind, members, witnesses, recovery, reason);
-      proposedFloor = alone ? undecidedProposal.durablePosition() : null;
+      undecidedProposal = proposal;
+      proposedFloor = alone ? proposal.durablePosition() : null;
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
-      context.proposals().sendUntilDecided(undecidedProposal);
+      context.proposals().sendUntilDecided(proposal);
     }
   }
 

@@ -109,7 +109,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     // While a server is still starting, the status cannot know what its disk holds.
     List<BlockedShard> blockedShards =
         status.servers().stream().allMatch(server -> server.live() && server.info().ready())
-            ? status.blockedShards()
+            ? status.blockedShards().stream().filter(blocked -> !awaitsNetwork(blocked)).toList()
             : List.of();
     // Before any time passes, since a command that is still in flight may recover a shard.
     blockedShards.stream().filter(blocked -> !isDamaged(blocked)).forEach(this::checkAdvice);
@@ -130,6 +130,11 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
         return;
       }
     }
+  }
+
+  /** Such an alert needs no command, and must end before the cluster counts as converged. */
+  private static boolean awaitsNetwork(BlockedShard blocked) {
+    return blocked.reason().contains("restore the network");
   }
 
   private static boolean isDamaged(BlockedShard blocked) {

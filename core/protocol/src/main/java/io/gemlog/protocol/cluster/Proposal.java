@@ -58,6 +58,28 @@ public record Proposal(
         null);
   }
 
+  /**
+   * Returns the dry run of this proposal of one member. It names that member twice, so it fails
+   * validation, and can only raise the version.
+   */
+  public Proposal toDryRun(String dryRunReason) {
+    Member member = members.get(0);
+    return new Proposal(
+        shard,
+        expectedVersion,
+        List.of(member, member),
+        durablePosition,
+        kind,
+        /* comparedMember= */ null,
+        dryRunReason,
+        /* witnesses= */ List.of(),
+        /* recovery= */ null);
+  }
+
+  public boolean isDryRun() {
+    return members.size() == 2 && members.get(0).equals(members.get(1));
+  }
+
   /** Returns the members, then the witnesses. */
   public List<Member> getCopySet() {
     return Stream.concat(members.stream(), witnesses.stream()).toList();

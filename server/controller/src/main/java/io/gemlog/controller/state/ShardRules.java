@@ -78,7 +78,9 @@ final class ShardRules {
       LOG.debug("Rejected a proposal for shard={}: {}", current.shard(), violation);
       state.publishChange(
           current.withTargets(current.targets()),
-          "rejected, since " + violation + ": " + proposal.reason());
+          proposal.isDryRun()
+              ? "unchanged: " + proposal.reason()
+              : "rejected, since " + violation + ": " + proposal.reason());
       return;
     }
     ShardDetails details = state.getShardDetails(current.shard());

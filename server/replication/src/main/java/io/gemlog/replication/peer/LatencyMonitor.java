@@ -7,12 +7,16 @@ import io.gemlog.storage.Storage;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures how long each peer delays writes. Probes travel on the same links as the records, so
  * they wait for whatever those wait for. Owned by the loop.
  */
 final class LatencyMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LatencyMonitor.class);
+
   /** A peer's delay may exceed this multiple of the others' mean by {@code slow-peer-delay}. */
   private static final int MEAN_FACTOR = 3;
 
@@ -68,6 +72,12 @@ final class LatencyMonitor {
       peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
       peers.connectivity.recordProbeReply(nowNanos);
+      if (sender.getHealth().recordProbeReply(nowNanos)) {
+        LOGGER.warn(
+            "Peer {} answers no heartbeat: allow UDP to and from address={}",
+            sender,
+            sender.getAddress());
+      }
       // A disk is at fault only for the time beyond twice that of this server's.
       long ownDiskNanos = 2 * Math.max(storage.getStallNanos(), storage.getSyncLatencyNanos());
       latency.discountPause(getPauseNanos(nowNanos), nowNanos);

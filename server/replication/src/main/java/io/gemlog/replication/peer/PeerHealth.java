@@ -22,6 +22,10 @@ final class PeerHealth {
   private long receivedCounter;
   private long echoedCounter;
   private long roundTripNanos;
+
+  /** When the first reply to a probe followed the last heartbeat, or {@link Long#MAX_VALUE}. */
+  private long firstReplyNanos = Long.MAX_VALUE;
+
   private long recentDelayNanos;
   private long stallNanos;
   private long syncNanos;
@@ -65,7 +69,24 @@ final class PeerHealth {
       }
       echoedCounter = heartbeat.echoedCounter();
       roundTripNanos = nowNanos;
+      firstReplyNanos = Long.MAX_VALUE;
     }
+  }
+
+  /**
+   * Counts the reply to a probe as a heartbeat once only such replies have arrived for {@code
+   * sole-stall-timeout}, as behind a firewall that drops datagrams. Returns whether that has just
+   * begun.
+   */
+  boolean recordProbeReply(long nowNanos) {
+    firstReplyNanos = Math.min(firstReplyNanos, nowNanos);
+    long startNanos = firstReplyNanos + settings.soleStallTimeoutNanos();
+    if (nowNanos < startNanos) {
+      return false;
+    }
+    boolean first = roundTripNanos < startNanos;
+    roundTripNanos = nowNanos;
+    return first;
   }
 
   /** Records whether the peer's port refuses connections, or it has announced its shutdown. */

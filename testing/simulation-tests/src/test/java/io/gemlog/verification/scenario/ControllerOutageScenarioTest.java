@@ -49,9 +49,6 @@ final class ControllerOutageScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member cannot know whether it was left alone",
-      withExceptions = AssertionError.class)
   void controllersFailDuringAProposalToContinueAlone() {
     var proposals = selectProposals(primary).drop();
     cluster.getServers().forEach(server -> selectProposals(server).drop());

@@ -187,8 +187,12 @@ final class DivergenceScenarioTest extends ShardScenario {
     // Without a controller leader, backup1 does not propose to continue alone.
     messages.select(Leadership.class).to(backup1).drop();
     resetControllerConnections(backup1);
-    Runnable unfreezeViews = freezeViews();
     var heartbeats = messages.select(Heartbeat.class).drop();
+    var proposals =
+        selectProposals(backup2).where(sent -> !sent.proposals().getFirst().isDryRun()).drop();
+    waitUntil(proposals::wasSent);
+    Runnable unfreezeViews = freezeViews();
+    proposals.stopDropping();
     waitForMembers(backup2);
 
     heartbeats.stopDropping();

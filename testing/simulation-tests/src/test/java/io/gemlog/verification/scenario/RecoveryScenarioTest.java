@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.admin.AdminClient;
-import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
@@ -47,8 +46,9 @@ final class RecoveryScenarioTest extends ShardScenario {
     failOver(backup2);
     waitUntil(records::wasSent);
     long divergentSequence = records.getSent().getFirst().record().sequence();
-    messages.select(Propose.class).drop();
-    var proposals = selectProposals(backup1);
+    selectProposals(backup2).drop();
+    var proposals =
+        selectProposals(backup1).where(sent -> !sent.proposals().getFirst().isDryRun()).drop();
     cutLinks(backup1, List.of(backup2));
     waitUntil(proposals::wasSent);
     assertThat(proposals.getSent().getLast().proposals().getFirst().durablePosition().sequence())

@@ -1,12 +1,15 @@
 package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
@@ -14,7 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that reaches only the controllers must not take shards from servers that run. */
 final class SoleMemberScenarioTest {
@@ -35,9 +39,6 @@ final class SoleMemberScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "after 10 s any server continues alone, and only it has the later commits",
-        withExceptions = AssertionError.class)
     void allLinksFailForLongAndThoseOfOneServerStayDown() {
       cutAllLinksTemporarily(ofSeconds(20));
 
@@ -70,11 +71,60 @@ final class SoleMemberScenarioTest {
     }
 
     @Test
-    void shardsContinueAloneIfNoLinkRecovers() {
+    void shardsWaitWhileNoLinkWorksAndTheLastServerContinuesAlone() {
       cluster.getServers().forEach(this::cutPeerLinks);
+      var append = client.append("log/0", encode("b"));
       runFor(ofSeconds(20));
 
-      assertThat(appendToAllShards()).containsOnly(1);
+      assertThat(append).isNotDone();
+      assertThat(awaitResult(cluster.getAdmin().getStatus()).blockedShards())
+          .hasSize(24)
+          .allMatch(blocked -> blocked.reason().contains("restore the network"));
+
+      cluster.getServers().stream()
+          .filter(server -> !server.equals(isolated))
+          .forEach(this::powerOff);
+      runFor(ofSeconds(5));
+
+      assertThat(cluster.getMonitor().getShards())
+          .filteredOn(shard -> shard.findMember(isolated.getId()) != null)
+          .isNotEmpty()
+          .allMatch(shard -> shard.getCopyCount() == 1);
+    }
+
+    @Test
+    void shardsKeepThreeCopiesWithoutAnyHeartbeat() {
+      messages.select(Heartbeat.class).drop();
+
+      assertThreeCopies();
+    }
+
+    @Test
+    void allConnectionsStallForLong() {
+      for (ClusterNode source : cluster.getServers()) {
+        for (ClusterNode target : cluster.getServers()) {
+          network.stallStreams(source.getMachine(), target.getMachine(), ofSeconds(20));
+        }
+      }
+      runFor(ofSeconds(20));
+
+      assertThreeCopies();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12_000, 13_000, 14_000})
+    void isolatedServerIsTheFirstToReachTheControllersAgain(int outageMillis) {
+      cluster.getServers().forEach(server -> cutLinks(server, cluster.getControllers()));
+      cutAllLinksTemporarily(ofMillis(outageMillis));
+      var reports =
+          messages
+              .select(Report.class)
+              .where(sent -> sent.sender().serverId() != isolated.getId())
+              .drop();
+      runFor(ofSeconds(3));
+      reports.stopDropping();
+
+      assertThreeCopies();
     }
 
     /** The links of {@link #isolated} stay cut after {@code duration}. */
@@ -116,6 +166,57 @@ final class SoleMemberScenarioTest {
   final class WithTwelveServers extends Isolation {
     WithTwelveServers() {
       super(/* serverCount= */ 12);
+    }
+  }
+
+  @Nested
+  final class WithDrainingBackups extends ShardScenario {
+    @Test
+    void theyTakeOverFromAnIsolatedPrimary() {
+      for (ClusterNode backup : List.of(backup1, backup2)) {
+        awaitResult(cluster.getAdmin().drain(backup.getId()));
+      }
+      var proposals =
+          messages
+              .select(Propose.class)
+              .where(sent -> sent.proposer().serverId() != primary.getId())
+              .drop();
+      cutLinks(primary, listOtherServers(primary));
+      runFor(ofSeconds(5));
+      proposals.stopDropping();
+      runFor(ofSeconds(5));
+
+      assertThat(getMembers()).containsExactlyInAnyOrder(backup1, backup2);
+    }
+  }
+
+  @Nested
+  final class WithTwoWitnesses extends ShardScenario {
+    WithTwoWitnesses() {
+      super(/* serverCount= */ 16, SERVER_SETTINGS);
+    }
+
+    @Test
+    void theyRecoverTheShardOfAnIsolatedMember() {
+      var joins = messages.select(RequestStream.class).drop();
+      powerOff(backup1, backup2);
+      waitForMembers(primary);
+      restart(backup1, backup2);
+      runFor(ofSeconds(3));
+      assertThat(append("b").copyCount()).isEqualTo(3);
+
+      var proposals =
+          messages
+              .select(Propose.class)
+              .where(sent -> sent.proposer().serverId() != primary.getId())
+              .drop();
+      cutLinks(primary, listOtherServers(primary));
+      runFor(ofSeconds(20));
+      proposals.stopDropping();
+      joins.stopDropping();
+      runFor(ofSeconds(10));
+
+      assertThat(append("c").copyCount()).isEqualTo(3);
     }
   }
 
