@@ -12,8 +12,12 @@ A block can mix entries that had one copy with entries that had three. A repair 
 
 **Failed attempt.** The first version removed damaged blocks in every salvage. `SealedRepairScenarioTest` showed that this gave up entries which a returning disk could still repair. The second filled gaps with any uncommitted record that fitted, and an independent tester (a model) read a replaced write at an acknowledged number (Q2). A record now needs a known commit in its epoch.
 
-**What remains.** If the removed members lost power before they stored an epoch's last commit, and no segment or recovery records it, its records look like replaced ones. Those in the corrupt block become gaps.
+**Entries before a failover.** Removed members rarely store an epoch's last commit before they fail, so its last records looked like replaced ones, and became gaps. Each replica now keeps the last commit of its latest 64 epochs (`EpochHistory`), which decides each record. An ordinary repair uses it too. It is encoded as a session that no client can have, so checkpoints and transfers carry it without a new format, and an older server expires it. A field in the checkpoint alone would not have reached a learner.
 
-**Cost.** Disk space for a second copy of the shard, which is fenced meanwhile. An inventory carries the commit position. The Spin models have no corrupt blocks, so only the simulator checks this.
+**A corrupt segment too.** A salvage failed for ever if a segment was unreadable within the block's sequences. It now skips those records.
 
-**Test.** `CorruptLastCopyScenarioTest`; the remaining case is expected to fail.
+**What remains.** The history lacks the epochs that ended under an earlier version, or over 63 epochs ago.
+
+**Cost.** Disk space for a second copy of the shard, which is fenced meanwhile. An inventory carries the commit position. The history takes up to about 2.5 KiB of heap per replica. The Spin models have no corrupt blocks, so only the simulator checks this.
+
+**Test.** `CorruptLastCopyScenarioTest`, `ClientSessionsTest`.

@@ -8,6 +8,6 @@
 
 **Fix.** Once every segment that continues the replica has been unreadable for 10 s, the recovery reports itself incomplete, and keeps trying. A salvage takes each unreadable record from another segment, or leaves a gap. A holder reads the intact blocks of a damaged chunk.
 
-**Not changed.** A witness with a corrupt block is neither repaired nor replaced. That block has one copy fewer until the shard is at full strength.
+While a member runs, the witness [replaces the block](T7-corrupt-witness.md).
 
 **Test.** `CorruptSegmentScenarioTest`.

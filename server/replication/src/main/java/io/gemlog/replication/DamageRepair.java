@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * changes up to its own next damaged block, so one intact copy of each block suffices. Failing
  * that, it combines shorter replicas and segments.
  *
- * <p>Only a running member repairs. A source omits the changes that a committed trim or delete has
- * made obsolete, and another replica might never receive that trim or delete.
+ * <p>Only a running member repairs its replica. A source omits the changes that a committed trim or
+ * delete has made obsolete, and another replica might never receive that trim or delete.
  */
 final class DamageRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepair.class);
@@ -43,6 +43,7 @@ final class DamageRepair {
 
   private final ReplicationContext context;
   private final Replica replica;
+  private final SegmentRepair segmentRepair;
 
   /** By damaged range, the part that is not yet restored. It outlasts a search that fails. */
   private final Map<DamagedRange, ChangeRange> remainingRanges = new HashMap<>();
@@ -56,11 +57,13 @@ final class DamageRepair {
   DamageRepair(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
+    this.segmentRepair = new SegmentRepair(context, replica);
     this.progressNanos = context.loop().getNanoTime();
   }
 
   void onTick(long nowNanos) {
     if (!replica.isRunningMember()) {
+      segmentRepair.onTick(nowNanos);
       progressNanos = nowNanos;
       return;
     }
@@ -87,6 +90,7 @@ final class DamageRepair {
   }
 
   void close() {
+    segmentRepair.cancelAttempt();
     if (search != null) {
       search.finish();
     }
@@ -94,7 +98,8 @@ final class DamageRepair {
 
   /** Restores the changes of one damaged range, in passes over the servers while any adds some. */
   private final class Search implements ShardStorage.Callback<ChangePage>, PartialRepair.Listener {
-    private final PartialRepair partialRepair = new PartialRepair(context, replica, this);
+    private final PartialRepair partialRepair =
+        new PartialRepair(context, replica, /* salvaging= */ false, this);
     private final DamagedRange damaged;
 
     private final Deque<Integer> serverIds = new ArrayDeque<>();
@@ -193,9 +198,7 @@ final class DamageRepair {
     private void restoreFromIntervals(Map<Integer, Inventory> inventories) {
       List<StoredInterval> intervals =
           StoredInterval.listAll(
-              inventories,
-              replica.getStorage().getCommitPosition(),
-              replica.getConfiguration().recoveries());
+              inventories, replica.getStorage(), replica.getConfiguration().recoveries());
       List<StoredInterval> cover =
           StoredInterval.selectCover(intervals, getRemainingRange(), context.loop().getRandom());
       if (cover.isEmpty()) {

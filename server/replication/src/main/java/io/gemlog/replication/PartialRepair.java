@@ -4,6 +4,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
@@ -12,6 +13,7 @@ import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.witness.SegmentCallback;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,7 @@ final class PartialRepair implements SegmentCallback {
 
   private final ReplicationContext context;
   private final Replica replica;
+  private final boolean salvaging;
   private final Listener listener;
 
   /** The first is in progress. */
@@ -43,9 +46,14 @@ final class PartialRepair implements SegmentCallback {
   private int failureCount;
   private boolean closed;
 
-  PartialRepair(ReplicationContext context, Replica replica, Listener listener) {
+  /**
+   * While {@code salvaging}, it restores whatever has survived: it skips unreadable records, and
+   * searches the rest of each segment for committed ones.
+   */
+  PartialRepair(ReplicationContext context, Replica replica, boolean salvaging, Listener listener) {
     this.context = context;
     this.replica = replica;
+    this.salvaging = salvaging;
     this.listener = listener;
   }
 
@@ -53,8 +61,10 @@ final class PartialRepair implements SegmentCallback {
   void restoreRange(ChangeRange range, List<StoredInterval> intervals) {
     for (StoredInterval interval : intervals) {
       Member holder = context.view().getServer(interval.serverId()).toMember();
-      ChangeRange part =
-          range.limitToSequences(interval.afterSequence(), interval.throughSequence());
+      SegmentRange segment = interval.segment();
+      long throughSequence =
+          salvaging && segment != null ? segment.tail().sequence() : interval.throughSequence();
+      ChangeRange part = range.limitToSequences(interval.afterSequence(), throughSequence);
       if (part.afterSequence() < part.throughSequence()) {
         fetches.add(new Fetch(holder, interval, part));
       }
@@ -79,17 +89,33 @@ final class PartialRepair implements SegmentCallback {
 
   @Override
   public void onResult(List<ShardRecord> records) {
+    if (closed) {
+      return;
+    }
     ChangeRange range = fetches.getFirst().remaining();
+    long provenSequence = fetches.getFirst().interval().throughSequence();
+    List<Position> commits = replica.getStorage().getSessions().getEpochCommits();
     List<StoredChange> committed =
         records.stream()
+            .filter(record -> record.sequence() <= provenSequence || isCommitted(record, commits))
             .filter(record -> record.change() instanceof LogChange)
             .map(record -> new StoredChange(record.sequence(), (LogChange) record.change()))
             .filter(stored -> range.containsKey(stored.getKey()))
+            .sorted(Comparator.comparing(StoredChange::getKey))
             .toList();
-    long last = records.getLast().sequence();
-    completeFetch(
-        committed,
-        last < range.throughSequence() ? range.limitToSequences(last, Long.MAX_VALUE) : null);
+    completeFetch(committed, findRangeAfter(range, records.getLast().sequence()));
+  }
+
+  private static boolean isCommitted(ShardRecord record, List<Position> commits) {
+    return commits.stream()
+        .anyMatch(
+            commit -> commit.epoch() == record.epoch() && commit.sequence() >= record.sequence());
+  }
+
+  private static @Nullable ChangeRange findRangeAfter(ChangeRange range, long sequence) {
+    return sequence < range.throughSequence()
+        ? range.limitToSequences(sequence, Long.MAX_VALUE)
+        : null;
   }
 
   @Override
@@ -99,7 +125,12 @@ final class PartialRepair implements SegmentCallback {
 
   @Override
   public void onUnreadable() {
-    retryFetch();
+    if (salvaging) {
+      ChangeRange range = fetches.getFirst().remaining();
+      completeFetch(List.of(), findRangeAfter(range, range.afterSequence() + 1));
+    } else {
+      retryFetch();
+    }
   }
 
   private boolean isWithinLog(StoredChange stored) {
@@ -110,7 +141,18 @@ final class PartialRepair implements SegmentCallback {
     if (closed) {
       return;
     }
-    replica.getStorage().restoreChanges(changes.stream().filter(this::isWithinLog).toList());
+    replica
+        .getStorage()
+        .selectMissingChanges(
+            changes.stream().filter(this::isWithinLog).toList(),
+            withResultHandler(missing -> storeChanges(missing, remaining)));
+  }
+
+  private void storeChanges(List<StoredChange> changes, @Nullable ChangeRange remaining) {
+    if (closed) {
+      return;
+    }
+    replica.getStorage().restoreChanges(changes);
     failureCount = 0;
     Fetch fetch = fetches.removeFirst();
     if (remaining != null) {

@@ -50,7 +50,11 @@ final class ReplicaGauges {
     setCount(
         Metric.DAMAGED_SHARDS,
         replicas,
-        replica -> !replica.getStorage().getDamagedRanges().isEmpty());
+        replica ->
+            !replica.getStorage().getDamagedRanges().isEmpty()
+                || context
+                    .segments()
+                    .hasDamageAfter(replica.getConfiguration(), replica.getStorage()));
     ServerMetrics metrics = context.metrics();
     List<Replica> learners =
         replicas.stream().filter(replica -> replica.getRole() instanceof Learner).toList();

@@ -8,7 +8,6 @@ import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
-import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.recovery.LogRewriter;
 import io.gemlog.replication.recovery.StoredInterval;
@@ -65,9 +64,9 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
     this.damaged = replica.getStorage();
     this.copy = context.storage().openShard(Segment.getScratchKey(shard));
     this.rewriter = new LogRewriter(damaged, copy);
-    this.repair = new PartialRepair(context, replica, this);
+    this.repair = new PartialRepair(context, replica, /* salvaging= */ true, this);
     this.intervals =
-        StoredInterval.listAll(inventories, Position.ZERO, replica.getConfiguration().recoveries())
+        StoredInterval.listAll(inventories, damaged, replica.getConfiguration().recoveries())
             .stream()
             .filter(interval -> interval.serverId() != context.self().serverId())
             .toList();

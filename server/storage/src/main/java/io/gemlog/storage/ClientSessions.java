@@ -3,11 +3,14 @@ package io.gemlog.storage;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A session is dropped only when all of its requests were created before the horizon, and the
  * primary refuses any such request. Clocks therefore decide when a session expires, but never
  * whether a write is applied twice.
+ *
+ * <p>It includes the shard's {@link EpochHistory}, so that checkpoints and transfers carry that
+ * too.
  */
 public final class ClientSessions {
   /** What a write did; the components are those of its {@link Receipt}. */
@@ -27,6 +33,13 @@ public final class ClientSessions {
   private static final int MIN_RING_LENGTH = 4;
   private static final int NEW_SESSION_BYTES = SESSION_BYTES + MIN_RING_LENGTH * Long.BYTES;
 
+  /**
+   * The creation time of the encoded session whose outcomes are the {@link EpochHistory}. No
+   * client's session has a negative one. A server without that history treats it as expired.
+   */
+  private static final long EPOCH_HISTORY_MILLIS = -1;
+
+  private final EpochHistory epochHistory = new EpochHistory();
   private final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
 
   /** The same sessions in an order that new ones do not disturb, for a {@link Snapshot}. */
@@ -82,7 +95,13 @@ public final class ClientSessions {
         : sessions.values().stream().filter(session -> session.createdMillis > millis).count();
   }
 
+  /** Returns the last applied position of each of the latest epochs, oldest first. */
+  public List<Position> getEpochCommits() {
+    return epochHistory.getCommits();
+  }
+
   public void applyRecord(ShardRecord record) {
+    epochHistory.addCommit(record.epoch(), record.sequence());
     Receipt receipt = record.receipt();
     if (receipt != null) {
       Session session = sessions.get(receipt.clientId());
@@ -140,11 +159,26 @@ public final class ClientSessions {
     ClientSessions decoded = new ClientSessions();
     decoded.horizonMillis = reader.readLong();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      decoded.addSession(reader.readLong()).readOutcomes(reader);
+      decoded.readSession(reader);
     }
     reader.checkEnd();
     decoded.recomputeSize();
     return decoded;
+  }
+
+  private void readSession(ByteReader reader) {
+    long clientId = reader.readLong();
+    int outcomeCount = reader.readCount();
+    long createdMillis = reader.readLong();
+    LongLongConsumer consumer = epochHistory::addCommit;
+    if (createdMillis != EPOCH_HISTORY_MILLIS) {
+      Session session = addSession(clientId);
+      session.createdMillis = createdMillis;
+      consumer = session::addOutcome;
+    }
+    for (int index = 0; index < outcomeCount; index++) {
+      consumer.accept(reader.readVarLong(), reader.readLong());
+    }
   }
 
   /** The sessions at one instant. Each is encoded by a slice, or else just before it changes. */
@@ -153,7 +187,16 @@ public final class ClientSessions {
     private int nextIndex;
 
     private Snapshot() {
-      writer.writeLong(horizonMillis).writeVarLong(sessionList.size());
+      List<Position> commits = epochHistory.getCommits();
+      writer
+          .writeLong(horizonMillis)
+          .writeVarLong(sessionList.size() + (commits.isEmpty() ? 0L : 1L));
+      if (!commits.isEmpty()) {
+        writer.writeLong(0).writeVarLong(commits.size()).writeLong(EPOCH_HISTORY_MILLIS);
+        for (Position commit : commits) {
+          writer.writeVarLong(commit.epoch()).writeLong(commit.sequence());
+        }
+      }
     }
 
     boolean isComplete() {
@@ -255,14 +298,6 @@ public final class ClientSessions {
       writer.writeLong(clientId).writeVarLong(count).writeLong(createdMillis);
       for (int index = 0; index < count; index++) {
         writer.writeVarLong(getRequestId(index)).writeLong(ring[getOffset(index) + 1]);
-      }
-    }
-
-    void readOutcomes(ByteReader reader) {
-      int outcomeCount = reader.readCount();
-      createdMillis = reader.readLong();
-      while (count < outcomeCount) {
-        addOutcome(reader.readVarLong(), reader.readLong());
       }
     }
 

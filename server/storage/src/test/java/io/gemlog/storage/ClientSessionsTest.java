@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.storage.ClientSessions.Outcome;
@@ -40,6 +41,25 @@ final class ClientSessionsTest {
     }
 
     assertThat(unread.getLastRequestId(CLIENT_ID)).isEqualTo(lastId);
+  }
+
+  @Test
+  void lastCommitsOfTheLatestEpochsSurviveEncodingAndExpiry() {
+    ClientSessions sessions = new ClientSessions();
+    for (long epoch = 1; epoch <= 100; epoch++) {
+      sessions.applyRecord(
+          new ShardRecord(epoch, 2 * epoch - 1, null, new Change.SessionExpiry(epoch)));
+      // The fields of the encoded history do not make a client's session part of it.
+      Receipt receipt = new Receipt(0, epoch, epoch, /* createdMillis= */ -1, true, 7);
+      sessions.applyRecord(new ShardRecord(epoch, 2 * epoch, receipt, Change.NONE));
+      sessions = ClientSessions.decode(sessions.encode());
+    }
+
+    assertThat(sessions.getEpochCommits())
+        .hasSize(EpochHistory.MAX_EPOCH_COUNT)
+        .allMatch(commit -> commit.sequence() == 2 * commit.epoch())
+        .endsWith(new Position(99, 198), new Position(100, 200));
+    assertThat(sessions.findOutcome(0, 100)).isEqualTo(new Outcome(true, 7));
   }
 
   @Test

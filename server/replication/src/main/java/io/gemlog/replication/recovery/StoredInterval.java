@@ -7,6 +7,7 @@ import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoredInterval(
     int serverId, @Nullable SegmentRange segment, long afterSequence, long throughSequence) {
-  /** Returns the intervals in {@code inventories}, given a further known {@code commit}. */
+  /**
+   * Returns the intervals in {@code inventories}, given the commits of the {@code local} replica.
+   */
   public static List<StoredInterval> listAll(
-      Map<Integer, Inventory> inventories, Position commit, RecoveryHistory recoveries) {
-    List<Position> commits = new ArrayList<>(List.of(commit));
+      Map<Integer, Inventory> inventories, ShardStorage local, RecoveryHistory recoveries) {
+    List<Position> commits = new ArrayList<>(local.getSessions().getEpochCommits());
+    commits.add(local.getCommitPosition());
     for (ShardLineage.Ancestor ancestor : recoveries.lineage().ancestors()) {
       Position tail = ancestor.tail();
       HistoryMark mark = new HistoryMark(ancestor.branchId(), tail.epoch(), tail.sequence());

@@ -159,6 +159,16 @@ public final class Segment implements RecordLog {
     return new SegmentRange(getSlot(), start, commit, getLastPosition());
   }
 
+  /**
+   * Returns whether a damaged chunk may hold a record that follows the shard's {@code commit}. None
+   * does if that is at or after the tail, as it is once a later epoch has replaced the records.
+   */
+  boolean hasDamageAfter(Position commit) {
+    return getLastPosition().isAfter(commit)
+        && entries.getDamagedRanges().stream()
+            .anyMatch(damaged -> damaged.range().throughSequence() - 1 > commit.sequence());
+  }
+
   /** Reads the records after {@code afterSequence} until they reach about {@code maxBytes}. */
   void readRecords(long afterSequence, int maxBytes, SegmentCallback callback) {
     if (afterSequence < getCommitSequence()) {

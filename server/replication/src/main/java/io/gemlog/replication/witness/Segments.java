@@ -1,8 +1,10 @@
 package io.gemlog.replication.witness;
 
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
 import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.storage.RecordLog;
 import io.gemlog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +57,20 @@ public final class Segments {
         .ifPresentOrElse(
             segment -> segment.readRecords(afterSequence, pageBytes, callback),
             callback::onUnreadable);
+  }
+
+  /**
+   * Returns whether a damaged chunk may hold a record that {@code replica} has not committed, and
+   * that no recovery has abandoned.
+   */
+  public boolean hasDamageAfter(ShardConfiguration configuration, RecordLog replica) {
+    for (Segment segment : getSegments(configuration.shard())) {
+      if (segment.hasDamageAfter(replica.getCommitPosition())
+          && configuration.recoveries().admitsPosition(segment.getRange().commit())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a segment's tail is at or above every commit while {@code witness} is one. */

@@ -11,6 +11,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.storage.ShardStorage;
@@ -27,7 +28,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
@@ -132,15 +132,61 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no disk proves that the last record of the former primary's epoch committed",
-      withExceptions = AssertionError.class)
   void salvageKeepsTheLastEntryBeforeAFailover() {
     appendEntries(LOG, 1);
     continueAloneOn(backup1);
     salvageFirstBlockOf(backup1);
 
     assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  @Test
+  void salvageKeepsTheLastEntryBeforeAFailoverAfterARestart() {
+    appendEntries(LOG, 1);
+    continueAloneOn(backup1);
+    appendEntries(LOG, 40);
+    powerOff(backup1);
+    restart(backup1);
+    salvageFirstBlockOf(backup1);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  @Test
+  void salvageKeepsAnEntryThatAReplacedRecordOfALaterEpochFollows() {
+    appendEntries(LOG, 1);
+    var records = messages.select(Replicate.class).from(backup1).drop();
+    failOver(backup1);
+    runFor(ofMillis(50));
+    wipe(primary);
+    continueAloneOn(backup2);
+    records.stopDropping();
+    salvageFirstBlockOf(backup2);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  @Test
+  void salvagePassesACorruptBlockOfASegment() {
+    continueAlone();
+    appendEntries(LOG, 1);
+    var fetches = messages.select(FetchChanges.class).drop();
+    restart(backup1);
+    waitUntil(() -> getConfiguration().findWitness(backup1.getId()) != null);
+    runFor(ofSeconds(1));
+    List<String> replicaRuns = listRuns(backup1);
+    appendAndDamageFirstBlock(primary);
+    listRuns(backup1).stream()
+        .filter(run -> !replicaRuns.contains(run))
+        .forEach(run -> backup1.getDisk().flipBit(run, /* bitIndex= */ 8_000));
+    fetches.stopDropping();
+    restart(backup2);
+
+    salvageAsAdvised();
+    runFor(ofSeconds(30));
+
+    assertThat(getMembers()).hasSize(3);
+    assertThat(readSurvivingNumbers(LOG)).hasSizeBetween(82 - MAX_ENTRIES_PER_BLOCK, 81);
   }
 
   /** The block may hold whole logs, trims, deletes and property updates. */

@@ -1,44 +1,107 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scrub of a witness finds a corrupt block, while the members are intact. */
 final class CorruptWitnessScenarioTest extends ShardScenario {
+  private final List<String> entries = new ArrayList<>(List.of("a"));
+  private final ClusterNode witness;
+
   CorruptWitnessScenarioTest() {
     super(
         /* serverCount= */ 5,
         SERVER_SETTINGS
+            .with(ReplicationSettings.HANDOFF_DELAY, "2s")
+            .with(ReplicationSettings.TRANSFER_PAGE_SIZE, "2KiB")
             .with(StorageSettings.SCRUB_INTERVAL, "2s")
             .with(StorageSettings.MEMTABLE_SIZE, "64KiB"));
-    messages.select(FetchSnapshot.class).drop();
+    removeBackup2();
+    appendEntries(100);
+    runFor(ofSeconds(1));
+    witness = cluster.getServer(getConfiguration().witnesses().getFirst().member().serverId());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing repairs a segment, or replaces its witness",
-      withExceptions = AssertionError.class)
-  void witnessWithACorruptBlockIsRepairedOrReplaced() {
-    removeBackup2();
-    for (int index = 0; index < 100; index++) {
-      append(Incompressible.createText(index, 1_000));
-    }
-    runFor(ofSeconds(1));
-    var initial = getConfiguration().witnesses().getFirst();
-    ClusterNode witness = cluster.getServer(initial.member().serverId());
-    witness.getDisk().flipBit(listRuns(witness).getFirst(), 4_000);
-    runFor(ofSeconds(30));
-    if (!wasLogged("will be repaired")) {
-      throw new IllegalStateException("the scrub has found no damage");
+  void entriesSurviveTheLossOfBothMembers() {
+    var snapshots = messages.select(FetchSnapshot.class);
+    corruptSegment();
+    runFor(ofSeconds(10));
+    appendEntries(100);
+
+    assertThat(snapshots.getSent()).hasSize(1);
+    assertEntriesSurviveWithoutMembers();
+  }
+
+  @Test
+  void repairCompletesWhileAppendsContinue() {
+    corruptSegment();
+    for (int count = 0; count < 200; count++) {
+      appendEntries(1);
+      runFor(ofMillis(50));
     }
 
-    assertThat(wasLogged("Repairing") || !getConfiguration().witnesses().contains(initial))
-        .isTrue();
+    assertEntriesSurviveWithoutMembers();
+  }
+
+  @Test
+  void formerWitnessResumesAnInterruptedRepair() {
+    var pages = messages.select(ChangesResult.class).to(witness);
+    corruptSegment();
+    waitUntil(() -> pages.getSent().size() >= 10);
+    powerOff(witness);
+    appendEntries(10);
+    restart(witness);
+    runFor(ofSeconds(10));
+
+    assertThat(getConfiguration().findWitness(witness.getId())).isNull();
+    assertEntriesSurviveWithoutMembers();
+  }
+
+  @Test
+  void repairWaitsWhileTheDiskIsLow() {
+    var pages = messages.select(ChangesResult.class).to(witness);
+    witness.getDisk().setCapacityBytes(400 << 20);
+    runFor(ofSeconds(2));
+    corruptSegment();
+    runFor(ofSeconds(6));
+    assertThat(pages.wasSent()).isFalse();
+
+    witness.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    runFor(ofSeconds(6));
+    assertEntriesSurviveWithoutMembers();
+  }
+
+  private void corruptSegment() {
+    witness.getDisk().flipBit(listRuns(witness).getFirst(), /* bitIndex= */ 4_000);
+  }
+
+  private void appendEntries(int count) {
+    for (int index = 0; index < count; index++) {
+      entries.add(Incompressible.createText(entries.size(), 1_000));
+      append(entries.getLast());
+    }
+  }
+
+  private void assertEntriesSurviveWithoutMembers() {
+    assertThat(getMembers()).containsExactly(primary, backup1);
+    assertThat(getConfiguration().targets()).doesNotContain(witness.getId());
+    wipe(primary, backup1);
+    restart(primary, backup1, backup2);
+    runFor(ofSeconds(20));
+
+    assertThat(getBlockedShards()).isEmpty();
+    assertEveryReplicaHolds(entries.toArray(String[]::new));
   }
 }

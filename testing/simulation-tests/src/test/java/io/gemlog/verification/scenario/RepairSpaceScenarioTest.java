@@ -3,10 +3,15 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.message.PeerMessage.Commit;
+import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.storage.StorageSettings;
 import java.util.Comparator;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +35,52 @@ final class RepairSpaceScenarioTest extends ShardScenario {
   @ParameterizedTest
   @ValueSource(ints = {100, 20_000})
   void repairStoresOnlyTheChangesOfTheDamagedChunk(int damagedOffset) {
+    transferShardToBackup2();
+    long initialRunBytes = getRunBytes();
+
+    damageNewestRun(damagedOffset);
+    runFor(ofSeconds(10));
+
+    assertThat(wasLogged("Repairing")).isTrue();
+    assertThat(getRunBytes()).isLessThan(initialRunBytes * 5 / 4);
+    assertBackup2HoldsEveryEntry();
+  }
+
+  /** The chunk ends with a record that the other replicas hold, but have not committed. */
+  @Test
+  void repairFromSeveralIntervalsStoresOnlyTheChangesOfTheDamagedChunk() {
+    transferShardToBackup2();
+    messages.select(Commit.class).drop();
+    awaitResult(client.append(getLastLogInKeyOrder(), encode("last")));
+    powerOff(primary, backup1);
+    waitForMembers(backup2);
+    runFor(ofSeconds(1));
+    // The start flushes the memtable.
+    powerOff(backup2);
+    restart(backup2);
+    runFor(ofSeconds(5));
+    messages.stopDropping();
+    long initialRunBytes = getRunBytes();
+
+    damageNewestRun(/* offset= */ 100);
+    var snapshots = messages.select(FetchSnapshot.class).drop();
+    restart(primary, backup1);
+    runFor(ofSeconds(15));
+
+    assertThat(wasLogged("Several replicas and segments supplied the repair")).isTrue();
+    assertThat(getRunBytes()).isLessThan(initialRunBytes * 5 / 4);
+    snapshots.stopDropping();
+    assertBackup2HoldsEveryEntry();
+  }
+
+  private static String getLastLogInKeyOrder() {
+    return IntStream.range(0, LOG_COUNT)
+        .mapToObj(index -> "log/" + index)
+        .max(Comparator.comparing(LogName::of))
+        .orElseThrow();
+  }
+
+  private void transferShardToBackup2() {
     for (int index = 0; index < LOG_COUNT * ENTRY_COUNT; index++) {
       awaitResult(client.append("log/" + index % LOG_COUNT, createPayload(index)));
     }
@@ -38,21 +89,21 @@ final class RepairSpaceScenarioTest extends ShardScenario {
     restart(backup2);
     waitUntil(() -> getMembers().contains(backup2));
     runFor(ofSeconds(5));
-    long initialRunBytes = getRunBytes();
+  }
+
+  private void damageNewestRun(int offset) {
     String newestRun =
         listRuns(backup2).stream()
             .filter(run -> backup2.getDisk().getFileSize(run) > 30_000)
             .max(Comparator.comparingInt(run -> Integer.parseInt(run.substring("run-".length()))))
             .orElseThrow();
 
-    backup2.getDisk().flipBit(newestRun, 8L * damagedOffset);
-    runFor(ofSeconds(10));
+    backup2.getDisk().flipBit(newestRun, 8L * offset);
+  }
 
-    assertThat(wasLogged("Repairing")).isTrue();
-    assertThat(getRunBytes()).isLessThan(initialRunBytes * 5 / 4);
-    powerOff(backup1);
-    waitForMembers(primary, backup2);
-    failOver(backup2);
+  private void assertBackup2HoldsEveryEntry() {
+    powerOff(primary, backup1);
+    waitForMembers(backup2);
     for (int log = 0; log < LOG_COUNT; log++) {
       var entries = awaitResult(client.read("log/" + log, 1, ENTRY_COUNT)).entries();
       for (int index = 0; index < ENTRY_COUNT; index++) {

@@ -1,0 +1,39 @@
+package io.gemlog.storage;
+
+import io.gemlog.protocol.shard.Position;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The last committed position of each of a shard's latest epochs. It proves which uncommitted
+ * records of a former member were committed. Owned by the loop.
+ */
+final class EpochHistory {
+  static final int MAX_EPOCH_COUNT = 64;
+
+  /** Oldest first. */
+  private final List<Position> earlierCommits = new ArrayList<>();
+
+  private long lastEpoch;
+  private long lastSequence;
+
+  void addCommit(long epoch, long sequence) {
+    if (epoch != lastEpoch && lastSequence > 0) {
+      earlierCommits.add(new Position(lastEpoch, lastSequence));
+      if (earlierCommits.size() == MAX_EPOCH_COUNT) {
+        earlierCommits.removeFirst();
+      }
+    }
+    lastEpoch = epoch;
+    lastSequence = sequence;
+  }
+
+  /** Returns one position for each epoch, oldest first. */
+  List<Position> getCommits() {
+    List<Position> commits = new ArrayList<>(earlierCommits);
+    if (lastSequence > 0) {
+      commits.add(new Position(lastEpoch, lastSequence));
+    }
+    return commits;
+  }
+}
