@@ -10,6 +10,12 @@
 
 A second tester found that a copied server without a leader of its own could take the original's view and run there under the same incarnation. A server now halts when the view names another process for its incarnation.
 
-**Limit.** The copied servers still dial the original ones until those have registered as copies. An original that has no leader at that moment takes the view of the copy of a stopped server, which it cannot tell from that server after a restart. Links between servers also identify a process only by its incarnation. The runbook therefore asks for separate networks.
+**Second symptom.** An original without a leader took the view of the copy of a stopped server. That was thought to equal a restart of that server, but the copy follows other controllers.
 
-**Test.** `CopiedClusterScenarioTest`; the limit is expected to fail.
+**Second fix.** Each link between servers begins with an empty view update that names the sender's process and controllers. Earlier builds ignore it. The receiver closes the link if it knows neither the process nor any of those controllers, also if the copy has the original's incarnation.
+
+A test of this showed a copy whose settings also named an original controller. It received only changes, never saw the process of its own incarnation, and kept proposing as the original. A server now fetches the whole view from controllers that its view does not name.
+
+**Cost.** One small message per link. A server that has missed the move of every controller and the restart of every peer is in the same state as that original, so it waits until it is restarted with the new addresses.
+
+**Test.** `CopiedClusterScenarioTest`.

@@ -24,6 +24,7 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -317,6 +318,11 @@ public final class ControllerLink {
             connection.send(new Pong(views.getView().getIndex(), node.loop().getClockMillis()));
         case Pong pong -> clock.addReading(address, pong.clockMillis());
         case Leadership leadership -> onLeadership(this, leadership.term());
+        case ViewUpdate(ClusterDelta delta)
+            when delta.afterIndex() > 0
+                && Collections.disjoint(delta.controllers(), views.getView().getControllers()) ->
+            // Only the whole view shows whether this server registered with a copy of the cluster.
+            connection.send(new FetchView(0, equals(leader)));
         case ViewUpdate update -> {
           pushedIndex = update.delta().index();
           views.applyDelta(update.delta());

@@ -3,6 +3,7 @@ package io.gemlog.replication.control;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -10,6 +11,7 @@ import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +76,35 @@ public final class ViewTracker {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns an update that changes no view, and shows a peer the controllers and the process of
+   * {@code serverId}.
+   */
+  public ViewUpdate createIntroduction(int serverId) {
+    return new ViewUpdate(
+        new ClusterDelta(
+            view.getIndex(),
+            view.getIndex(),
+            view.getMetadata(),
+            view.getShardCount(),
+            view.getControllers(),
+            List.of(view.getServer(serverId)),
+            List.of()));
+  }
+
+  /**
+   * Returns whether {@code delta} shows that {@code senderId} may belong to a copy of the cluster:
+   * its process is unknown here, and so are all of its controllers.
+   */
+  public boolean isFromOtherControllers(int senderId, ClusterDelta delta) {
+    ServerInfo known = view.findServer(senderId);
+    return Collections.disjoint(delta.controllers(), view.getControllers())
+        && Collections.disjoint(delta.controllers(), configuredControllers)
+        && delta.servers().stream()
+            .filter(server -> server.id() == senderId)
+            .anyMatch(sender -> known == null || known.processId() != sender.processId());
   }
 
   /** Answers a server or a controller, which must never act on a view that lacks fields. */

@@ -3,6 +3,7 @@ package io.gemlog.replication.peer;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.Message;
@@ -64,7 +65,9 @@ final class PeerLink implements ConnectionHandler {
     this.view = views.getView();
     this.peer = dialedPeer;
     this.connection = connector.apply(this);
-    connection.send(peers.createHello().withBootstrapId(view.getMetadata().bootstrapId()));
+    Hello hello = peers.createHello();
+    connection.send(hello.withBootstrapId(view.getMetadata().bootstrapId()));
+    connection.send(views.createIntroduction((int) hello.id()));
     announceView();
   }
 
@@ -187,6 +190,11 @@ final class PeerLink implements ConnectionHandler {
         }
       }
       case FetchView fetch -> views.respondToNode(connection, fetch);
+      case ViewUpdate(ClusterDelta delta)
+          when !established
+              && remoteMember != null
+              && views.isFromOtherControllers(remoteMember.serverId(), delta) ->
+          onClose(false, remoteMember + " follows the unknown controllers=" + delta.controllers());
       case ViewUpdate update -> {
         peers.onViewFetched(this);
         views.applyDelta(update.delta());

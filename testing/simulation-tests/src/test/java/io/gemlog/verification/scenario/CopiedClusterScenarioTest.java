@@ -19,10 +19,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of all disks start on other addresses, with settings that name no original node. */
 final class CopiedClusterScenarioTest extends ShardScenario {
+  private static final String COPIED_CONTROLLERS =
+      "copy-of-controller-1:7400,copy-of-controller-2:7400,copy-of-controller-3:7400";
+
   private final Map<ClusterNode, SimulatedMachine> copies = new LinkedHashMap<>();
 
   @BeforeEach
@@ -62,9 +64,6 @@ final class CopiedClusterScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a leader, the copy of a stopped server equals that server after a restart",
-      withExceptions = AssertionError.class)
   void originalWithoutALeaderIgnoresTheCopyOfAStoppedServer() {
     powerOff(cluster.getServer(3));
 
@@ -72,7 +71,24 @@ final class CopiedClusterScenarioTest extends ShardScenario {
   }
 
   @Test
+  void copyWithTheOriginalsIncarnationGetsNoViewFromTheOriginalServers() {
+    SimulatedMachine copy = reconnectCopyWithTheOriginalsIncarnation(COPIED_CONTROLLERS);
+
+    // The original's view would supersede it.
+    assertThat(copy.isRunning()).isTrue();
+  }
+
+  @Test
   void copyWithTheOriginalsIncarnationStopsWhenItMeetsTheOriginal() {
+    SimulatedMachine copy =
+        reconnectCopyWithTheOriginalsIncarnation(
+            COPIED_CONTROLLERS + "," + cluster.getControllers().getFirst().getAddress());
+
+    assertThat(copy.getProcess().getFailure()).hasMessageContaining("was superseded");
+  }
+
+  /** Registers a copy of server 3 during a partition, and returns it once that has healed. */
+  private SimulatedMachine reconnectCopyWithTheOriginalsIncarnation(String controllersSetting) {
     ClusterNode server = cluster.getServer(3);
     List<ClusterNode> controllers = cluster.getControllers();
     List<SimulatedMachine> originals =
@@ -80,7 +96,7 @@ final class CopiedClusterScenarioTest extends ShardScenario {
     network.partition(
         originals.stream().filter(machine -> !machine.equals(server.getMachine())).toList());
     controllers.forEach(controller -> startCopy(controller, copies.get(controller)));
-    startCopy(server, copies.get(server));
+    startCopy(server, copies.get(server), controllersSetting);
     runFor(ofSeconds(5));
     controllers.forEach(controller -> copies.get(controller).crash());
     copies.get(server).getProcess().pause();
@@ -94,9 +110,9 @@ final class CopiedClusterScenarioTest extends ShardScenario {
     copies.get(server).getProcess().resume();
     runFor(ofSeconds(15));
 
-    assertThat(copies.get(server).getProcess().getFailure()).hasMessageContaining("was superseded");
     recoverCluster();
     assertThat(append("b").copyCount()).isEqualTo(3);
+    return copies.get(server);
   }
 
   /** Stops the original controllers, and starts copies of them and of server 3. */
@@ -107,12 +123,20 @@ final class CopiedClusterScenarioTest extends ShardScenario {
     cluster.getControllers().forEach(controller -> startCopy(controller, copies.get(controller)));
     startCopy(cluster.getServer(3), copies.get(cluster.getServer(3)));
     runFor(ofSeconds(15));
-    return updates.wasSent();
+    return !updates.getSent().stream().allMatch(CopiedClusterScenarioTest::isIntroduction);
+  }
+
+  private static boolean isIntroduction(ViewUpdate update) {
+    return update.delta().afterIndex() == update.delta().index()
+        && !update.delta().servers().isEmpty();
   }
 
   private static void startCopy(ClusterNode original, SimulatedMachine machine) {
-    String controllers =
-        "copy-of-controller-1:7400,copy-of-controller-2:7400,copy-of-controller-3:7400";
+    startCopy(original, machine, COPIED_CONTROLLERS);
+  }
+
+  private static void startCopy(
+      ClusterNode original, SimulatedMachine machine, String controllers) {
     machine.startNode(
         original.isServer() ? DataServer::start : Controller::start,
         original
