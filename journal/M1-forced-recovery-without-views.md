@@ -8,8 +8,16 @@
 
 **Fix.** At feature level 1, restarted servers report the tails of their replicas. If one has no view, the recovery waits for every server. A member that is behind another server loses its trust. If all are, the shard is blocked, and the servers with the highest tail become holders, so a salvage has their entries. A tester of this fix (a model) found that servers which joined after the log ends were refused instead (Q1). The recovery now adds them to the view. It also refuses while a restarted server runs 0.1.0, which reports no tails (Q3).
 
-**What remains.** Such a shard does not reopen by itself: the highest tail is not provably complete, since a later member may be a server that the log never saw. If such servers are the only later holders and are stopped, nothing shows the move, as in [K11](K11-old-controller-disks.md).
+**Second symptom.** If the only later holders were stopped servers that the log never saw, an outdated member had the highest tail, and reopened the shard.
 
-Level 1 cannot tell such a server from one of [an earlier bootstrap](N1b-nodes-without-bootstrap-id.md). One that runs during the recovery with a higher tail blocks the shard, and a salvage would take its entries.
+**Second fix.** The recovery needs evidence that every server has responded. A majority of the controllers with their logs has every decision, and so names every server. Without one, it waits until the operator gives `--servers`, and then for that many disks. If a member has dropped its replica and no other server shows the highest tail, the shard stays blocked whatever the count.
+
+**Rejected.** Dropped replicas alone are no proof: all three members may stop just after a fourth has joined. Blocking every shard that lacks a proof would seal all logs although the surviving controller is usually current.
+
+**Cost.** One more argument in that case, and one message type, which is sent only with it. A wrong count is believed, like a wrong `--lost`, and so is a majority with an old disk: see [K11](K11-old-controller-disks.md).
+
+**What remains.** A moved shard does not reopen by itself. In history A it moved to D, E and F, and stayed there. In history B, D then continued alone, lost its disk, and registered an empty one. No disk names the last configuration in either, and the highest tail is complete only in A. P2 demands that B stays blocked, so both wait for a salvage.
+
+A server that the log never saw may also be one of [an earlier bootstrap](N1b-nodes-without-bootstrap-id.md). The recovery lists the responding servers when it asks for `--servers`, and takes them as this cluster's.
 
 **Tests.** `Level1DiskScenarioTest`; `forcedRecoveryReopensTheMovedShard` is expected to fail.

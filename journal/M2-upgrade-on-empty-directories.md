@@ -10,7 +10,7 @@
 
 **Fix.** While it applies entries of level 1, a controller remembers each replaced disk. The decision that raises the level records them as [absent](returning-disks.md).
 
-**What remains.** A snapshot of level 1 has no field for them. If the leader restarts from a later snapshot before the level rises, the disks are refused, and left unchanged.
+**Second fix.** That list was only in memory, so a restart from a snapshot or a forced recovery lost it. It now follows the state in a snapshot of level 1. Earlier builds stop reading before it, which `ReleaseReplayTest` checks with the release's jar. A snapshot that they wrote has no list: a disk replaced before it equals one of [an earlier bootstrap](N1b-nodes-without-bootstrap-id.md), and is refused and left unchanged.
 
 **Cost.** One pass over the servers for each entry of level 1.
 

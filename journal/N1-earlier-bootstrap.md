@@ -10,7 +10,7 @@
 
 The id travels in the token field. A connecting node must write its `Hello` in version 1, which has no room for another field, and a separate message would have added a state to each of three handshakes.
 
-At feature level 1 there is no bootstrap id, and only a used disk under an unknown server id is refused.
+At feature level 1 there is no bootstrap id, and only the disk ids decide: see [N1b](N1b-nodes-without-bootstrap-id.md).
 
 **Cost.** One file sync at the first registration.
 

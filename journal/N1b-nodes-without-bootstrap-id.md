@@ -8,6 +8,10 @@
 
 **Fix.** An id that was drawn at a bootstrap is odd, and one drawn in an upgrade is even. A node with state of level 1 now refuses an odd id. A server may connect before the bootstrap, so its `Hello` carries its incarnation, and such a cluster refuses a registered server that names no id.
 
-**What remains.** Two clusters that both began at level 1 have nothing that tells them apart, except for the disk ids that level 2 remembers.
+**Second symptom.** An upgraded cluster that was still at level 1 accepted a server's disk of an earlier bootstrap, and could serve its entries. The check of disk ids was off at that level, because the frozen rules remember only a server's latest disk.
 
-**Tests.** `Level1BootstrapScenarioTest`; the remaining case is expected to fail.
+**Second fix.** The controllers now keep [replaced disks](M2-upgrade-on-empty-directories.md) at level 1 too, so the same check applies at both levels.
+
+**Cost.** A disk that was replaced before the last snapshot of a 0.1.0 controller is unknown, and is refused like a foreign one. Its files stay unchanged. A leader that still runs 0.1.0 checks nothing, so upgrade the controllers first.
+
+**Tests.** `Level1BootstrapScenarioTest`.

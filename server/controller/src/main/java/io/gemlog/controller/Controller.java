@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
-import io.gemlog.controller.state.ServerRules;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
@@ -206,7 +206,10 @@ public final class Controller implements Node {
     }
     connection.send(
         switch (request) {
-          case ForceRecovery recovery -> formation.handleForceRecovery(recovery, rolledBack);
+          case ForceRecovery recovery ->
+              formation.handleForceRecovery(recovery, /* serverCount= */ 0, rolledBack);
+          case CountedForceRecovery(ForceRecovery recovery, int serverCount) ->
+              formation.handleForceRecovery(recovery, serverCount, rolledBack);
           case AdminMessage _ when rolledBack ->
               AdminResult.ofRefusal(
                   "the configuration log, at viewIndex=%d, is behind a server at viewIndex=%d: run `gemlog admin force-recovery`"
@@ -355,7 +358,7 @@ public final class Controller implements Node {
       return leader != null
           && !leader.isRolledBack()
           && !requireNonNull(peer).hasBootstrapId()
-          && ServerRules.isForeignDisk(log.getState(), register);
+          && log.isForeignDisk(register);
     }
 
     /** Returns whether the node supports the feature level, and refuses it otherwise. */

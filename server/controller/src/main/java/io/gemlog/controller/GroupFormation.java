@@ -13,6 +13,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ControllerId;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
@@ -101,15 +102,21 @@ final class GroupFormation {
   /**
    * Handles a request to force recovery on a controller that is not a working leader.
    *
+   * @param serverCount how many servers have their disks, by the operator's statement, or 0
    * @param rolledBack whether this is the leader of a log that is behind the servers
    */
-  AdminResult handleForceRecovery(ForceRecovery request, boolean rolledBack) {
+  AdminResult handleForceRecovery(ForceRecovery request, int serverCount, boolean rolledBack) {
     boolean responsible =
         rolledBack
             || (group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS
                 && isCoordinator(group.getRespondingControllers()));
     if (responsible && collection == null) {
-      collection = new ViewCollection(replayLog().getView(), request.lostServerIds());
+      collection =
+          new ViewCollection(
+              replayLog().getState().getView(),
+              !rolledBack && hasLogsOfMajority(),
+              request.lostServerIds(),
+              serverCount);
       requestViews();
       loop.schedule(VIEW_COLLECTION_NANOS, () -> formNextGeneration(rolledBack));
     }
@@ -119,10 +126,23 @@ final class GroupFormation {
             : group.describeRole());
   }
 
-  private ClusterState replayLog() {
+  /** Returns whether most voters respond, so that the highest log has every decision. */
+  private boolean hasLogsOfMajority() {
+    List<ProbeResult> controllers = group.getRespondingControllers();
+    List<ControllerId> voters = controllers.getFirst().voters();
+    return 2
+            * controllers.stream()
+                .map(ProbeResult::sender)
+                .distinct()
+                .filter(voters::contains)
+                .count()
+        > voters.size();
+  }
+
+  private ConfigurationLog replayLog() {
     ConfigurationLog log = new ConfigurationLog(() -> {});
     group.replayLog(log);
-    return log.getState();
+    return log;
   }
 
   private void requestViews() {
@@ -149,7 +169,8 @@ final class GroupFormation {
   private void formNextGeneration(boolean rolledBack) {
     ViewCollection views = requireNonNull(collection);
     collection = null;
-    ClusterState logState = replayLog();
+    ConfigurationLog log = replayLog();
+    ClusterState logState = log.getState();
     ClusterView adopted = views.selectLatestView();
     obstacle =
         Math.max(adopted.getShardCount(), logState.getShardCount()) == 0
@@ -171,7 +192,7 @@ final class GroupFormation {
             adopted.getDeltaAfter(0), generation, getAddresses(controllers), loop.getClockMillis());
     AdoptionRules.fenceUncertainShards(
         state, views.getRunningServerIds(), views.getLostServerIds(), views.getTails());
-    group.formGroup(generation, ByteWriter.encode(state::writeTo));
+    group.formGroup(generation, log.encodeAdoptedSnapshot(state));
   }
 
   /** Returns whether this controller has the highest log, and the lowest id among equals. */

@@ -25,6 +25,7 @@ import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
@@ -185,7 +186,7 @@ final class Leader {
                       : AdminResult.ofRefusal(
                           "shardCount=%d does not match shardCount=%d of the existing cluster"
                               .formatted(bootstrap.shardCount(), state.getShardCount())));
-      case ForceRecovery _ ->
+      case ForceRecovery _, CountedForceRecovery _ ->
           respondAfterBarrier(
               connection,
               () ->

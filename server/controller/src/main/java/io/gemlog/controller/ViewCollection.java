@@ -4,6 +4,7 @@ import io.gemlog.controller.state.ReportedTails;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,9 @@ final class ViewCollection {
   static final long RUNNING = Long.MAX_VALUE;
 
   private final ClusterView logView;
+  private final boolean logComplete;
   private final List<Integer> lostServerIds;
+  private final int serverCount;
   private final ClusterView serverView = new ClusterView();
   private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
@@ -30,7 +33,16 @@ final class ViewCollection {
   private final ReportedTails tails = new ReportedTails();
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
-  ViewCollection(ClusterView logView, List<Integer> lostServerIds) {
+  /**
+   * Starts a collection.
+   *
+   * @param logComplete whether {@code logView} is known to reflect every decision
+   * @param serverCount how many servers have their disks, by the operator's statement, or 0
+   */
+  ViewCollection(
+      ClusterView logView, boolean logComplete, List<Integer> lostServerIds, int serverCount) {
+    this.logComplete = logComplete;
+    this.serverCount = serverCount;
     this.logView = logView;
     this.lostServerIds = lostServerIds;
   }
@@ -117,7 +129,9 @@ final class ViewCollection {
                     id ->
                         diskIncarnationsByServerId.getOrDefault(id, 0L) == RUNNING
                             && !runningServerIds.contains(id)));
-    if (!outdated.isEmpty() && view.getFeatureLevel() < 2 && hasShardWithoutRunningServer(view)) {
+    if (!outdated.isEmpty()
+        && view.getFeatureLevel() < 2
+        && selectShardsWithoutRunningServer(view).findAny().isPresent()) {
       return "first upgrade %s: a restarted server of protocolVersion=1 can show neither a view nor its replicas"
           .formatted(outdated);
     }
@@ -127,15 +141,40 @@ final class ViewCollection {
                 .filter(id -> !hasRespondedFromDisk(view, id) && !lostServerIds.contains(id))
                 .filter(id -> view.getServer(id).hasDiskOf(view.getServer(id).toMember())));
     return missing.isEmpty()
-        ? null
+        ? findUnknownServerObstacle(view)
         : "waiting for %s, which may know later configurations: start them with their latest disks, or name those whose disks are gone for good in --lost"
             .formatted(missing);
   }
 
-  private boolean hasShardWithoutRunningServer(ClusterView view) {
+  /**
+   * A server without a view may have passed its shards to servers that {@code view} does not name.
+   * Only the operator knows whether all of those run.
+   */
+  private @Nullable String findUnknownServerObstacle(ClusterView view) {
+    List<Integer> responding =
+        diskIncarnationsByServerId.keySet().stream()
+            .filter(id -> hasRespondedFromDisk(view, id))
+            .toList();
+    if (responding.size() < serverCount) {
+      return "only %d of --servers=%d have responded from their disks (%s): start the others"
+          .formatted(responding.size(), serverCount, formatIds(responding.stream()));
+    }
+    boolean namesEveryServer =
+        logComplete && responding.stream().allMatch(id -> view.findServer(id) != null);
+    boolean lacksView =
+        selectShardsWithoutRunningServer(view)
+            .flatMap(shard -> shard.getServerIds().stream())
+            .anyMatch(id -> !serverIdsWithView.contains(id) && hasRespondedFromDisk(view, id));
+    return serverCount > 0 || namesEveryServer || !lacksView
+        ? null
+        : "shards may have moved to servers that no running node knows, and only %s have responded: start every data server of this cluster that still has its disk, and give their number in --servers"
+            .formatted(formatIds(responding.stream()));
+  }
+
+  private Stream<ShardConfiguration> selectShardsWithoutRunningServer(ClusterView view) {
     return IntStream.range(0, view.getShardCount())
-        .anyMatch(
-            shard -> Collections.disjoint(runningServerIds, view.getShard(shard).getServerIds()));
+        .mapToObj(view::getShard)
+        .filter(shard -> Collections.disjoint(runningServerIds, shard.getServerIds()));
   }
 
   /** A server without a view may have passed its shards to any other. */

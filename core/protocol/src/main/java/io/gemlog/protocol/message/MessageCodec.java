@@ -97,6 +97,8 @@ public final class MessageCodec {
     registerType(131, AdminMessage.DeclareLost.class, AdminMessage.DeclareLost::readFrom);
     registerType(132, AdminMessage.Salvage.class, AdminMessage.Salvage::readFrom);
     registerType(133, AdminMessage.ForceRecovery.class, AdminMessage.ForceRecovery::readFrom);
+    registerType(
+        152, AdminMessage.CountedForceRecovery.class, AdminMessage.CountedForceRecovery::readFrom);
     registerType(134, AdminMessage.AdminResult.class, AdminMessage.AdminResult::readFrom);
     registerType(143, AdminMessage.AcceptLoss.class, AdminMessage.AcceptLoss::readFrom);
     registerType(135, AdminMessage.StatusResult.class, AdminMessage.StatusResult::readFrom);

@@ -6,6 +6,7 @@ import io.gemlog.controller.level1.FrozenStateMachine;
 import io.gemlog.controller.raft.ReplicatedState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
 import java.util.ArrayList;
@@ -41,6 +42,19 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
   /** Returns the current state. Restoring a snapshot replaces the object. */
   public ClusterState getState() {
     return state;
+  }
+
+  /**
+   * Returns whether the disk of {@code request}, which names no bootstrap id, has been used by a
+   * server, and is not known to have been used in this cluster.
+   */
+  public boolean isForeignDisk(Register request) {
+    int serverId = request.serverId();
+    long diskId = request.disk().diskId();
+    return request.disk().incarnation() > 0
+        && (state.getView().findServer(serverId) == null
+            || !(state.getServerDetails(serverId).mayOwnDisk(diskId)
+                || (level1 != null && level1Disks.containsDisk(serverId, diskId))));
   }
 
   /**
@@ -92,14 +106,25 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
 
   @Override
   public byte[] encodeSnapshot() {
-    return level1 == null ? ByteWriter.encode(state::writeTo) : level1.encodeSnapshot();
+    return level1 == null
+        ? ByteWriter.encode(state::writeTo)
+        : level1Disks.appendToSnapshot(level1.encodeSnapshot());
+  }
+
+  /** Returns the snapshot of {@code adopted}, which a forced recovery has derived from this log. */
+  public byte[] encodeAdoptedSnapshot(ClusterState adopted) {
+    byte[] snapshot = ByteWriter.encode(adopted::writeTo);
+    return adopted.getView().getFeatureLevel() == 1
+        ? level1Disks.appendToSnapshot(snapshot)
+        : snapshot;
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
-    state = ClusterState.readFrom(new ByteReader(snapshot));
+    ByteReader reader = new ByteReader(snapshot);
+    state = ClusterState.readFrom(reader);
     level1 = state.getView().getFeatureLevel() == 1 ? new FrozenStateMachine(snapshot) : null;
-    level1Disks = new Level1DiskHistory();
+    level1Disks = level1 == null ? new Level1DiskHistory() : Level1DiskHistory.readFrom(reader);
     changeListener.run();
   }
 }

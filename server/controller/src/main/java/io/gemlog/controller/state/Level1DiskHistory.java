@@ -1,16 +1,23 @@
 package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The trusted disks that were replaced at feature level 1, whose snapshots have no field for them.
- * They stay in memory until the decision that raises the level records them. Owned by the loop.
+ * The trusted disks that were replaced at feature level 1, whose state has no field for them. They
+ * follow that state in a snapshot, where a controller of version 1 ignores them, until the decision
+ * that raises the level records them. Owned by the loop.
  */
 final class Level1DiskHistory {
+  /** The first version in which {@link ServerDetails} has absent disks. */
+  private static final int ENCODING_VERSION = 2;
+
   private final SortedMap<Integer, ServerDetails> servers = new TreeMap<>();
 
   /** Runs {@code change}, and remembers each disk that {@code state} stops trusting meanwhile. */
@@ -30,7 +37,39 @@ final class Level1DiskHistory {
     }
   }
 
+  boolean containsDisk(int serverId, long diskId) {
+    ServerDetails details = servers.get(serverId);
+    return details != null && details.hasAbsentDisk(diskId);
+  }
+
+  /** Returns {@code stateSnapshot}, followed by the disks if there are any. */
+  byte[] appendToSnapshot(byte[] stateSnapshot) {
+    byte[] disks =
+        ByteWriter.encode(
+            ENCODING_VERSION,
+            writer -> servers.forEach((id, details) -> details.writeTo(writer.writeVarLong(id))));
+    return ByteBuffer.allocate(stateSnapshot.length + disks.length)
+        .put(stateSnapshot)
+        .put(disks)
+        .array();
+  }
+
+  /** Reads the rest of a snapshot. */
+  static Level1DiskHistory readFrom(ByteReader reader) {
+    Level1DiskHistory history = new Level1DiskHistory();
+    reader.setVersion(ENCODING_VERSION);
+    while (reader.hasRemaining()) {
+      history.servers.put(reader.readVarInt(), ServerDetails.readFrom(reader));
+    }
+    return history;
+  }
+
   void copyDisksTo(ClusterState draft) {
-    servers.forEach((id, details) -> draft.getServerDetails(id).addAbsentDisksOf(details));
+    for (ServerInfo server : draft.getView().getServers()) {
+      ServerDetails details = servers.get(server.id());
+      if (details != null) {
+        draft.getServerDetails(server.id()).addAbsentDisksOf(details);
+      }
+    }
   }
 }

@@ -48,12 +48,23 @@ public final class ReportedTails {
     if (highest.equals(Position.ZERO)) {
       return adopted;
     }
+    // A member drops its replica only after a move, whose destination must then have responded.
+    boolean destinationMissing =
+        highestIds.stream().allMatch(adopted::hasCopyOn)
+            && adopted.members().stream()
+                .filter(state::hasDiskOf)
+                .map(Member::serverId)
+                .filter(addressesByServerId::containsKey)
+                .anyMatch(id -> tails.getOrDefault(id, Position.ZERO).equals(Position.ZERO));
     List<Member> members = new ArrayList<>();
     for (Member member : adopted.members()) {
       boolean outdated =
           addressesByServerId.containsKey(member.serverId())
               && !highestIds.contains(member.serverId());
-      members.add(outdated ? new Member(member.serverId(), UNTRUSTED_INCARNATION) : member);
+      members.add(
+          outdated || destinationMissing
+              ? new Member(member.serverId(), UNTRUSTED_INCARNATION)
+              : member);
     }
     if (highestIds.stream().noneMatch(adopted::hasCopyOn)) {
       for (int serverId : highestIds) {

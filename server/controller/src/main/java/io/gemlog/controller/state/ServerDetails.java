@@ -40,9 +40,11 @@ public final class ServerDetails {
 
   /** Returns whether the server has registered {@code candidateId}, or its disk is unknown. */
   boolean mayOwnDisk(long candidateId) {
-    return diskId == null
-        || diskId == candidateId
-        || absentDisks.stream().anyMatch(absent -> absent.diskId() == candidateId);
+    return diskId == null || diskId == candidateId || hasAbsentDisk(candidateId);
+  }
+
+  boolean hasAbsentDisk(long candidateId) {
+    return absentDisks.stream().anyMatch(absent -> absent.diskId() == candidateId);
   }
 
   /** Forgets what is known of the disk's contents. */

@@ -35,20 +35,6 @@ public final class ServerRules {
     return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation());
   }
 
-  /**
-   * Returns whether the disk of {@code request}, which names no bootstrap id, has been used by a
-   * server but not in this cluster. Feature level 1 remembers only the latest disk of each server,
-   * so it tells only by an unknown server id.
-   */
-  public static boolean isForeignDisk(ClusterState state, Register request) {
-    if (request.disk().incarnation() == 0) {
-      return false;
-    }
-    return state.getView().findServer(request.serverId()) == null
-        || (state.getView().getFeatureLevel() >= 2
-            && !state.getServerDetails(request.serverId()).mayOwnDisk(request.disk().diskId()));
-  }
-
   static void applyRegistration(ClusterState state, Register request) {
     if (!isAcceptable(state, request)) {
       return;

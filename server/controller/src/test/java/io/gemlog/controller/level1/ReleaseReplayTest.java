@@ -50,6 +50,7 @@ class ReleaseReplayTest {
   private static void compareStates(Class<?> releaseClass, int seed) throws Exception {
     Runnable listener = () -> {};
     Object release = releaseClass.getConstructor(Runnable.class).newInstance(listener);
+    Object follower = releaseClass.getConstructor(Runnable.class).newInstance(listener);
     ConfigurationLog log = new ConfigurationLog(listener);
     Bootstrap bootstrap = new Bootstrap(RandomEntries.SHARD_COUNT, RandomEntries.SERVER_COUNT);
     byte[] expected =
@@ -65,7 +66,13 @@ class ReleaseReplayTest {
       log.applyEntry(entry);
       releaseClass.getMethod("applyEntry", byte[].class).invoke(release, entry);
       expected = (byte[]) releaseClass.getMethod("encodeSnapshot").invoke(release);
-      assertThat(log.encodeSnapshot()).as("seed=%d index=%d", seed, index).isEqualTo(expected);
+      byte[] snapshot = log.encodeSnapshot();
+      assertThat(snapshot).as("seed=%d index=%d", seed, index).startsWith(expected);
+      // The replaced disks follow the state, and must not change what the release restores.
+      releaseClass.getMethod("restoreSnapshot", byte[].class).invoke(follower, snapshot);
+      assertThat((byte[]) releaseClass.getMethod("encodeSnapshot").invoke(follower))
+          .as("the state that the release restores at seed=%d index=%d", seed, index)
+          .isEqualTo(expected);
       assertThat(ByteWriter.encode(log.getState()::writeTo))
           .as("the state that level 2 would inherit at seed=%d index=%d", seed, index)
           .isEqualTo(reencodeSnapshot(expected));

@@ -4,11 +4,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of a cluster at feature level 1, which has no bootstrap id, meets a later cluster. */
 final class Level1BootstrapScenarioTest extends DiskExchangeScenario {
@@ -78,9 +78,6 @@ final class Level1BootstrapScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "at feature level 1, an unknown disk equals one that the server had before",
-      withExceptions = AssertionError.class)
   void clusterAtLevel1RefusesADiskOfTheEarlierBootstrap() {
     List<Snapshot> earlierDisk = stopAndCopyDisks(List.of(primary));
     recreateCluster(cluster.getNodes());
@@ -89,9 +86,26 @@ final class Level1BootstrapScenarioTest extends DiskExchangeScenario {
     backup2.getMachine().setMaxProtocolVersion(1);
     startNodes(cluster.getNodes());
 
-    restartOnDisks(List.of(primary), earlierDisk);
+    stopAndCopyDisks(List.of(primary));
+    primary.endSupervision();
+    primary.getDisk().restoreSnapshot(earlierDisk.getFirst());
+    primary.getMachine().startNode(DataServer::start, primary.getSettings());
+    runFor(ofSeconds(10));
 
     assertThat(getStatus().servers()).filteredOn(ClusterStatus.ServerStatus::live).hasSize(3);
+    assertThat(primary.getMachine().getProcess().getFailure())
+        .hasMessageContaining("do not know this disk");
+    assertThat(readDisk(primary)).containsExactly("a");
+  }
+
+  @Test
+  void clusterAtLevel1AcceptsADiskThatTheServerHadBefore() {
+    List<Snapshot> ownDisk = restartOnEmptyDisks(List.of(primary));
+
+    restartOnDisks(List.of(primary), ownDisk);
+
+    assertThat(getStatus().isAtFullStrength()).isTrue();
+    assertEntries("a");
   }
 
   private void recreateCluster(List<ClusterNode> nodes) {

@@ -41,7 +41,13 @@ final class Level1DiskScenarioTest extends ShardScenario {
                 .allMatch(member -> holders.contains(cluster.getServer(member.serverId()))));
     append("b");
     runFor(ofSeconds(5));
-    Snapshot withoutView = staleController.getDisk().takeSnapshot();
+    upgradeDuringAnOutage();
+    restart(staleController);
+  }
+
+  /** Powers every node off, and starts the servers with disks that have no view. */
+  private void upgradeDuringAnOutage() {
+    Snapshot withoutView = cluster.getControllers().getLast().getDisk().takeSnapshot();
     for (ClusterNode node : cluster.getNodes()) {
       powerOff(node);
       node.getMachine().setMaxProtocolVersion(2);
@@ -49,11 +55,10 @@ final class Level1DiskScenarioTest extends ShardScenario {
       node.getDisk().restoreSnapshot(disk.withFileFrom(withoutView, ViewStore.FILE_NAME));
     }
     cluster.getServers().forEach(this::restart);
-    restart(staleController);
   }
 
   private void forceRecovery() {
-    awaitResult(cluster.getAdmin().forceRecovery());
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(), cluster.getServers().size()));
     runFor(ofSeconds(10));
   }
 
@@ -82,8 +87,7 @@ final class Level1DiskScenarioTest extends ShardScenario {
     assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a", "b");
   }
 
-  @Test
-  void salvageHasTheEntriesOfServersThatTheLogNeverSaw() {
+  private void recreateClusterWithoutHolders() {
     network.removeObserver(cluster.getMonitor());
     cluster.getNodes().forEach(this::wipe);
     cluster.getNodes().stream().filter(node -> !holders.contains(node)).forEach(this::restart);
@@ -91,6 +95,46 @@ final class Level1DiskScenarioTest extends ShardScenario {
     client = createCaller(cluster.getServerAddresses()).client();
     append("a");
     runFor(ofSeconds(1));
+  }
+
+  @Test
+  void forcedRecoveryWaitsForStoppedServersThatTheLogNeverSaw() {
+    recreateClusterWithoutHolders();
+    moveShardAndLoseControllers(backup2);
+    holders.forEach(this::powerOff);
+
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().forceRecovery()))
+        .hasMessageContaining("--servers");
+    assertThatThrownBy(this::forceRecovery).hasMessageContaining("3 of --servers=6");
+  }
+
+  @Test
+  void droppedReplicaShowsAMoveToServersThatAreGone() {
+    recreateClusterWithoutHolders();
+    moveShardAndLoseControllers(backup2);
+    holders.forEach(this::wipe);
+
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(), /* serverCount= */ 3));
+    runFor(ofSeconds(10));
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).contains("salvage");
+  }
+
+  @Test
+  void majorityOfTheControllersNeedsNoServerCount() {
+    upgradeDuringAnOutage();
+    cluster.getControllers().subList(0, 2).forEach(this::restart);
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+
+    append("b");
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void salvageHasTheEntriesOfServersThatTheLogNeverSaw() {
+    recreateClusterWithoutHolders();
     moveShardAndLoseControllers(backup2);
     forceRecovery();
 
