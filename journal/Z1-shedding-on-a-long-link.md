@@ -1,9 +1,30 @@
 # Z1: a distant client rejected its appends to an idle cluster
 
-- **Found by:** an independent tester of the fixes (a model).
-- **Symptom:** With a round trip of 300 ms, a Java client that went from 20 to 500 appends a second rejected over 90% as `BUFFER_FULL`, and did not recover.
-- **Cause:** In an interval of 250 ms, `LoadShedder` took the requests in flight for a backlog. A limit then yielded fewer results per interval than itself, and shrank to 8.
-- **Fix:** An interval lasts at least twice the time that the latest request on an otherwise idle connection took.
-- **F12:** The first version kept the shortest time, and a second tester (a model) let the round trip grow. If it grows while requests are always in flight, the bug remains, and that test is expected to fail.
-- **Cost:** A client whose latest such request took over 125 ms starts to reject later, and keeps a longer queue. Round trips of 1 s or more are ignored.
-- **Test:** `DistantClientScenarioTest`.
+**Found by** two independent testers of the fixes (models).
+
+**Symptom.** With a round trip of 300 ms, a Java client that went from 20 to 500 appends a second rejected over 90% as `BUFFER_FULL`, and did not recover.
+
+**Cause.** `LoadShedder` only counted requests. It took those in flight for a backlog, and the caller's earlier rate for the server's capacity. A limit of 250 ms of results then lowered the rate, and the rate the limit, down to 8.
+
+| Failed attempt | Why it failed |
+|---|---|
+| An interval of twice the shortest round trip | The round trip can grow (F12). |
+| Twice the latency of the latest lone request | A busy client has no lone request. |
+| Doubling the limit's time whenever the rate halves, with a decay | On a link of 600 ms, the decay outran the recovery of the rate. |
+
+**Fix.** The client measures the latency of every request. `RoundTripEstimator` counts gradual growth as queueing, and a step or a constant latency as the round trip. Unless the buffer is full, shedding begins only after a request has queued for three intervals, or has used three quarters of its timeout. It ends if the rate halves under the limit, so a wrong estimate cannot sustain itself.
+
+Rejected appends to one log on real processes, behind a proxy whose round trip grows from 100 ms; one run each:
+
+| Load | `2684925` | `89f3e25` | Fixed |
+|---|--:|--:|--:|
+| 400 ms, from 100 to 4,000 a second; of 24,000 | 0 | 19,890 | 0 |
+| 700 ms, from 50 to 2,000 a second; of 12,000 | 0 | 10,877 | 0 |
+| 400 ms, 10 MB/s; of 25,000 | 0 | 22,361 | 18,578 |
+| Then 1 MB/s; of 800 | 0 | 645 | 11 |
+
+The third row is a real queue: a shard's [credit](flow-control.md) is at most half of `write-window`, or 1 MiB per round trip. `2684925` had no credit.
+
+**Cost.** An overload in which the server's rate halves builds its queue a second time. A round trip that grows gradually by over 750 ms within seconds still looks like a queue.
+
+**Tests.** `DistantClientScenarioTest` and `LoadShedderRoundTripTest`.

@@ -9,7 +9,7 @@ import org.agrona.collections.MutableInteger;
  * Decides when the client rejects new writes and reads for one server. Bursts and outages keep
  * their whole timeout. Once a backlog has kept growing for most of that timeout, or until it
  * threatens it, or has filled the client's buffer, only what the server completes in one interval
- * may wait.
+ * may wait. Requests count as a backlog only if their measured latency exceeds the round trip.
  *
  * <p>Callers reject on their own threads, since the loop must send the accepted requests. The loop
  * owns everything else. See journal/flow-control.md.
@@ -23,11 +23,14 @@ final class LoadShedder {
    */
   private static final int MIN_ROUND_TRIPS_PER_INTERVAL = 2;
 
-  /** A longer wait for a single request shows an outage, and not the length of the link. */
+  /** A longer round trip may be an outage, and does not lengthen the interval. */
   private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Shedding starts after this many saturated intervals. */
   private static final int DECISION_INTERVALS = 4;
+
+  /** A backlog is real once a request has spent this many intervals in queues. */
+  private static final int MIN_QUEUEING_INTERVALS = 3;
 
   /** Shedding ends after this long without a rejection. */
   private static final long LIMIT_LIFETIME_NANOS = DECISION_INTERVALS * INTERVAL_NANOS;
@@ -36,6 +39,7 @@ final class LoadShedder {
   private static final double MIN_INTERVAL_GROWTH = 1.005;
   private static final double MIN_TOTAL_GROWTH = 1.25;
   private static final double DECAY_FACTOR = 0.75;
+  private static final double MAX_TARGET_TIMEOUT_SHARE = 0.25;
   private static final int MIN_LIMIT_COUNT = 8;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
@@ -48,6 +52,7 @@ final class LoadShedder {
   private final LongSupplier nanoClock;
   private final AtomicInteger sheddingCount;
   private final MutableInteger totalCount;
+  private final RoundTripEstimator estimator = new RoundTripEstimator();
   private volatile int limitCount = UNLIMITED;
   private volatile long limitExpiryNanos;
   private volatile boolean rejectedInInterval;
@@ -58,8 +63,6 @@ final class LoadShedder {
 
   private long latestDeadlineNanos;
   private long intervalNanos = INTERVAL_NANOS;
-  private boolean measuringRoundTrip;
-  private long roundTripStartNanos;
   private long intervalStartNanos;
   private int intervalStartCount;
   private int resultCount;
@@ -74,6 +77,12 @@ final class LoadShedder {
   // Decaying sums over the saturated intervals.
   private double recentResults;
   private double recentNanos;
+
+  /** The limit admits what the server completes in this time. */
+  private double targetLatencyNanos;
+
+  /** The highest rate since shedding began. */
+  private double peakResultsPerNano;
 
   /**
    * {@code sheddingCount} counts the shedders of one client that have a limit, and {@code
@@ -113,31 +122,25 @@ final class LoadShedder {
     nonEmptyQueueCount += Integer.signum(newLength) - Integer.signum(oldLength);
   }
 
-  /** Measures the time to the next result. No other request may be in flight. */
-  void startRoundTrip() {
-    measuringRoundTrip = true;
-    roundTripStartNanos = nanoClock.getAsLong();
-  }
-
-  void recordResult(Progress queue, int queueLength) {
+  void recordResult(Progress queue, int queueLength, long queuedAtNanos) {
     resultCount++;
     advancingCount +=
         queueLength - (queue.intervalStartNanos == intervalStartNanos ? queue.length : 0);
     queue.intervalStartNanos = intervalStartNanos;
     queue.length = queueLength;
     long nowNanos = nanoClock.getAsLong();
-    long roundTripNanos = nowNanos - roundTripStartNanos;
-    if (measuringRoundTrip && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
-      intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos);
-    }
-    measuringRoundTrip = false;
+    estimator.recordLatency(nowNanos - queuedAtNanos);
     if (nowNanos - intervalStartNanos >= intervalNanos) {
       endInterval(nowNanos);
     }
   }
 
   private void endInterval(long nowNanos) {
-
+    estimator.endInterval(
+        nowNanos - intervalStartNanos,
+        intervalNanos,
+        /* idle= */ Math.max(intervalStartCount, requestCount) < MIN_LIMIT_COUNT);
+    long roundTripNanos = estimator.getRoundTripNanos();
     saturatedIntervals =
         resultCount <= intervalStartCount && limitCount == UNLIMITED ? saturatedIntervals + 1 : 0;
     // The first saturated interval may contain an outage, and understate the rate.
@@ -146,19 +149,31 @@ final class LoadShedder {
     recentNanos = weight * recentNanos + (double) (nowNanos - intervalStartNanos);
     double resultsPerNano = recentResults / recentNanos;
     saturationStartCount = saturatedIntervals == 0 ? totalCount.value : saturationStartCount;
+    peakResultsPerNano = Math.max(resultsPerNano, limitCount == UNLIMITED ? 0 : peakResultsPerNano);
+    // If the round trip outgrows the target, the limit lowers the rate, and the rate the limit.
+    boolean rateHalved = 2 * resultsPerNano < peakResultsPerNano;
     boolean shedding =
         limitCount == UNLIMITED
             ? saturatedIntervals >= DECISION_INTERVALS
                 && (rejectedInInterval || isOverloaded(resultsPerNano, nowNanos))
-            : nowNanos < limitExpiryNanos;
+            : nowNanos < limitExpiryNanos && !rateHalved;
     if (shedding && limitCount == UNLIMITED) {
       limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
+      targetLatencyNanos =
+          Math.max(
+              (double) intervalNanos,
+              Math.min(
+                  (double) MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos,
+                  MAX_TARGET_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos)));
     }
     sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
     limitCount =
         shedding
-            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * intervalNanos))
+            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * targetLatencyNanos))
             : UNLIMITED;
+    if (!shedding && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
+      intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos);
+    }
     saturationPeakCount =
         Math.max(totalCount.value, saturatedIntervals == 0 ? 0 : saturationPeakCount);
     rejectedInInterval = false;
@@ -176,7 +191,12 @@ final class LoadShedder {
         totalCount.value
             > Math.max(
                 saturationPeakCount * MIN_INTERVAL_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
+    // Without a queue, the rate of results is that of the caller, and not the server's capacity.
+    boolean queueing =
+        estimator.getQueueingNanos() > MIN_QUEUEING_INTERVALS * intervalNanos
+            || estimator.getQueueingNanos() + estimator.getRoundTripNanos() > maxNanos;
     return growing
+        && queueing
         && waitNanos > DECISION_INTERVALS * intervalNanos
         && Math.max(waitNanos, (double) saturatedIntervals * intervalNanos) > maxNanos;
   }

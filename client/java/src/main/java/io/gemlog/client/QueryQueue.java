@@ -88,7 +88,7 @@ final class QueryQueue extends RequestQueue {
     Query query = (Query) request;
     query.handleResult(result);
     if (query.queue == null && query.hasDeadline()) {
-      recordResult();
+      recordResult(query);
     }
   }
 

@@ -12,6 +12,9 @@ abstract sealed class Request permits WriteRequest, Query {
 
   final long deadlineNanos;
 
+  /** When a request with a deadline joined its queue. */
+  long queuedAtNanos;
+
   /** The id on the wire, which a write keeps and a query changes with each attempt; at first 0. */
   long id;
 

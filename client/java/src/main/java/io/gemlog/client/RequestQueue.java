@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   final RequestTable table;
+  private final EventLoop loop;
   private final LoadShedder.Progress progress = new LoadShedder.Progress();
   private final Backoff backoff;
   private final Alarm retryAlarm;
@@ -25,6 +26,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
 
   RequestQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     this.table = table;
+    this.loop = loop;
     this.backoff = new Backoff(loop);
     this.retryAlarm = new Alarm(loop, this::sendWaitingRequests);
     this.primary = primary;
@@ -57,6 +59,9 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   /** Counts {@code request} as added or, if {@code change} is -1, as removed. */
   final void countRequest(Request request, int change) {
     if (request.hasDeadline()) {
+      if (change > 0) {
+        request.queuedAtNanos = loop.getNanoTime();
+      }
       primary.loadShedder.recordDeadline(request.deadlineNanos);
       primary.loadShedder.recordQueueLength(length, length + change);
       length += change;
@@ -104,8 +109,8 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
     return retryAlarm.isSet();
   }
 
-  final void recordResult() {
-    primary.loadShedder.recordResult(progress, length);
+  final void recordResult(Request request) {
+    primary.loadShedder.recordResult(progress, length, request.queuedAtNanos);
   }
 
   final void recordSuccess() {

@@ -216,9 +216,6 @@ final class ServerConnection implements ConnectionHandler {
   }
 
   void startAttempt(Request request, Message attempt) {
-    if (requestCount == 0 && request.hasDeadline()) {
-      loadShedder.startRoundTrip();
-    }
     request.connection = this;
     countAttempt(request, 1);
     idleTicks = 0;

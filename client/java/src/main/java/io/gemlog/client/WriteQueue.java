@@ -143,7 +143,7 @@ final class WriteQueue extends RequestQueue {
       creditBytes = Math.min(creditBytes + request.getSizeBytes(), writeResult.creditBytes());
       ((WriteRequest) request).complete(writeResult);
       // Before its completion, the write would count as a backlog.
-      recordResult();
+      recordResult(request);
     }
   }
 

@@ -18,7 +18,7 @@ class LoadShedderTest {
   private final LoadShedder.Progress progress = new LoadShedder.Progress();
   private final LoadShedder shedder =
       new LoadShedder(() -> this.nowNanos, new AtomicInteger(), totalCount);
-  private final Deque<Long> queuedIds = new ArrayDeque<>();
+  private final Deque<Long> arrivalTimes = new ArrayDeque<>();
   private final List<Long> rejections = new ArrayList<>();
   private long nowNanos;
   private long lastId;
@@ -32,14 +32,14 @@ class LoadShedderTest {
     runQueue(20_000, /* arrivalsPerMilli= */ 2, /* completionsPerMilli= */ 1);
     assertThat(longestQueue).isBetween(7000, 8000);
     assertThat(longestLimitedQueue).isEqualTo(250);
-    assertThat(queuedIds.size()).isBetween(240, 250);
+    assertThat(arrivalTimes.size()).isBetween(240, 250);
   }
 
   @Test
   void queueShrinksAfterItHasOvershot() {
     runQueue(5000, 8, 1);
     runQueue(20_000, 2, 1);
-    assertThat(queuedIds.size()).isLessThanOrEqualTo(250);
+    assertThat(arrivalTimes.size()).isLessThanOrEqualTo(250);
   }
 
   @Test
@@ -66,13 +66,13 @@ class LoadShedderTest {
     runQueue(2000, 2, 1);
     shedder.recordRejection();
     runQueue(3000, 2, 1);
-    assertThat(queuedIds.size()).isBetween(240, 250);
+    assertThat(arrivalTimes.size()).isBetween(240, 250);
   }
 
   @Test
   void shortQueuePassesAFloodedOne() {
     runQueue(10_000, 2, 1);
-    assertThat(shedder.rejectsRequest(queuedIds.size())).isTrue();
+    assertThat(shedder.rejectsRequest(arrivalTimes.size())).isTrue();
     assertThat(shedder.rejectsRequest(10)).isFalse();
   }
 
@@ -90,7 +90,7 @@ class LoadShedderTest {
   void slightOverloadIsShedLongBeforeTheTimeout() {
     runQueue(20_000, 6, 5);
     assertThat(longestQueue).isLessThan(2000 * 5);
-    assertThat(queuedIds.size()).isBetween(240 * 5, 250 * 5);
+    assertThat(arrivalTimes.size()).isBetween(240 * 5, 250 * 5);
   }
 
   @Test
@@ -154,23 +154,23 @@ class LoadShedderTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
       for (int index = 0; index < arrivalsPerMilli; index++) {
         lastId++;
-        if (!shedder.rejectsRequest(queuedIds.size())) {
+        if (!shedder.rejectsRequest(arrivalTimes.size())) {
           shedder.recordDeadline(nowNanos + TIMEOUT_NANOS);
-          shedder.recordQueueLength(queuedIds.size(), queuedIds.size() + 1);
-          queuedIds.add(lastId);
+          shedder.recordQueueLength(arrivalTimes.size(), arrivalTimes.size() + 1);
+          arrivalTimes.add(nowNanos);
           if (!rejections.isEmpty()) {
-            longestLimitedQueue = Math.max(longestLimitedQueue, queuedIds.size());
+            longestLimitedQueue = Math.max(longestLimitedQueue, arrivalTimes.size());
           }
         } else {
           shedder.recordRejection();
           rejections.add(lastId);
         }
       }
-      longestQueue = Math.max(longestQueue, queuedIds.size());
-      for (int index = 0; index < completionsPerMilli && !queuedIds.isEmpty(); index++) {
-        queuedIds.remove();
-        shedder.recordQueueLength(queuedIds.size() + 1, queuedIds.size());
-        shedder.recordResult(progress, queuedIds.size());
+      longestQueue = Math.max(longestQueue, arrivalTimes.size());
+      for (int index = 0; index < completionsPerMilli && !arrivalTimes.isEmpty(); index++) {
+        long queuedAtNanos = arrivalTimes.remove();
+        shedder.recordQueueLength(arrivalTimes.size() + 1, arrivalTimes.size());
+        shedder.recordResult(progress, arrivalTimes.size(), queuedAtNanos);
       }
     }
   }

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The requests in flight on a long link say nothing about the capacity of a server. */
 final class DistantClientScenarioTest extends ShardScenario {
@@ -33,9 +32,6 @@ final class DistantClientScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a lone request measures the round trip",
-      withExceptions = AssertionError.class)
   void roundTripGrowsWhileRequestsAreInFlight() {
     setRoundTrip(100);
     // The outcome depends on when the rate rises within an interval of the LoadShedder.
