@@ -43,6 +43,9 @@ public final class Primary implements ReplicaRole {
    */
   private static final long REJOIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Spans several ticks and heartbeats at any setting. */
+  private static final long STALL_NANOS = 4 * ReplicationSettings.TICK_NANOS;
+
   /** A backlog commits in this many iterations of the loop, unless that makes the slices small. */
   private static final int BACKLOG_SLICE_COUNT = 8;
 
@@ -74,6 +77,9 @@ public final class Primary implements ReplicaRole {
   private long backlogEndSequence;
   private long reportedSequence;
   private boolean waitingForLease;
+
+  /** The ticks in which records have waited, since the last commit. */
+  private long stalledTickCount;
 
   Primary(ReplicationContext context, Replica replica, boolean afterRecovery) {
     this.context = context;
@@ -185,6 +191,24 @@ public final class Primary implements ReplicaRole {
         : null;
   }
 
+  /**
+   * Returns whether requests have made no progress for {@link #STALL_NANOS}, or would have made
+   * none if they had arrived.
+   */
+  public boolean isStalled() {
+    long nowNanos = context.loop().getNanoTime();
+    for (OutboundStream copy : replicaSet.getCopies()) {
+      Peer peer = copy.getPeer();
+      if (peer == null || peer.getUnresponsiveNanos(nowNanos) >= STALL_NANOS) {
+        return true;
+      }
+    }
+    return stalledTickCount * ReplicationSettings.TICK_NANOS >= STALL_NANOS
+        || reads.getWaitNanos() >= STALL_NANOS
+        || !replica.hasMinReplicas()
+        || (replica.getCopyCount() == 1 && !context.controllers().hasResponsiveLeader());
+  }
+
   /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
   public void confirmRead(ReadCallback read) {
     reads.addRead(read);
@@ -242,6 +266,7 @@ public final class Primary implements ReplicaRole {
       }
     }
     while (storage.getCommitSequence() < target) {
+      stalledTickCount = 0;
       if (storage.commitNextRecord().change() instanceof LogChange change) {
         listener.onCommit(change);
       }
@@ -285,6 +310,7 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void onTick(long nowNanos) {
+    stalledTickCount += storage.getCommitSequence() < storage.getLastSequence() ? 1 : 0;
     replicaSet.onTick();
     reads.onTick(context.settings().soleStallTimeoutNanos());
     listener.onTick(nowNanos);

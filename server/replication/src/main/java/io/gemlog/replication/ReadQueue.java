@@ -57,6 +57,13 @@ final class ReadQueue {
     }
   }
 
+  /** Returns for how long the oldest read has waited, to within a tick, or 0. */
+  long getWaitNanos() {
+    return reads.isEmpty()
+        ? 0
+        : (tickCount - reads.getFirst().arrivalTick()) * ReplicationSettings.TICK_NANOS;
+  }
+
   void abortReads() {
     while (!reads.isEmpty()) {
       reads.removeFirst().callback().onAborted();

@@ -19,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,9 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private final ShardStorage storage;
   private final MemoryAccount memory;
 
+  /** The {@link TtlClock}, on which all access times lie. */
+  private final LongSupplier ttlNanos;
+
   /** The access time of every log without a timer. */
   private long sharedAccessNanos;
 
@@ -79,15 +83,21 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private boolean scanFinished;
   private boolean timerOmitted;
 
-  LogExpiry(EventLoop loop, ClusterClock clock, ShardStorage storage, MemoryAccount memory) {
+  LogExpiry(
+      EventLoop loop,
+      ClusterClock clock,
+      LongSupplier ttlNanos,
+      ShardStorage storage,
+      MemoryAccount memory) {
+    this.ttlNanos = ttlNanos;
     this.memory = memory;
     this.loop = loop;
     this.clock = clock;
     this.storage = storage;
-    this.sharedAccessNanos = loop.getNanoTime();
+    this.sharedAccessNanos = ttlNanos.getAsLong();
     // A start or a failover creates many primaries at once, whose scans would otherwise coincide.
     this.nextScanNanos =
-        sharedAccessNanos + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS);
+        loop.getNanoTime() + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS);
   }
 
   boolean isExpired(LogName name, LogState state) {
@@ -99,9 +109,9 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     if (canExpire(state)) {
       Timer timer = findOrAddTimer(name, /* forced= */ false);
       if (timer == null) {
-        sharedAccessNanos = loop.getNanoTime();
+        sharedAccessNanos = ttlNanos.getAsLong();
       } else {
-        timer.accessNanos = loop.getNanoTime();
+        timer.accessNanos = ttlNanos.getAsLong();
         scheduleTimer(timer, state);
       }
     }
@@ -208,14 +218,16 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     long remainingNanos = Long.MAX_VALUE;
     long ttlSeconds = getNumber(state, TTL_SECONDS);
     if (ttlSeconds >= 0) {
-      long idleNanos = loop.getNanoTime() - (timer == null ? sharedAccessNanos : timer.accessNanos);
+      long idleNanos =
+          ttlNanos.getAsLong() - (timer == null ? sharedAccessNanos : timer.accessNanos);
       remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
     }
     long expiresAtMillis = getNumber(state, EXPIRES_AT_MILLIS);
     if (expiresAtMillis >= 0) {
       remainingNanos =
           Math.min(
-              remainingNanos, TimeUnit.MILLISECONDS.toNanos(expiresAtMillis - clock.getMillis()));
+              remainingNanos,
+              TimeUnit.MILLISECONDS.toNanos(expiresAtMillis - clock.getDeletionMillis()));
     }
     return remainingNanos;
   }

@@ -49,6 +49,7 @@ final class WriteExecutor {
   private final PendingLogs pendingLogs;
 
   private final PendingResponses responses;
+  private final TtlClock ttlClock;
   private final LogExpiry expiry;
   private final SessionClock sessionClock;
 
@@ -64,7 +65,10 @@ final class WriteExecutor {
     this.pendingLogs = new PendingLogs(services.admission.pendingProperties);
     this.responses = new PendingResponses(services, primary, creditBytes);
     ClusterClock clock = services.clock;
-    this.expiry = new LogExpiry(services.loop, clock, storage, services.admission.expiryTimers);
+    this.ttlClock = new TtlClock(services.loop);
+    this.expiry =
+        new LogExpiry(
+            services.loop, clock, ttlClock::getNanos, storage, services.admission.expiryTimers);
     this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
     this.sessionClock =
         new SessionClock(clock, services.loop.getNanoTime(), pendingSessions.getHorizonMillis());
@@ -264,6 +268,7 @@ final class WriteExecutor {
   }
 
   void expireLogs(long nowNanos) {
+    ttlClock.onTick(primary.isStalled());
     expiry.runTimers(
         nowNanos, name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name));
   }

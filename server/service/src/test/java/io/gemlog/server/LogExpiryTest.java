@@ -91,7 +91,8 @@ class LogExpiryTest {
     LogChange append = new LogChange.Append(LogName.of("doc/1"), 1, 0, batch, TTL_PROPERTIES);
     storage.appendRecord(new ShardRecord(1, 1, null, append));
     storage.commitNextRecord();
-    LogExpiry expiry = new LogExpiry(loop, new ClusterClock(loop), storage, memory);
+    LogExpiry expiry =
+        new LogExpiry(loop, new ClusterClock(loop), loop::getNanoTime, storage, memory);
     expiries.add(expiry);
     loop.scheduleRepeatedly(
         TICK.toNanos(),

@@ -6,8 +6,11 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,14 @@ public final class ClusterClock {
   private final EventLoop loop;
   private final Map<Address, Reading> readings = new HashMap<>();
   private Reading median;
+  private Set<Address> expectedSources = Set.of();
+
+  /** The median of the last readings of the {@link #expectedSources}, however old. */
+  private long lastKnownOffsetMillis = Long.MAX_VALUE;
+
+  /** The latest offset that most expected clocks have reached, or else all that were ever read. */
+  private long majorityOffsetMillis = Long.MAX_VALUE;
+
   private boolean skewed;
 
   public ClusterClock(EventLoop loop) {
@@ -53,37 +64,74 @@ public final class ClusterClock {
   public void addReading(Address source, long clockMillis) {
     long nowMillis = getMonotonicMillis();
     long localOffsetMillis = loop.getClockMillis() - nowMillis;
-    readings.values().removeIf(reading -> isStale(reading, nowMillis));
     readings.put(source, new Reading(clockMillis - nowMillis, nowMillis));
+    readings
+        .entrySet()
+        .removeIf(
+            entry ->
+                isStale(entry.getValue(), nowMillis) && !expectedSources.contains(entry.getKey()));
     long[] offsets =
-        LongStream.concat(
-                LongStream.of(localOffsetMillis),
-                readings.values().stream().mapToLong(Reading::offsetMillis))
-            .sorted()
-            .toArray();
+        sortOffsets(readings.values().stream().filter(reading -> !isStale(reading, nowMillis)));
     median = new Reading(offsets[(offsets.length - 1) / 2], nowMillis);
-    warnOfSkew(localOffsetMillis - median.offsetMillis());
+    warnOfSkew(localOffsetMillis - median.offsetMillis(), offsets.length);
+    updateUpperBounds();
+  }
+
+  /** Sets the nodes that still count while they are silent, so that no minority advances time. */
+  public void setExpectedSources(Set<Address> sources) {
+    if (!sources.equals(expectedSources)) {
+      expectedSources = sources;
+      updateUpperBounds();
+    }
+  }
+
+  private void updateUpperBounds() {
+    if (!expectedSources.isEmpty()) {
+      long[] offsets =
+          sortOffsets(expectedSources.stream().map(readings::get).filter(Objects::nonNull));
+      int majorityCount = (expectedSources.size() + 1) / 2 + 1;
+      lastKnownOffsetMillis = offsets[(offsets.length - 1) / 2];
+      majorityOffsetMillis = offsets[Math.max(0, offsets.length - majorityCount)];
+    }
+  }
+
+  /** Returns the offsets of {@code others} and of the local clock, in ascending order. */
+  private long[] sortOffsets(Stream<Reading> others) {
+    return LongStream.concat(
+            LongStream.of(loop.getClockMillis() - getMonotonicMillis()),
+            others.mapToLong(Reading::offsetMillis))
+        .sorted()
+        .toArray();
   }
 
   /** Returns the time in Unix milliseconds, which may jump. */
   public long getMillis() {
+    return getBoundedMillis(lastKnownOffsetMillis);
+  }
+
+  /** Like {@link #getMillis}, but a clock that was never read counts as the earliest. */
+  public long getDeletionMillis() {
+    return getBoundedMillis(majorityOffsetMillis);
+  }
+
+  private long getBoundedMillis(long maxOffsetMillis) {
     long nowMillis = getMonotonicMillis();
     long localMillis = loop.getClockMillis();
-    long medianMillis = nowMillis + median.offsetMillis();
+    long medianMillis = nowMillis + Math.min(median.offsetMillis(), maxOffsetMillis);
     if (Math.abs(localMillis - medianMillis) <= TOLERANCE_MILLIS) {
       return localMillis;
     }
     return isStale(median, nowMillis) ? Math.min(localMillis, medianMillis) : medianMillis;
   }
 
-  private void warnOfSkew(long skewMillis) {
+  private void warnOfSkew(long skewMillis, int clockCount) {
     boolean wasSkewed = skewed;
     skewed = Math.abs(skewMillis) > WARNING_SKEW_MILLIS;
     if (skewed && !wasSkewed) {
       LOGGER.warn(
           "This server's clock differs by skewMillis={} from the median of {} clocks",
           skewMillis,
-          readings.size() + 1);
+          clockCount);
     }
   }
 

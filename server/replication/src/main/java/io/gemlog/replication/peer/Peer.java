@@ -129,6 +129,11 @@ public final class Peer {
     return status != PeerStatus.FAILED && !linksStalled;
   }
 
+  /** Returns for how long the peer has answered no heartbeat, or not the current probe. */
+  public long getUnresponsiveNanos(long nowNanos) {
+    return Math.max(health.getSilenceNanos(nowNanos), latency.getWaitNanos(nowNanos));
+  }
+
   /** Returns an index that the peer's view is known to have reached. */
   public long getViewIndex() {
     return viewIndex;

@@ -1,5 +1,6 @@
 package io.gemlog.replication.peer;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.SlowServer;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,10 +104,7 @@ public final class Peers {
     this.latencyMonitor =
         new LatencyMonitor(
             node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
-    node.loop()
-        .scheduleRepeatedly(
-            ClusterClock.READING_INTERVAL_NANOS,
-            () -> watchedPeers.forEach(Peer::requestClockReading));
+    node.loop().scheduleRepeatedly(ClusterClock.READING_INTERVAL_NANOS, this::requestClockReadings);
     this.heldMemory = new MemoryAccount("messages ahead of the view", settings.maxPendingBytes());
   }
 
@@ -285,6 +284,23 @@ public final class Peers {
       }
     }
     previous.forEach(Peer::disconnect);
+    updateClockSources();
+  }
+
+  private void requestClockReadings() {
+    updateClockSources();
+    watchedPeers.forEach(Peer::requestClockReading);
+  }
+
+  /** A drained server may have stopped for good. */
+  private void updateClockSources() {
+    Set<Address> sources = new HashSet<>(views.getView().getControllers());
+    for (Peer peer : watchedPeers) {
+      if (!views.getView().getServer(peer.getMember().serverId()).draining()) {
+        sources.add(peer.getAddress());
+      }
+    }
+    controllers.getClock().setExpectedSources(sources);
   }
 
   /** A faulty peer stays watched after its replicas have moved, or placement would return them. */

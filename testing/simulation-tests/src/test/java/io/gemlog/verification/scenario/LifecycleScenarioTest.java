@@ -10,6 +10,7 @@ import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
+import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,52 @@ final class LifecycleScenarioTest extends ShardScenario {
     runFor(ofSeconds(10));
 
     assertThat(awaitResult(client.list(""))).containsExactly("lasting");
+  }
+
+  @Test
+  void ttlStopsWhileTheNetworkIsDown() {
+    assertTtlOutlastsOutage(
+        () -> cluster.getNodes().forEach(node -> network.partition(List.of(node.getMachine()))),
+        network::healAllLinks);
+  }
+
+  @Test
+  void ttlStopsWhileAFailedBackupCannotBeRemoved() {
+    ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+
+    assertTtlOutlastsOutage(
+        () -> {
+          powerOff(controllers);
+          powerOff(backup2);
+        },
+        () -> restart(controllers));
+  }
+
+  @Test
+  void ttlStopsWhileAllServersArePaused() {
+    assertTtlOutlastsOutage(
+        () -> cluster.getServers().forEach(node -> node.getMachine().getProcess().pause()),
+        () -> cluster.getServers().forEach(node -> node.getMachine().getProcess().resume()));
+  }
+
+  @Test
+  void ttlStopsWhileAllDisksStall() {
+    assertTtlOutlastsOutage(
+        () -> cluster.getServers().forEach(node -> node.getDisk().stall(ofSeconds(13))), () -> {});
+  }
+
+  private void assertTtlOutlastsOutage(Runnable startOutage, Runnable endOutage) {
+    setProperty(TTL_SECONDS, 2);
+    startOutage.run();
+    var append = client.append(LOG, encode("b"));
+    runFor(ofSeconds(13));
+    endOutage.run();
+
+    assertEntryNumber(append, 2);
+    assertEntries("a", "b");
+    // The length of the outage again, the TTL, and a second for the deletion.
+    runFor(ofSeconds(13 + 2 + 1));
+    assertThat(awaitResult(client.getState(LOG)).exists()).isFalse();
   }
 
   private void setExpiryInFiveSeconds() {

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,45 @@ final class WrongClockScenarioTest extends ShardScenario {
     assertEntries("a");
     runFor(ofSeconds(3));
     assertThat(awaitResult(client.getState(LOG)).exists()).isFalse();
+  }
+
+  @Test
+  void machineWithAWrongClockDeletesNothingDuringAnOutageOfTheNetwork() {
+    setExpiryInThirtySeconds();
+    List<ClusterNode> others = advanceClocksOfOneMachine();
+
+    others.forEach(node -> network.partition(List.of(node.getMachine())));
+    runFor(ofSeconds(7));
+    var append = client.append(LOG, encode("b"));
+    runFor(ofSeconds(2));
+    network.healAllLinks();
+
+    assertEntryNumber(append, 2);
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void machineWithAWrongClockDeletesNothingAfterStartingBesideOneController() {
+    setExpiryInThirtySeconds();
+    advanceClocksOfOneMachine();
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    cutLinks(primary, List.of(findController(ControllerRole.FOLLOWER)));
+
+    powerOff(primary);
+    restart(primary);
+
+    assertEntries("a");
+    runFor(ofSeconds(30));
+    assertThat(awaitResult(client.getState(LOG)).exists()).isFalse();
+  }
+
+  /** Sets the clocks of the primary and one controller ahead, and returns the other nodes. */
+  private List<ClusterNode> advanceClocksOfOneMachine() {
+    List<ClusterNode> skewed = List.of(primary, findController(ControllerRole.LEADER));
+    skewed.forEach(node -> node.getMachine().getClock().jumpWallClock(ofDays(1)));
+    runFor(ofSeconds(2));
+    return cluster.getNodes().stream().filter(node -> !skewed.contains(node)).toList();
   }
 
   @Test
