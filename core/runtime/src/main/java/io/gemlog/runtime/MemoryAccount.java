@@ -43,12 +43,17 @@ public final class MemoryAccount {
 
   /** Returns whether {@code bytes} fit, for a requester that already holds {@code heldBytes}. */
   public boolean hasCapacity(long bytes, long heldBytes) {
+    return fitsWithinLimit(bytes, heldBytes) || usedBytes <= limitBytes / IDLE_DIVISOR;
+  }
+
+  /** Like {@link #hasCapacity(long, long)}, for a cache, which must never exceed the limit. */
+  public boolean fitsWithinLimit(long bytes, long heldBytes) {
     long maxReserveBytes = limitBytes / RESERVE_DIVISOR;
     long reserveBytes =
         heldBytes + bytes > SMALL_BYTES
             ? maxReserveBytes
             : Math.min(maxReserveBytes, HEADROOM_FACTOR * heldBytes);
-    return usedBytes + bytes <= limitBytes - reserveBytes || usedBytes <= limitBytes / IDLE_DIVISOR;
+    return usedBytes + bytes <= limitBytes - reserveBytes;
   }
 
   /** Charges {@code bytes}, or releases them if negative. */

@@ -63,7 +63,7 @@ final class RecentEntries {
 
   private boolean hasCapacity(long bytes) {
     return costBytes + bytes <= MAX_COST_BYTES
-        && memory.hasCapacity(MEMORY_FACTOR * bytes, MEMORY_FACTOR * costBytes);
+        && memory.fitsWithinLimit(MEMORY_FACTOR * bytes, MEMORY_FACTOR * costBytes);
   }
 
   private boolean continuesLastAppend(LogChange.Append append) {

@@ -21,6 +21,7 @@ final class SessionSubscriptions {
 
   /** Returns a subscription that has yet to start, or refuses {@code request} at a limit. */
   @Nullable Subscription addSubscription(ShardFeeds feeds, Subscribe request) {
+    closeEarlierSession();
     Subscription subscription = new Subscription(session, feeds, request);
     int bytes = subscription.estimateBytes();
     if (!services.subscriptionQuota.tryAcquire(bytes, chargedBytes)) {
@@ -34,6 +35,14 @@ final class SessionSubscriptions {
     chargedBytes += bytes;
     services.metrics.add(Metric.SUBSCRIPTIONS, 1);
     return subscription;
+  }
+
+  /** A client has one connection, but TCP can report the end of the previous one much later. */
+  private void closeEarlierSession() {
+    ClientSession earlier = services.subscribersByClientId.put(session.getClientId(), session);
+    if (earlier != null && !earlier.equals(session)) {
+      earlier.onClose(/* refused= */ false, "the client has subscribed on another connection");
+    }
   }
 
   void addCredit(GrantCredit grant) {
@@ -51,6 +60,7 @@ final class SessionSubscriptions {
   }
 
   void close() {
+    services.subscribersByClientId.remove(session.getClientId(), session);
     subscriptionsById.values().forEach(this::releaseSubscription);
     subscriptionsById.clear();
   }

@@ -11,6 +11,7 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.storage.Storage;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that this server serves to clients, and what they share. Owned by the loop. */
@@ -22,6 +23,9 @@ final class ShardServices implements PrimaryListener.Factory {
   final ServerMetrics metrics;
   final WriteAdmission admission;
   final Quota subscriptionQuota;
+
+  /** The open session in which each client last subscribed. */
+  final Long2ObjectHashMap<ClientSession> subscribersByClientId = new Long2ObjectHashMap<>();
 
   private final Int2ObjectHashMap<ShardFeeds> backupFeedsByShard = new Int2ObjectHashMap<>();
 

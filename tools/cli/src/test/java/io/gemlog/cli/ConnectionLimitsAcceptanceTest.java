@@ -10,6 +10,7 @@ import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
@@ -160,6 +161,20 @@ final class ConnectionLimitsAcceptanceTest {
     assertThat(refusal.requestId()).isEqualTo(401);
     assertThat(refusal.code()).isEqualTo(RefusalCode.OVERLOADED);
     assertThat(refusal.message()).contains("max-subscriptions=1000");
+  }
+
+  @Test
+  void subscriptionsOfAClientsEarlierConnectionAreReleased() throws IOException {
+    Message[] requests =
+        createRequests(600, id -> new Subscribe(id, LogName.of(log), 9, 1, WriteCondition.NONE));
+
+    for (int connectionIndex = 0; connectionIndex < 2; connectionIndex++) {
+      RawConnection connection =
+          openSocket().send(RawConnection.createHello("", Role.CLIENT, -1, ""));
+      connection.send(requests).send(createRead(601));
+
+      assertThat(connection.receive(ClientMessage.class)).isInstanceOf(ReadResult.class);
+    }
   }
 
   @Test

@@ -1,0 +1,8 @@
+# AC5 and JC7: a large append ended subscriptions to other logs
+
+- **Found by:** independent testers of HTTP and of the Java client (models).
+- **Symptom:** On a 512 MiB server with appends of 1 MiB, a few new or resumed subscriptions were refused, although subscriptions held under 3% of their memory.
+- **Cause:** `RecentEntries`, an optional cache, used the rule that admits any charge to a nearly idle account. That rule exists for messages that must pass.
+- **Fix:** The cache stays within the account's limit and leaves its reserve free.
+- **Cost:** On such a server, subscribers read a large append from the storage.
+- **Test:** `RecentEntriesTest`.
