@@ -14,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -183,9 +185,7 @@ final class HttpSecurityAcceptanceTest {
     TokenKeys lastingKeys = TokenKeys.readFrom(keyFile);
     lastingKeys.withNewKey().writeTo(keyFile);
     String token = issueToken(Duration.ofHours(1), Operation.READ);
-    while (api.send("GET", path, "", "Authorization", token).statusCode() == 401) {
-      Thread.sleep(100);
-    }
+    waitForReadStatus(path, token, 200);
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(api.baseUrl() + path + "?offset=now&live=sse"))
             .version(version)
@@ -199,6 +199,43 @@ final class HttpSecurityAcceptanceTest {
     assertThat(CompletableFuture.supplyAsync(events.body()::toList).get(30, TimeUnit.SECONDS))
         .contains("event: control");
     assertThat(api.send("GET", path, "", "Authorization", token).statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void uploadIsRefusedIfItsKeyIsRemovedMeanwhile() throws Exception {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    Path keyFile = CLUSTER.getCluster().getCredentials().getTokenKeyFile();
+    TokenKeys lastingKeys = TokenKeys.readFrom(keyFile);
+    lastingKeys.withNewKey().writeTo(keyFile);
+    String token = issueToken(Duration.ofHours(1), Operation.APPEND);
+    waitForReadStatus(path, token, 403);
+    CompletableFuture<HttpResponse<String>> response;
+    try (var body = new SubmissionPublisher<ByteBuffer>()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(api.baseUrl() + path))
+              .version(version)
+              .header("Authorization", token)
+              .expectContinue(true)
+              .PUT(HttpRequest.BodyPublishers.fromPublisher(body, 1))
+              .build();
+      response = api.client().sendAsync(request, HttpResponse.BodyHandlers.ofString());
+      while (!body.hasSubscribers()) {
+        Thread.sleep(10);
+      }
+
+      lastingKeys.writeTo(keyFile);
+      waitForReadStatus(path, token, 401);
+      body.submit(ByteBuffer.allocate(1));
+    }
+
+    assertError(response.join(), 401, "key");
+  }
+
+  private void waitForReadStatus(String path, String token, int status)
+      throws InterruptedException {
+    while (api.send("GET", path, "", "Authorization", token).statusCode() != status) {
+      Thread.sleep(100);
+    }
   }
 
   private static String issueToken(Duration lifetime, Operation operation) {

@@ -209,6 +209,14 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     return authorization;
   }
 
+  /** Throws {@link HttpError} if the token's key was removed while the body arrived. */
+  void checkRevocation() {
+    if (authorization != null && authorization.isRevoked()) {
+      authorization = null;
+      getAuthorization();
+    }
+  }
+
   public byte[] getBody() {
     return body.getBytes();
   }

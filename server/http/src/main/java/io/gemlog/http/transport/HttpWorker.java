@@ -264,6 +264,7 @@ final class HttpWorker {
   }
 
   void routeRequest(Exchange exchange) {
+    exchange.checkRevocation();
     if (credentials == null) {
       hosts.checkAuthority(exchange.findAuthority());
     }
