@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a repeated write would duplicate the part that succeeded. Not thread-safe.
  */
 final class ChannelOutput extends OutputStream {
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final WritableByteChannel channel;
   private @Nullable IOException failure;

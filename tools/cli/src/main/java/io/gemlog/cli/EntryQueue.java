@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Hands the entries of a subscription from the client's event loop to a thread that may block. */
 final class EntryQueue implements Flow.Subscriber<Entry> {
   private static final int MAX_QUEUED_ENTRIES = 64;
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
 
   private List<Entry> entries = new ArrayList<>();
+  private long queuedBytes;
   private Flow.@Nullable Subscription subscription;
   private @Nullable Throwable failure;
 
@@ -29,21 +31,32 @@ final class EntryQueue implements Flow.Subscriber<Entry> {
       }
       wait();
     }
+    if (isFull()) {
+      requireNonNull(subscription).request(1);
+    }
     List<Entry> taken = entries;
     entries = new ArrayList<>();
-    requireNonNull(subscription).request(taken.size());
+    queuedBytes = 0;
     return taken;
+  }
+
+  private boolean isFull() {
+    return entries.size() >= MAX_QUEUED_ENTRIES || queuedBytes >= MAX_QUEUED_BYTES;
   }
 
   @Override
   public synchronized void onSubscribe(Flow.Subscription newSubscription) {
     subscription = newSubscription;
-    newSubscription.request(MAX_QUEUED_ENTRIES);
+    newSubscription.request(1);
   }
 
   @Override
   public synchronized void onNext(Entry entry) {
     entries.add(entry);
+    queuedBytes += entry.data().length;
+    if (!isFull()) {
+      requireNonNull(subscription).request(1);
+    }
     notifyAll();
   }
 

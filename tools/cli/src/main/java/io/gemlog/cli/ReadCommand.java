@@ -6,6 +6,7 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.client.RejectedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
 import java.io.IOException;
 import java.util.List;
@@ -74,6 +75,10 @@ final class ReadCommand extends LogCommand {
               ProgressOption.OUTPUT_DESCRIPTOR,
               () -> "read " + printedCount + " of " + entryCount + " entries")) {
         printRange(client, printer, startNumber, state.lastEntryNumber());
+        if (entryCount <= 0
+            && LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS) >= 0) {
+          client.read(log, Long.MAX_VALUE, 1).join(); // getState does not restart the TTL.
+        }
       } catch (CompletionException e) {
         // The subscription has no timeout, and continues after the printed entries.
         if (!(follow

@@ -22,7 +22,7 @@ record StandardStreams(InputStream input, OutputStream output, PrintStream error
 
   static StandardStreams ofProcess() {
     return new StandardStreams(
-        new FileInputStream(FileDescriptor.in),
+        new ChannelInput(new FileInputStream(FileDescriptor.in).getChannel()),
         new BufferedOutputStream(
             new ChannelOutput(new FileOutputStream(FileDescriptor.out).getChannel()),
             OUTPUT_BUFFER_BYTES),

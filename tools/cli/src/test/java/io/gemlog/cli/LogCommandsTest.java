@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -47,6 +52,22 @@ final class LogCommandsTest {
     assertThat(runCommand("read", "ranges", "--last=0")).isEmpty();
     assertThat(runCommand("read", "ranges", "--last=9", "--from=2")).isEqualTo("b\nc\nd\n");
     assertThat(runCommand("read", "never-written")).isEmpty();
+  }
+
+  @Test
+  void readOfAnEmptyRangeRestartsTheTtl() throws InterruptedException {
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      var ttl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "5"));
+      client.appendBatchIf("polled", WriteCondition.NONE, List.of(new byte[] {'a'}), ttl).join();
+    }
+
+    for (int index = 0; index < 14; index++) {
+      assertThat(runCommand("read", "polled", "--from=2")).isEmpty();
+      Thread.sleep(500);
+    }
+
+    assertThat(runCommand("read", "polled")).isEqualTo("a\n");
+    runCommand("delete", "polled");
   }
 
   @Test
