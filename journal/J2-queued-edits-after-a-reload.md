@@ -10,7 +10,7 @@
 
 **Fix.** The queue outlasts a read. If the difference is large, and the log with the queued updates has the whole document, the provider sends those instead.
 
-**Z2.** A tester of this fix (a model) found that the queue was still discarded at 100,000 updates. That limit is gone. It is also discarded after an oversized update, whose range Yjs cannot encode again by itself. Over 10 MiB of edits behind such an update therefore stay unsaved, and that test is expected to fail.
+**Z2.** A tester of this fix (a model) found that the queue was still discarded at 100,000 updates. That limit is gone. It was also discarded after an oversized update, so over 10 MiB of edits behind one stayed unsaved. The queue now stays, and `omitDeletedContent` encodes the range of that update again, without what the user has deleted. A difference that fits one append is still preferred, because readers then see no intermediate state.
 
 Each reload also started another compaction, which caused the next reload: 12 snapshots for 40 edits of 200 KB. Compaction now waits until the log is loaded, which leaves 4.
 

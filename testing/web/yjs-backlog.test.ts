@@ -1,5 +1,10 @@
 import type { GemlogProvider } from "@gemlog/client/yjs";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import * as Y from "yjs";
+import {
+  encodeEntry,
+  encodeSnapshotEntry,
+} from "../../client/browser/src/yjs/entry-format.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { loadEditor } from "./yjs-fixtures.js";
@@ -69,11 +74,15 @@ test("101,000 small edits at once are saved", async () => {
   expect(reader.doc.getMap("rows").size).toBe(101_000);
 }, 120_000);
 
-test.fails(
-  "12 MB of edits behind a deleted oversized edit are saved",
-  async () => {
-    const { provider, doc } = await loadEditor(openClient(url), "oversized");
+test.each([{ undoable: false }, { undoable: true }])(
+  "12 MB of edits behind a deleted oversized edit are saved, with undoable=$undoable",
+  async ({ undoable }) => {
+    const log = `oversized-${undoable}`;
+    const { provider, doc } = await loadEditor(openClient(url), log);
     const images = doc.getArray("images");
+    if (undoable) {
+      new Y.UndoManager(images);
+    }
     images.push([new Uint8Array(11 << 20)]);
     for (let index = 0; index < 12; index++) {
       images.push([new Uint8Array(1_000_000)]);
@@ -82,8 +91,92 @@ test.fails(
     images.delete(0);
 
     expect(await flushUntilRefused(provider)).toBeUndefined();
+    const reader = await loadEditor(openClient(url), log);
+    expect(reader.doc.getArray("images").length).toBe(12);
   },
 );
+
+test("the rest of a partly deleted oversized transaction is saved", async () => {
+  const { provider, doc, text, saveText, getText } = await loadEditor(
+    openClient(url),
+    "partial",
+  );
+  await saveText("old kept ");
+  doc.transact(() => {
+    text.delete(0, 4);
+    doc.getMap("parts").set("nested", new Y.Text("deleted"));
+    text.insert(text.length, `first ${"x".repeat(11 << 20)}last `);
+  });
+  for (let index = 0; index < 12; index++) {
+    text.insert(text.length, index.toString(16).repeat(1_000_000));
+  }
+  await flushUntilRefused(provider);
+  doc.getMap("parts").delete("nested");
+  text.delete("kept first ".length, 11 << 20);
+
+  expect(await flushUntilRefused(provider)).toBeUndefined();
+  const reader = await loadEditor(openClient(url), "partial");
+  expect(reader.getText().slice(0, 17)).toBe("kept first last 0");
+  expect(reader.getText() === getText()).toBe(true);
+  expect(reader.doc.getMap("parts").size).toBe(0);
+});
+
+/** Returns the updates of `count` transactions that each push one element. */
+function pushElements(doc: Y.Doc, count: number, element: string) {
+  const updates: Uint8Array[] = [];
+  const listener = doc.on("update", (update) => updates.push(update));
+  for (let index = 0; index < count; index++) {
+    doc.getArray("elements").push([element]);
+  }
+  doc.off("update", listener);
+  return updates;
+}
+
+test("a reader applies at most 1,000 updates in one transaction", async () => {
+  const client = openClient(url);
+  await client.append(
+    "pushes",
+    encodeEntry(pushElements(new Y.Doc(), 2500, "x")),
+  );
+  const doc = new Y.Doc();
+  const lengths: number[] = [];
+  doc
+    .getArray("elements")
+    .observe(() => lengths.push(doc.getArray("elements").length));
+
+  await loadEditor(client, "pushes", {}, doc);
+
+  expect(lengths).toEqual([1000, 2000, 2500]);
+});
+
+test("a reader applies a snapshot before the earlier entries that depend on it", async () => {
+  const client = openClient(url);
+  const author = new Y.Doc();
+  await client.append("overtaken", encodeEntry(pushElements(author, 1, "x")));
+  const snapshot = encodeSnapshotEntry(Y.encodeStateAsUpdate(author), {
+    firstEntryNumber: 1,
+    nextEntryNumber: 2,
+  });
+  // These entries fill several pages.
+  for (let index = 0; index < 30; index++) {
+    await client.append(
+      "overtaken",
+      encodeEntry(pushElements(author, 2, "x".repeat(50_000))),
+    );
+  }
+  await client.append("overtaken", snapshot);
+  await client.trim("overtaken", 2);
+  const doc = new Y.Doc();
+  let hadPendingUpdates = false;
+  doc.on("afterTransaction", () => {
+    hadPendingUpdates ||= doc.store.pendingStructs !== null;
+  });
+
+  await loadEditor(client, "overtaken", {}, doc);
+
+  expect(doc.getArray("elements").length).toBe(61);
+  expect(hadPendingUpdates).toBe(false);
+});
 
 test("loading its own edits again starts no compaction", async () => {
   const client = openClient(url);
@@ -99,4 +192,18 @@ test("loading its own edits again starts no compaction", async () => {
 
   await editor.saveText("x".repeat(100_000));
   await pollValue(() => trim).toHaveBeenCalled();
+});
+
+test("the echo of its own updates splits no item of a document", async () => {
+  const client = openClient(url);
+  const { provider, doc, getText } = await loadEditor(client, "echoed");
+  const splice = vi.spyOn(Y.ContentAny.prototype, "splice");
+  onTestFinished(() => splice.mockRestore());
+
+  pushElements(doc, 100, "x");
+  await provider.flush();
+  await (await loadEditor(client, "echoed")).saveText("later");
+
+  await pollValue(getText).toBe("later");
+  expect(splice).not.toHaveBeenCalled();
 });

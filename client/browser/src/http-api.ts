@@ -42,7 +42,7 @@ export interface EncodedEntries {
 }
 
 export const MAX_BODY_ENTRIES = 10_000;
-const MAX_BODY_BYTES = 10 << 20;
+export const MAX_BODY_BYTES = 10 << 20;
 const LENGTH_PREFIX_BYTES = 4;
 
 function encodeName(parameter: string, name: string): string {

@@ -2,10 +2,12 @@ import * as Y from "yjs";
 import { toError, TrimmedError } from "../errors.js";
 import { addAbortListener, sleep } from "../timing.js";
 import type { Page } from "../types.js";
+import { joinFirstPages } from "./base-snapshot.js";
 import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { followLog } from "./follow-log.js";
 import { StoredDocument } from "./stored-document.js";
+import { applyUpdate, groupUpdates } from "./update-application.js";
 import { UpdateQueue } from "./update-queue.js";
 import { UpdateSender } from "./update-sender.js";
 
@@ -24,7 +26,7 @@ export class DocumentSync {
   private readonly queue = new UpdateQueue();
   private read?: LogRead;
   private readError?: Error;
-  /** Whether, before the latest page, the document had deletions of content that it lacked. */
+  /** Whether, before the latest updates, the document had deletions of content that it lacked. */
   private hadPendingDeletions = false;
 
   constructor(private readonly context: Context) {
@@ -85,8 +87,11 @@ export class DocumentSync {
       compactor: new Compactor(this.context, stored),
     };
     this.read = read;
-    const error = await followLog(context, context.log, "start", (page) =>
-      this.handlePage(read, page),
+    const error = await followLog(
+      context,
+      context.log,
+      "start",
+      joinFirstPages((page) => this.handlePage(read, page)),
     );
     this.read = undefined;
     removeListener();
@@ -94,19 +99,28 @@ export class DocumentSync {
     return error;
   }
 
-  private handlePage(read: LogRead, page: Page): void {
-    const { doc, origin, onError, onStateChange } = this.context;
-    const updates = read.stored.applyPage(page, onError);
+  private applyUpdates(updates: Uint8Array[]): void {
+    const { doc, origin, onError } = this.context;
     this.hadPendingDeletions = doc.store.pendingDs !== null;
     try {
       Y.transact(
         doc,
-        () => updates.forEach((update) => Y.applyUpdate(doc, update)),
+        () => updates.forEach((update) => applyUpdate(doc, update)),
         origin,
         /* local= */ false,
       );
     } catch (observerError) {
       onError(toError(observerError));
+    }
+  }
+
+  private handlePage(read: LogRead, page: Page): void {
+    const { onError, onStateChange } = this.context;
+    for (const updates of groupUpdates(read.stored.applyPage(page, onError))) {
+      this.applyUpdates(updates);
+      if (read.context.signal.aborted) {
+        return; // An observer has disconnected the provider.
+      }
     }
     page.entries.forEach(({ data }) =>
       read.compactor.recordEntry(data, this.isLoaded()),

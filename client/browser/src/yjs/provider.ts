@@ -6,6 +6,7 @@ import { checkInteger, RejectedError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import type { Context } from "./context.js";
 import { DocumentSync } from "./document-sync.js";
+import { getTracker, type DocumentTracker } from "./document-tracker.js";
 import { RedundantMarks } from "./redundant-marks.js";
 import { SaveProgress } from "./save-progress.js";
 import type {
@@ -24,12 +25,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly compactionThresholdBytes: number;
   private readonly progress = new SaveProgress();
   private readonly redundantMarks = new RedundantMarks();
+  private readonly tracker: DocumentTracker;
   private readonly removeStatusListener: () => void;
   private connection?: { controller: AbortController; sync: DocumentSync };
   /** Why the provider will never save again. */
   private finalError?: Error;
   /** Whether a local transaction or its observers are running, which precede its update event. */
   private inTransaction = false;
+  private eventsScheduled = false;
   private emitted: Pick<
     GemlogProvider,
     "status" | "synced" | "saveState" | "error"
@@ -60,6 +63,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (doc.store.clients.size > 0) {
       this.progress.recordChange();
     }
+    this.tracker = getTracker(doc);
+    this.tracker.addProvider(this, () => this.scheduleOwnEvents());
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterTransaction", this.redundantMarks.recordTransaction);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
@@ -93,9 +98,9 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     return this.hasUnsavedChanges ? "saving" : "saved";
   }
 
-  /** Whether closing the page now may lose an edit. */
+  /** Whether closing the page now may lose an edit, also of a subdocument. */
   get hasUnsavedChanges(): boolean {
-    return this.inTransaction || this.progress.hasUnsavedChanges();
+    return this.hasOwnChanges() || this.tracker.hasUnsavedSubdocuments();
   }
 
   /** Why the provider is `offline`. It is undefined while loading, and after `disconnect`. */
@@ -105,7 +110,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
     return this.status === "disconnected"
       ? this.client.getStatus().error
-      : this.connection.sync.getError();
+      : (this.connection.sync.getError() ??
+          this.tracker.findSubdocumentError());
   }
 
   connect(): void {
@@ -145,7 +151,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (this.finalError) {
       throw this.finalError;
     }
-    await this.progress.waitUntilSaved();
+    await Promise.all([
+      this.progress.waitUntilSaved(),
+      this.tracker.flushSubdocuments(),
+    ]);
   }
 
   /** Replaces the entries that the provider has read with a snapshot. The token needs `manage`. */
@@ -200,6 +209,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
   };
 
+  private hasOwnChanges(): boolean {
+    return this.inTransaction || this.progress.hasUnsavedChanges();
+  }
+
   private handleClientStatus(): void {
     const { state, error } = this.client.getStatus();
     if (state === "closed" && error) {
@@ -211,15 +224,25 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private stopPermanently(error: Error): void {
     this.finalError ??= error;
     this.progress.rejectWaiters(error);
+    this.tracker.removeProvider(this, this.hasOwnChanges());
     this.disconnect();
   }
 
-  /** In a microtask, a listener sees a consistent state, and its exception interrupts nothing. */
   private scheduleEvents(): void {
-    queueMicrotask(() => this.emitChanges());
+    this.scheduleOwnEvents();
+    this.tracker.notifyAncestors();
+  }
+
+  /** In a microtask, a listener sees a consistent state, and its exception interrupts nothing. */
+  private scheduleOwnEvents(): void {
+    if (!this.eventsScheduled) {
+      this.eventsScheduled = true;
+      queueMicrotask(() => this.emitChanges());
+    }
   }
 
   private emitChanges(): void {
+    this.eventsScheduled = false;
     const { emitted, status, synced, saveState, error } = this;
     this.emitted = { status, synced, saveState, error };
     // This event is first, because a listener of the others may edit the document.

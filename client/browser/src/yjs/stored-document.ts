@@ -1,12 +1,14 @@
 import * as Y from "yjs";
 import { toError } from "../errors.js";
-import type { Page } from "../types.js";
+import type { Entry, Page } from "../types.js";
+import { moveBaseSnapshotFirst } from "./base-snapshot.js";
 import {
   decodeEntry,
   decodeSnapshotRange,
   encodeSnapshotEntry,
   isSnapshotEntry,
 } from "./entry-format.js";
+import { applyUpdate, groupUpdates } from "./update-application.js";
 
 /** The content of a log's entries below `nextEntryNumber`, without any local edit. */
 export class StoredDocument {
@@ -22,39 +24,56 @@ export class StoredDocument {
     this.doc = new Y.Doc({ gc, gcFilter });
   }
 
-  /** Returns the updates of the valid entries. */
+  /** Returns the updates of the valid entries, in the order in which to apply them. */
   applyPage(page: Page, onError: (error: Error) => void): Uint8Array[] {
     this.nextEntryNumber = page.nextEntryNumber;
-    return this.runWithoutCleanup(() =>
-      page.entries.flatMap(({ number, data }) => {
-        this.firstEntryNumber ??= number;
-        this.baseEntryNumber ??= number;
-        try {
-          const updates = decodeEntry(data);
-          updates.forEach((update) => Y.applyUpdate(this.doc, update));
-          if (isSnapshotEntry(data)) {
-            this.baseEntryNumber = advanceBase(this.baseEntryNumber, data);
-          }
-          return updates;
-        } catch (cause) {
-          const error = new Error(
-            `entryNumber=${number} is not a Yjs update: ${toError(cause).message}`,
-          );
-          this.formatError ??= error;
-          onError(error);
-          return [];
-        }
-      }),
+    const entries =
+      this.firstEntryNumber === undefined
+        ? moveBaseSnapshotFirst(page.entries)
+        : page.entries;
+    this.firstEntryNumber ??= page.entries[0]?.number;
+    this.baseEntryNumber ??= this.firstEntryNumber;
+    const invalidEntries = new Set<Entry>();
+    const runIfValid = <T>(entry: Entry, action: () => T): T | undefined => {
+      try {
+        return invalidEntries.has(entry) ? undefined : action();
+      } catch (cause) {
+        const error = new Error(
+          `entryNumber=${entry.number} is not a Yjs update: ${toError(cause).message}`,
+        );
+        invalidEntries.add(entry);
+        this.formatError ??= error;
+        onError(error);
+        return undefined;
+      }
+    };
+    const updates = entries.flatMap(
+      (entry) =>
+        runIfValid(entry, () =>
+          decodeEntry(entry.data).map((update) => ({ entry, update })),
+        ) ?? [],
     );
+    this.applyInGroups(updates, ({ entry, update }) =>
+      runIfValid(entry, () => applyUpdate(this.doc, update)),
+    );
+    for (const entry of entries.filter(({ data }) => isSnapshotEntry(data))) {
+      runIfValid(entry, () => {
+        this.baseEntryNumber &&= advanceBase(this.baseEntryNumber, entry.data);
+      });
+    }
+    return updates
+      .filter(({ entry }) => !invalidEntries.has(entry))
+      .map(({ update }) => update);
   }
 
   /** Yjs deletes redundant format marks after a remote transaction, and `applyUpdate` makes it one. */
-  private runWithoutCleanup<T>(action: () => T): T {
-    return this.doc.transact((transaction) => {
-      const result = action();
-      transaction.local = true;
-      return result;
-    });
+  private applyInGroups<T>(updates: T[], apply: (update: T) => void): void {
+    for (const group of groupUpdates(updates)) {
+      this.doc.transact((transaction) => {
+        group.forEach(apply);
+        transaction.local = true;
+      });
+    }
   }
 
   /** Returns whether the log has everything that `transaction` of another document has inserted. */
@@ -95,10 +114,9 @@ export class StoredDocument {
   /** Returns whether the log would have all of `local` after the append of `updates`. */
   isCompletedBy(updates: Uint8Array[], local: Y.Doc): boolean {
     const copy = new StoredDocument(this.doc);
-    copy.runWithoutCleanup(() =>
-      [Y.encodeStateAsUpdate(this.doc), ...updates].forEach((update) =>
-        Y.applyUpdate(copy.doc, update),
-      ),
+    copy.applyInGroups(
+      [Y.encodeStateAsUpdate(this.doc), ...updates],
+      (update) => applyUpdate(copy.doc, update),
     );
     return copy.hasDocument(local);
   }

@@ -5,10 +5,9 @@ export interface QueuedUpdate {
 
 /** The unacknowledged local updates of a connection. They outlast each read of the log. */
 export class UpdateQueue {
-  /** Undefined if the next append must come from a comparison of the documents. */
-  updates?: QueuedUpdate[] = [];
+  updates: QueuedUpdate[] = [];
 
   addUpdate(update: Uint8Array, version: number): void {
-    this.updates?.push({ update, version });
+    this.updates.push({ update, version });
   }
 }

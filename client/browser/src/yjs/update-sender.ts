@@ -1,11 +1,15 @@
 import { hasCode, toError, TrimmedError } from "../errors.js";
+import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
+import { omitDeletedContent } from "./deleted-content.js";
 import { encodeEntry } from "./entry-format.js";
 import type { StoredDocument } from "./stored-document.js";
 import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
 
 const MAX_BATCH_BYTES = 256 << 10;
+/** The sizes of the entry and of the update take four bytes each. */
+const MAX_UPDATE_BYTES = MAX_BODY_BYTES - 8;
 
 /**
  * Appends what the log lacks, then each local update in order. No update is skipped, because that
@@ -38,7 +42,10 @@ export class UpdateSender {
   private async sendUpdates(): Promise<void> {
     this.running = true;
     while (!this.context.signal.aborted) {
-      this.queue.updates ??= this.compareDocuments();
+      if (this.isContentRefused()) {
+        // A comparison omits oversized content once the user has deleted it.
+        this.queue.updates = this.compareDocuments();
+      }
       if (this.queue.updates.length === 0) {
         this.error = undefined;
         break;
@@ -57,16 +64,32 @@ export class UpdateSender {
       return [];
     }
     progress.recordChange();
-    // The difference may exceed the limit of an append, although none of its updates does.
-    const queued = this.queue.updates?.map((item) => item.update) ?? [];
-    const parts =
-      update.length > MAX_BATCH_BYTES && this.stored.isCompletedBy(queued, doc)
-        ? queued
-        : [update];
+    const parts = this.splitDifference(update);
     return parts.map((part, index) => ({
       update: part,
       version: index === parts.length - 1 ? progress.version : 0,
     }));
+  }
+
+  /** The difference may exceed the limit of an append, although none of its transactions does. */
+  private splitDifference(difference: Uint8Array): Uint8Array[] {
+    const { doc } = this.context;
+    const shrinkUpdate = (update: Uint8Array) =>
+      update.length > MAX_UPDATE_BYTES
+        ? omitDeletedContent(update, doc)
+        : update;
+    const maxBytes = this.isContentRefused()
+      ? MAX_UPDATE_BYTES
+      : MAX_BATCH_BYTES;
+    if (difference.length <= maxBytes) {
+      return [difference];
+    }
+    const queued = this.queue.updates.map(({ update }) => shrinkUpdate(update));
+    return this.stored.isCompletedBy(queued, doc) ? queued : [difference];
+  }
+
+  private isContentRefused(): boolean {
+    return hasCode(this.error, "too-large", "invalid");
   }
 
   private async sendBatch(queue: QueuedUpdate[]): Promise<void> {
@@ -92,9 +115,6 @@ export class UpdateSender {
         queue.length = 0;
         progress.recordSave(progress.version);
         return;
-      }
-      if (hasCode(error, "too-large", "invalid")) {
-        this.queue.updates = undefined; // A comparison omits oversized content once the user has deleted it.
       }
       this.error = toError(error);
       onStateChange();

@@ -1,0 +1,153 @@
+import type * as Y from "yjs";
+import { RejectedError } from "../errors.js";
+
+export interface TrackedProvider {
+  readonly hasUnsavedChanges: boolean;
+  readonly error: Error | undefined;
+  flush(): Promise<void>;
+}
+
+const trackers = new WeakMap<Y.Doc, DocumentTracker>();
+
+/** Returns the tracker that all providers of `doc` and of its ancestors share. */
+export function getTracker(doc: Y.Doc): DocumentTracker {
+  const tracker = trackers.get(doc) ?? new DocumentTracker(doc);
+  trackers.set(doc, tracker);
+  return tracker;
+}
+
+/**
+ * Tells the providers of a document whether its subdocuments are saved. A log has only the ids of
+ * subdocuments, so each one with content needs a provider of its own.
+ */
+export class DocumentTracker {
+  private parent?: DocumentTracker;
+  /** Each provider, with its listener for changes of the subdocuments' state. */
+  private readonly providers = new Map<TrackedProvider, () => void>();
+  /** Includes every subdocument with unsaved changes. */
+  private readonly dirtyChildren = new Set<DocumentTracker>();
+  /** Whether the document has a change that no former provider has saved. */
+  private changed: boolean;
+  private transaction?: Y.Transaction;
+  private missingProviderError?: Error;
+
+  constructor(private readonly doc: Y.Doc) {
+    this.changed = doc.store.clients.size > 0;
+    doc.on("beforeTransaction", (transaction) => {
+      this.changed = this.isChanged();
+      this.transaction = transaction;
+      this.notifyAncestors();
+    });
+    doc.on("afterAllTransactions", () => {
+      this.changed = this.isChanged();
+      this.transaction = undefined;
+    });
+    doc.on("subdocs", ({ added, removed }) =>
+      [...added, ...removed].forEach((child) => this.trackChild(child)),
+    );
+    doc.subdocs.forEach((child) => this.trackChild(child));
+  }
+
+  addProvider(provider: TrackedProvider, onChange: () => void): void {
+    this.providers.set(provider, onChange);
+  }
+
+  removeProvider(provider: TrackedProvider, hasUnsavedChanges: boolean): void {
+    if (this.providers.delete(provider)) {
+      this.changed &&= hasUnsavedChanges;
+    }
+  }
+
+  /** Must follow each change of this document's save state. */
+  notifyAncestors(): void {
+    this.parent?.dirtyChildren.add(this);
+    this.parent?.providers.forEach((onChange) => onChange());
+    this.parent?.notifyAncestors();
+  }
+
+  hasUnsavedSubdocuments(): boolean {
+    return !this.iterateUnsavedChildren().next().done;
+  }
+
+  /** Returns why the changes of a subdocument are not being saved. */
+  findSubdocumentError(): Error | undefined {
+    for (const child of this.iterateUnsavedChildren()) {
+      const error = child.findError();
+      if (error) {
+        return error;
+      }
+    }
+    return undefined;
+  }
+
+  async flushSubdocuments(): Promise<void> {
+    await Promise.all(
+      [...this.iterateUnsavedChildren()].map((child) =>
+        child.flushDocument().catch((error: unknown) => {
+          // A deleted subdocument ends its provider, and needs no saving.
+          if (this.doc.getSubdocGuids().has(child.doc.guid)) {
+            throw error;
+          }
+        }),
+      ),
+    );
+  }
+
+  private trackChild(doc: Y.Doc): void {
+    const child = getTracker(doc);
+    child.parent = this;
+    child.notifyAncestors();
+  }
+
+  private *iterateUnsavedChildren(): Generator<DocumentTracker> {
+    for (const child of this.dirtyChildren) {
+      if (this.doc.subdocs.has(child.doc) && child.hasUnsavedChanges()) {
+        yield child;
+      } else if (!child.transaction) {
+        this.dirtyChildren.delete(child);
+      }
+    }
+  }
+
+  private isChanged(): boolean {
+    return this.changed || (this.transaction?.changed.size ?? 0) > 0;
+  }
+
+  /** The oldest provider decides the state. */
+  private findProvider(): TrackedProvider | undefined {
+    const [provider] = this.providers.keys();
+    return provider;
+  }
+
+  private hasUnsavedChanges(): boolean {
+    return (
+      this.findProvider()?.hasUnsavedChanges ??
+      (this.isChanged() || this.hasUnsavedSubdocuments())
+    );
+  }
+
+  private findError(): Error | undefined {
+    const provider = this.findProvider();
+    if (provider) {
+      return provider.error;
+    }
+    return this.isChanged()
+      ? this.getMissingProviderError()
+      : this.findSubdocumentError();
+  }
+
+  private async flushDocument(): Promise<void> {
+    const provider = this.findProvider();
+    if (!provider && this.isChanged()) {
+      throw this.getMissingProviderError();
+    }
+    await (provider?.flush() ?? this.flushSubdocuments());
+  }
+
+  private getMissingProviderError(): Error {
+    return (this.missingProviderError ??= new RejectedError(
+      "invalid",
+      `the subdocument with guid=${this.doc.guid} has unsaved changes and no GemlogProvider`,
+    ));
+  }
+}

@@ -1,0 +1,127 @@
+import { afterAll, beforeAll, expect, test } from "vitest";
+import * as Y from "yjs";
+import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
+import { Cluster } from "./cluster.js";
+import { loadEditor, openEditor } from "./yjs-fixtures.js";
+
+let cluster: Cluster;
+let url: string;
+
+beforeAll(async () => {
+  cluster = await Cluster.start({}, "--servers=1", "--controllers=1");
+  [{ httpUrl: url }] = await cluster.getServers();
+});
+
+afterAll(() => cluster?.remove());
+
+function addSubdocument(parent: Y.Doc, guid: string): Y.Doc {
+  return parent.getMap<Y.Doc>("pages").set("page", new Y.Doc({ guid }));
+}
+
+/** Returns a saved document with the empty subdocument `LOG/page`. */
+async function loadParent(log: string) {
+  const editor = await loadEditor(openClient(url), log);
+  const subdocument = addSubdocument(editor.doc, `${log}/page`);
+  await editor.provider.flush();
+  expect(editor.provider.saveState).toBe("saved");
+  const states: string[] = [];
+  editor.provider.on("save-state", ({ state }) => states.push(state));
+  return { ...editor, subdocument, states };
+}
+
+test("an edit of a subdocument is unsaved until that has a provider", async () => {
+  const { provider, subdocument, states } = await loadParent("late");
+
+  subdocument.getText().insert(0, "edit");
+
+  expect(provider.saveState).toBe("offline");
+  expect(provider.hasUnsavedChanges).toBe(true);
+  await expect(provider.flush()).rejects.toThrow("guid=late/page");
+  openEditor(provider.client, "late/page", {}, subdocument);
+  await provider.flush();
+  const reader = await loadEditor(openClient(url), "late/page");
+  expect(reader.getText()).toBe("edit");
+  expect(states).toEqual(["offline", "saving", "saved"]);
+});
+
+test("earlier content of a nested subdocument is unsaved until its deletion", async () => {
+  const doc = new Y.Doc();
+  addSubdocument(addSubdocument(doc, "outer"), "inner")
+    .getText()
+    .insert(0, "edit");
+  const { provider } = await loadEditor(openClient(url), "nested", {}, doc);
+  expect(provider.error?.message).toContain("guid=outer");
+  const [outer] = doc.subdocs;
+  await loadEditor(provider.client, "outer", {}, outer);
+  expect(provider.error?.message).toContain("guid=inner");
+
+  doc.getMap("pages").clear();
+
+  await provider.flush();
+  expect(provider.saveState).toBe("saved");
+});
+
+test("a parent waits for the provider of a subdocument", async () => {
+  const { provider, subdocument, states } = await loadParent("outage");
+  const { client, proxy } = await openProxiedClient(url);
+  const child = await loadEditor(client, "outage/page", {}, subdocument);
+  proxy.setOnline(false);
+
+  child.text.insert(0, "edit");
+
+  expect(provider.saveState).toBe("saving");
+  await pollValue(() => states.at(-1)).toBe("offline");
+  proxy.setOnline(true);
+  await provider.flush();
+  expect(child.provider.hasUnsavedChanges).toBe(false);
+  await pollValue(() => states.at(-1)).toBe("saved");
+});
+
+test("a subdocument stays saved after its provider ends, until its next edit", async () => {
+  const { provider, subdocument } = await loadParent("ended");
+  const child = await loadEditor(
+    provider.client,
+    "ended/page",
+    {},
+    subdocument,
+  );
+  await child.saveText("edit");
+
+  child.provider.destroy();
+
+  expect(provider.saveState).toBe("saved");
+  child.text.delete(0, 1);
+  expect(provider.saveState).toBe("offline");
+});
+
+test("a flush outlasts the deletion of an unsaved subdocument", async () => {
+  const { provider, doc, subdocument } = await loadParent("deleted");
+  const child = openEditor(
+    provider.client,
+    "deleted/page",
+    { connect: false },
+    subdocument,
+  );
+  child.text.insert(0, "edit");
+  const flushed = provider.flush();
+
+  doc.getMap("pages").clear();
+
+  await expect(flushed).resolves.toBeUndefined();
+});
+
+test("loading a subdocument leaves a reader saved", async () => {
+  const { provider, subdocument } = await loadParent("read");
+  await openEditor(provider.client, "read/page", {}, subdocument).saveText(
+    "edit",
+  );
+  const client = openClient(url);
+  const reader = await loadEditor(client, "read");
+  const [copy] = reader.doc.subdocs;
+
+  copy.load();
+  const child = await loadEditor(client, copy.guid, {}, copy);
+
+  expect(child.getText()).toBe("edit");
+  expect(reader.provider.saveState).toBe("saved");
+});
