@@ -80,6 +80,30 @@ inline assemble_replica(s, responders, omitted) {
   skip
 }
 
+inline record_epoch(p) {
+  WHEN(SALVAGE && seal_epoch == 0 && VIEW(p).epoch == CURRENT.epoch && recorded_epoch < CURRENT.epoch)
+    recorded_epoch = CURRENT.epoch;
+    for (i : 1 .. RECORDS) {
+      inherited_epochs[i] = REPLICA(p).epochs[i]
+    }
+  END
+}
+
+/* If the last primary is recorded, no salvaged record differs from a visible one. */
+inline omit_replaced_records(s) {
+  for (i : REPLICA(s).commit + 1 .. RECORDS) {
+    WHEN(recorded_epoch == CURRENT.epoch - 1)
+      limit = REPLICA(s).epochs[i];
+      WHEN(HAS(EPOCH_BOUNDARIES) && limit < recorded_epoch && limit != inherited_epochs[i])
+        REPLICA(s).epochs[i] = 0
+      END;
+      p2_holds = REPLICA(s).epochs[i] == 0 || visible_epochs[i] == 0 || limit == visible_epochs[i];
+      assert(p2_holds)
+    END
+  }
+  skip
+}
+
 /* At each sequence, takes the record of the segment with the highest tail that holds one. */
 inline seal_replica(s) {
   WHEN(!HAS(SALVAGE_SUFFIX))
@@ -98,6 +122,7 @@ inline seal_replica(s) {
       END
     }
   }
+  omit_replaced_records(s);
   seal_epoch = CURRENT.epoch;
   recovery_epoch = 0;
   REPLICA(s).tail = (HAS(NUMBER_GAP) -> RECORDS : count) + 1;

@@ -54,6 +54,7 @@
 #define OMISSION_DAMAGE 17
 #define OMISSION_BOUND 18
 #define CONFIRMED_RELEASE 19
+#define EPOCH_BOUNDARIES 20
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -101,6 +102,8 @@ byte lost_in[SERVERS];      /* The version at the latest detected loss. */
 byte recovery_epoch;        /* With `recovery_tail`, the latest recovery point. */
 byte recovery_tail;
 byte seal_epoch;
+byte recorded_epoch; /* With the log that its primary inherited, the epoch boundaries. */
+byte inherited_epochs[RECORDS + 1];
 
 Log logs[SERVERS * SLOTS];
 Process processes[SERVERS];

@@ -250,9 +250,13 @@ final class Recovering implements ReplicaRole {
         tail,
         sources.size());
     mergeSegments(
-        new SalvageMerge(storage, seal),
+        new SalvageMerge(storage, seal, this::isReplaced),
         sources,
         () -> finishSalvage(createPoint(tail, seal), proof));
+  }
+
+  private boolean isReplaced(Position record) {
+    return configuration.recoveries().boundaries().isReplaced(record, configuration.epoch() - 1);
   }
 
   private void finishSalvage(RecoveryPoint point, CompletenessProof proof) {

@@ -43,6 +43,7 @@ final class Replica {
   private final ShardStorage storage;
   private final DamageRepair damageRepair;
   private final WitnessDuty witnessDuty;
+  private final EpochRecorder epochRecorder;
   private final SoleMemberDryRun dryRun;
   private ShardConfiguration configuration;
   private @Nullable ShardConfiguration predecessor;
@@ -73,6 +74,7 @@ final class Replica {
     this.sealCheck = new SealCheck(context, this);
     this.witnessDuty = new WitnessDuty(context, this);
     this.dryRun = new SoleMemberDryRun(context, this);
+    this.epochRecorder = new EpochRecorder(context.self(), this);
     this.damageRepair = new DamageRepair(context, this);
   }
 
@@ -197,6 +199,9 @@ final class Replica {
    * that leaves it alone may already have made its durable tail at that time the floor.
    */
   long getAcknowledgeLimit() {
+    if (epochRecorder.isPending()) {
+      return storage.getCommitSequence();
+    }
     Position floor = proposedFloor;
     if (floor == null) {
       return Long.MAX_VALUE;
@@ -237,6 +242,7 @@ final class Replica {
       sealCheck = new SealCheck(context, this);
     }
     witnessDuty.onReconfigured();
+    epochRecorder.onReconfigured(next.epoch() != previous.epoch());
     ReplicaRole.Type nextType = selectRoleType();
     if (nextType == roleType && next.epoch() == previous.epoch() && !next.isFenced()) {
       role.onReconfigured();
@@ -317,6 +323,16 @@ final class Replica {
         new ControlMessage.Propose(context.self(), List.of(proposal))::writeTo);
   }
 
+  /** Proposes to record what this primary inherited, and keeps the members. */
+  void proposeEpochStart(RecoveryPoint start) {
+    proposeChange(
+        Proposal.Kind.MEMBERS,
+        configuration.members(),
+        List.of(),
+        start,
+        "the new primary records its first position");
+  }
+
   /** Proposes to end the fence, with this server as the only member. */
   void proposeReopening(@Nullable RecoveryPoint recovery, String reason) {
     proposeChange(Proposal.Kind.REOPEN, List.of(context.self()), List.of(), recovery, reason);
@@ -380,6 +396,7 @@ final class Replica {
 
   /** Proposes whatever change is due. It runs after every event that could require one. */
   void evaluateMembership() {
+    epochRecorder.proposeIfPending();
     role.evaluateMembership();
     if (!isRunningMember() && needsFence() && context.loop().getNanoTime() >= nextFenceNanos) {
       nextFenceNanos = context.loop().getNanoTime() + FENCE_INTERVAL_NANOS;

@@ -13,9 +13,12 @@ import java.util.List;
  * @param importedGapCount the highest {@link #countGaps} of the entry numbers of a restored backup
  */
 public record RecoveryHistory(
-    List<RecoveryPoint> points, ShardLineage lineage, long importedGapCount) {
+    List<RecoveryPoint> points,
+    ShardLineage lineage,
+    long importedGapCount,
+    EpochBoundaries boundaries) {
   public static final RecoveryHistory EMPTY =
-      new RecoveryHistory(List.of(), ShardLineage.INITIAL, 0);
+      new RecoveryHistory(List.of(), ShardLineage.INITIAL, 0, EpochBoundaries.EMPTY);
 
   /** More than twice the entries that one log receives between two salvages. */
   private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
@@ -38,7 +41,7 @@ public record RecoveryHistory(
   public static RecoveryHistory ofVersion1(RecoveryPoint latest) {
     return latest.equals(RecoveryPoint.NONE)
         ? EMPTY
-        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL, 0);
+        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL, 0, EpochBoundaries.EMPTY);
   }
 
   public RecoveryPoint getLatestPoint() {
@@ -85,7 +88,7 @@ public record RecoveryHistory(
     mergePoints(next, maxLength, /* needsEqualTails= */ true);
     mergePoints(next, maxLength, /* needsEqualTails= */ false);
     next.add(added);
-    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount);
+    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount, boundaries);
   }
 
   /** Merging points with equal tails excludes no further position. */
@@ -107,7 +110,23 @@ public record RecoveryHistory(
   /** Adds {@linkplain ShardLineage#withBranch a branch} to the lineage. */
   public RecoveryHistory withBranch(long epoch, long processId, Position tail, int maxLength) {
     return new RecoveryHistory(
-        points, lineage.withBranch(epoch, processId, tail, maxLength), importedGapCount);
+        points,
+        lineage.withBranch(epoch, processId, tail, maxLength),
+        importedGapCount,
+        boundaries);
+  }
+
+  /** Records that the primary of {@code epoch} inherited the records through {@code tail}. */
+  public RecoveryHistory withEpoch(long epoch, Position tail, int maxLength) {
+    // Beyond the two of this epoch, they count as points, which keeps a view within its frame.
+    int boundaryCount =
+        Math.max(2, Math.min(EpochBoundaries.MAX_LENGTH, maxLength - points.size()));
+    return new RecoveryHistory(
+        points, lineage, importedGapCount, boundaries.withEpoch(epoch, tail, boundaryCount));
+  }
+
+  public RecoveryHistory withoutBoundaries() {
+    return new RecoveryHistory(points, lineage, importedGapCount, EpochBoundaries.EMPTY);
   }
 
   public RecoveryHistory withLossAccepted() {
@@ -116,7 +135,8 @@ public record RecoveryHistory(
             .map(point -> new RecoveryPoint(point.epoch(), point.tail(), point.seal(), true))
             .toList(),
         lineage,
-        importedGapCount);
+        importedGapCount,
+        boundaries);
   }
 
   /** Returns the number of salvages after which a log has about {@code entryNumber}. */
@@ -126,7 +146,8 @@ public record RecoveryHistory(
 
   /** Returns a history in which a salvage continues above the imported {@code entryNumber}. */
   public RecoveryHistory withImportedEntryNumber(long entryNumber) {
-    return new RecoveryHistory(points, lineage, Math.max(importedGapCount, countGaps(entryNumber)));
+    return new RecoveryHistory(
+        points, lineage, Math.max(importedGapCount, countGaps(entryNumber)), boundaries);
   }
 
   /**
@@ -139,9 +160,23 @@ public record RecoveryHistory(
     return countGaps(survivingEntryNumber) < gapCount ? gap : survivingEntryNumber + gap;
   }
 
+  /** Returns a point that excludes no position, since its epoch is 0. */
+  private static RecoveryPoint encodeBoundary(Position position) {
+    return new RecoveryPoint(0, position, null, /* accepted= */ true);
+  }
+
+  private static boolean isBoundary(RecoveryPoint point) {
+    return point.equals(encodeBoundary(point.tail()));
+  }
+
   void writeTo(ByteWriter writer) {
     if (writer.getVersion() >= 2) {
-      writer.writeList(points, RecoveryPoint::writeTo);
+      List<RecoveryPoint> encoded = new ArrayList<>();
+      for (Position position : boundaries.positions()) {
+        encoded.add(encodeBoundary(position));
+      }
+      encoded.addAll(points);
+      writer.writeList(encoded, RecoveryPoint::writeTo);
       lineage.writeTo(writer);
       writer.writeVarLong(importedGapCount);
     } else {
@@ -150,11 +185,18 @@ public record RecoveryHistory(
   }
 
   static RecoveryHistory readFrom(ByteReader reader) {
-    return reader.getVersion() >= 2
-        ? new RecoveryHistory(
-            List.copyOf(reader.readList(RecoveryPoint::readFrom)),
-            ShardLineage.readFrom(reader),
-            reader.readVarLong())
-        : ofVersion1(RecoveryPoint.readFrom(reader));
+    if (reader.getVersion() < 2) {
+      return ofVersion1(RecoveryPoint.readFrom(reader));
+    }
+    List<RecoveryPoint> encoded = reader.readList(RecoveryPoint::readFrom);
+    List<Position> positions = new ArrayList<>();
+    while (positions.size() < encoded.size() && isBoundary(encoded.get(positions.size()))) {
+      positions.add(encoded.get(positions.size()).tail());
+    }
+    return new RecoveryHistory(
+        List.copyOf(encoded.subList(positions.size(), encoded.size())),
+        ShardLineage.readFrom(reader),
+        reader.readVarLong(),
+        new EpochBoundaries(List.copyOf(positions)));
   }
 }

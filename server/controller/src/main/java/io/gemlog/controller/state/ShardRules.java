@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.ControlMessage.Floor;
@@ -98,21 +99,35 @@ final class ShardRules {
     boolean keepsEpoch =
         !current.isFenced() && proposal.members().getFirst().equals(current.getPrimary());
 
+    long epoch = current.epoch() + (keepsEpoch ? 0 : 1);
+    List<List<Member>> formerCopySets = selectFormerCopySets(current, proposal);
+    RecoveryHistory recoveries =
+        current.isFenced()
+            ? recordRecovery(state, current, proposal)
+            : recordEpochStart(state, current.recoveries(), epoch, proposal.recovery());
     return new ShardConfiguration(
         current.shard(),
         version,
-        current.epoch() + (keepsEpoch ? 0 : 1),
+        epoch,
         proposal.members(),
         current.targets(),
-        current.isFenced() ? recordRecovery(state, current, proposal) : current.recoveries(),
+        formerCopySets.isEmpty() ? recoveries.withoutBoundaries() : recoveries,
         proposal.witnesses().stream()
             .map(
                 member ->
                     requireNonNullElse(
                         findRetainedWitness(current, member), new Witness(member, version)))
             .toList(),
-        selectFormerCopySets(current, proposal),
+        formerCopySets,
         null);
+  }
+
+  private static RecoveryHistory recordEpochStart(
+      ClusterState state, RecoveryHistory history, long epoch, @Nullable RecoveryPoint start) {
+    return start == null || start.epoch() != epoch
+        ? history
+        : history.withEpoch(
+            epoch, start.tail(), RecoveryHistory.getMaxLength(state.getShardCount()));
   }
 
   private static RecoveryHistory recordRecovery(
@@ -123,7 +138,8 @@ final class ShardRules {
     RecoveryHistory next =
         current
             .recoveries()
-            .withBranch(current.epoch() + 1, processId, proposal.durablePosition(), maxLength);
+            .withBranch(current.epoch() + 1, processId, proposal.durablePosition(), maxLength)
+            .withEpoch(current.epoch() + 1, proposal.durablePosition(), maxLength);
     return proposal.recovery() == null ? next : next.withPoint(proposal.recovery(), maxLength);
   }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Stores every surviving change of a shard in one replica, across gaps, and moves that replica to a
@@ -24,19 +25,27 @@ import java.util.Map;
  * an interruption is harmless. Owned by the loop.
  *
  * <p>An uncommitted record may have been acknowledged, so it is stored too. It may also have been
- * replaced, so it is held back until the later segments have had the chance to contradict it.
+ * replaced. Unless the configuration proves that, it is held back until the later segments have had
+ * the chance to contradict it.
  */
 public final class SalvageMerge {
 
   private final ShardStorage storage;
   private final Position seal;
+  private final Predicate<Position> isReplaced;
   private final Map<LogName, List<ShardRecord>> uncommitted = new LinkedHashMap<>();
 
   /** Above the creation time of every merged write, since their receipts are not kept. */
   private long horizonMillis;
 
-  /** The sequence of {@code seal} must be above that of every change to be merged. */
+  /** Creates a merge that knows of no replaced record. */
   public SalvageMerge(ShardStorage storage, Position seal) {
+    this(storage, seal, _ -> false);
+  }
+
+  /** The sequence of {@code seal} must be above that of every change to be merged. */
+  public SalvageMerge(ShardStorage storage, Position seal, Predicate<Position> isReplaced) {
+    this.isReplaced = isReplaced;
     this.storage = storage;
     this.seal = seal;
     beginTransfer();
@@ -61,6 +70,7 @@ public final class SalvageMerge {
       horizonMillis = Math.max(horizonMillis, receipt.createdMillis() + 1);
     }
     if (record.change() instanceof LogChange change
+        && (committed || !isReplaced.test(record.getPosition()))
         && record.sequence() > storage.getLogSequence(change.name())) {
       List<ShardRecord> records =
           uncommitted.computeIfAbsent(change.name(), _ -> new ArrayList<>());

@@ -1,0 +1,49 @@
+package io.gemlog.protocol.cluster;
+
+import io.gemlog.protocol.shard.Position;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the latest primary of a shard inherited from each earlier epoch. It lets a salvage tell a
+ * former holder's replaced records from acknowledged ones, after all later disks are lost.
+ *
+ * @param positions the last inherited record of each epoch, oldest first, and then the first record
+ *     of that primary
+ */
+public record EpochBoundaries(List<Position> positions) {
+  public static final EpochBoundaries EMPTY = new EpochBoundaries(List.of());
+
+  static final int MAX_LENGTH = 16;
+
+  /** Returns the epoch of the latest primary that is recorded, or 0. */
+  public long getLastEpoch() {
+    return positions.isEmpty() ? 0 : positions.get(positions.size() - 1).epoch();
+  }
+
+  /** Adds {@code epoch}, whose primary inherited the records through {@code tail}. */
+  EpochBoundaries withEpoch(long epoch, Position tail, int maxLength) {
+    List<Position> next = new ArrayList<>();
+    // Otherwise it is unknown what the primary of the tail's epoch had inherited.
+    if (positions.stream().anyMatch(position -> position.epoch() == tail.epoch())) {
+      positions.stream().filter(position -> position.epoch() < tail.epoch()).forEach(next::add);
+    }
+    next.add(tail);
+    next.add(new Position(epoch, tail.sequence() + 1));
+    return new EpochBoundaries(
+        List.copyOf(next.subList(Math.max(0, next.size() - maxLength), next.size())));
+  }
+
+  /**
+   * Returns whether the primary of {@code lastEpoch} provably did not inherit {@code record}. One
+   * that is not recorded may have inherited what its predecessor lacked.
+   */
+  public boolean isReplaced(Position record, long lastEpoch) {
+    return !positions.isEmpty()
+        && getLastEpoch() == lastEpoch
+        && record.epoch() >= positions.get(0).epoch()
+        && record.epoch() < lastEpoch
+        && positions.stream()
+            .noneMatch(end -> end.epoch() == record.epoch() && !record.isAfter(end));
+  }
+}
