@@ -133,6 +133,11 @@ public final class DataServer implements Node {
     return controllers.getClock().getMillis();
   }
 
+  /** Returns whether enough nodes agree on that time. Only the event loop may call this. */
+  public boolean isClusterClockConfirmed() {
+    return controllers.getClock().isConfirmed();
+  }
+
   /** Returns the current measurements. Only the event loop may call this. */
   public ServerStatistics getStatistics() {
     metrics.set(Metric.CLUSTER_SHARDS, views.getView().getShardCount());

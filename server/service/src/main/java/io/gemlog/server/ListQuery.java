@@ -20,12 +20,18 @@ final class ListQuery implements ReadCallback {
   /** A query, and its request with three names. */
   private static final int CHARGED_BYTES = 4 * Limits.MAX_NAME_BYTES;
 
+  private static final int SCAN_GROWTH_FACTOR = 8;
+
   private final ClientSession session;
   private final ShardService shard;
   private final ListingQueue queue;
   private final ListLogs request;
   private final int maxNames;
-  private final @Nullable NameRange sortedRange;
+
+  /** Exceeds {@link #maxNames} once a whole page has expired. */
+  private int scanLimit;
+
+  private @Nullable NameRange sortedRange;
 
   ListQuery(ClientSession session, ShardService shard, ListingQueue queue, ListLogs request) {
     this.session = session;
@@ -33,11 +39,16 @@ final class ListQuery implements ReadCallback {
     this.queue = queue;
     this.request = request;
     maxNames = Math.clamp(request.maxNames(), 1, MAX_PAGE_NAMES);
+    setScanLimit(maxNames);
+  }
+
+  private void setScanLimit(int nameCount) {
+    scanLimit = nameCount;
     String after = request.sortedAfter();
     sortedRange =
         after == null || request.includeDeleted()
             ? null
-            : new NameRange(request.prefix(), after, maxNames);
+            : new NameRange(request.prefix(), after, scanLimit);
   }
 
   int getMaxNames() {
@@ -107,39 +118,75 @@ final class ListQuery implements ReadCallback {
         };
     ShardStorage.Callback<List<LogName>> hashOrderCallback =
         callback.withResultHandler(
-            names -> callback.onResult(new NameRange.Page(names, names.size() < maxNames)));
+            names -> callback.onResult(new NameRange.Page(names, names.size() < scanLimit)));
     if (sortedRange != null) {
       storage.scanSortedLogs(sortedRange, callback);
     } else if (request.includeDeleted()) {
-      storage.listNames(request.prefix(), request.afterName(), maxNames, hashOrderCallback);
+      storage.listNames(request.prefix(), request.afterName(), scanLimit, hashOrderCallback);
     } else {
-      storage.listLogs(request.prefix(), request.afterName(), maxNames, hashOrderCallback);
+      storage.listLogs(request.prefix(), request.afterName(), scanLimit, hashOrderCallback);
     }
   }
 
   private void sendPage(NameRange.Page page) {
     if (!shard.isReadable()) {
       onAborted();
-    } else if (!request.includeDeleted() && expireDueLogs(page.names())) {
-      refuseQuery(
-          RefusalCode.UNAVAILABLE,
-          "listed logs have expired, and their deletion is not yet committed");
+      return;
+    }
+    String delay = request.includeDeleted() ? null : expireDueLogs(page.names());
+    if (delay == null) {
+      sendNames(page.names(), page.last());
+    } else if (queue.tryRetainNames(page.names().size())) {
+      shard.awaitCommits(
+          committed -> {
+            queue.releaseNames(page.names().size());
+            if (committed) {
+              sendSurvivingNames(page);
+            } else {
+              refuseQuery(RefusalCode.UNAVAILABLE, delay);
+            }
+          });
     } else {
-      session.send(
-          new ListResult(request.requestId(), page.names(), page.last(), sortedRange != null));
-      session.getQueries().releaseQuery(CHARGED_BYTES);
+      refuseQuery(RefusalCode.UNAVAILABLE, delay);
     }
   }
 
-  /** Returns whether any log has expired. It may be omitted only once its deletion commits. */
-  private boolean expireDueLogs(List<LogName> names) {
-    boolean anyExpired = false;
-    for (LogName name : names) {
-      anyExpired |=
-          shard.findReadDelay(name, shard.getStorage().getLogState(name), /* resetTtl= */ false)
-              != null;
+  /** An empty page would not advance the client's cursor, so the query then scans again. */
+  private void sendSurvivingNames(NameRange.Page page) {
+    List<LogName> names =
+        page.names().stream()
+            .filter(name -> shard.getStorage().getLogState(name).exists())
+            .toList();
+    if (names.isEmpty() && !page.last()) {
+      setScanLimit(Math.min(SCAN_GROWTH_FACTOR * scanLimit, MAX_PAGE_NAMES));
+      queue.addQuery(this);
+    } else {
+      sendNames(names, page.last());
     }
-    return anyExpired;
+  }
+
+  private void sendNames(List<LogName> names, boolean last) {
+    session.send(
+        new ListResult(
+            request.requestId(),
+            names.subList(0, Math.min(names.size(), maxNames)),
+            last && names.size() <= maxNames,
+            sortedRange != null));
+    session.getQueries().releaseQuery(CHARGED_BYTES);
+  }
+
+  /**
+   * Returns why an expired log delays the page, or null. It may be omitted only once its deletion
+   * commits.
+   */
+  private @Nullable String expireDueLogs(List<LogName> names) {
+    String firstDelay = null;
+    for (LogName name : names) {
+      String delay =
+          shard.findReadDelay(name, shard.getStorage().getLogState(name), /* resetTtl= */ false);
+      firstDelay = firstDelay == null ? delay : firstDelay;
+    }
+    return firstDelay;
   }
 
   void refuseQuery(RefusalCode code, String message) {

@@ -13,10 +13,12 @@ import java.util.Deque;
  */
 final class ListingQueue extends FairTask {
   private static final int MAX_QUERIES = 4096;
+  private static final int MAX_RETAINED_NAMES = 8 * ListQuery.MAX_PAGE_NAMES;
 
   private final Deque<ListQuery> newQueries = new ArrayDeque<>();
   private final Deque<ListQuery> waitingScans = new ArrayDeque<>();
   private boolean scanning;
+  private int retainedNameCount;
 
   ListingQueue(EventLoop loop) {
     super(loop);
@@ -31,6 +33,17 @@ final class ListingQueue extends FairTask {
     }
     newQueries.add(query);
     requestSteps();
+  }
+
+  /** Returns whether a page of {@code nameCount} may wait for a commit, and counts it if so. */
+  boolean tryRetainNames(int nameCount) {
+    boolean fits = retainedNameCount + nameCount <= MAX_RETAINED_NAMES;
+    retainedNameCount += fits ? nameCount : 0;
+    return fits;
+  }
+
+  void releaseNames(int nameCount) {
+    retainedNameCount -= nameCount;
   }
 
   private boolean hasDueQuery() {

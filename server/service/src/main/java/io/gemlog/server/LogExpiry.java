@@ -222,13 +222,14 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
           ttlNanos.getAsLong() - (timer == null ? sharedAccessNanos : timer.accessNanos);
       remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
     }
+    return Math.min(remainingNanos, getNanosUntilExpiryTime(state, clock));
+  }
+
+  /** Returns {@link Long#MAX_VALUE} for a log without {@code expires-at-millis}. */
+  static long getNanosUntilExpiryTime(LogState state, ClusterClock clock) {
     long expiresAtMillis = getNumber(state, EXPIRES_AT_MILLIS);
-    if (expiresAtMillis >= 0) {
-      remainingNanos =
-          Math.min(
-              remainingNanos,
-              TimeUnit.MILLISECONDS.toNanos(expiresAtMillis - clock.getDeletionMillis()));
-    }
-    return remainingNanos;
+    return expiresAtMillis < 0
+        ? Long.MAX_VALUE
+        : TimeUnit.MILLISECONDS.toNanos(expiresAtMillis - clock.getDeletionMillis());
   }
 }

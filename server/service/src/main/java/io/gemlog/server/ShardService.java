@@ -20,6 +20,7 @@ import io.gemlog.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the writes, reads and subscriptions of one {@link Primary}. Owned by the loop. */
@@ -37,6 +38,8 @@ final class ShardService implements PrimaryListener {
   /** What a subscription that awaits its confirmation retains, even if it has been cancelled. */
   private static final int CONFIRMATION_BYTES = 1024;
 
+  private record CommitWaiter(long sequence, Consumer<Boolean> callback) {}
+
   private final ShardServices services;
   private final Primary primary;
   private final SealedLogs sealedLogs;
@@ -47,6 +50,7 @@ final class ShardService implements PrimaryListener {
   private final Queue<Runnable> earlyRequests = new ArrayDeque<>(0);
 
   private final FairQueue dueRequests;
+  private final Queue<CommitWaiter> commitWaiters = new ArrayDeque<>(0);
 
   /** Null unless the primary is {@link Primary.State#SERVING}. */
   private @Nullable WriteExecutor executor;
@@ -207,7 +211,9 @@ final class ShardService implements PrimaryListener {
    */
   @Nullable String findReadDelay(LogName name, LogState state, boolean resetTtl) {
     if (executor == null) {
-      return primary.getUndecidedLogs().contains(name) || LifecycleProperties.canExpire(state)
+      // No TTL runs until the primary serves.
+      return primary.getUndecidedLogs().contains(name)
+              || LogExpiry.getNanosUntilExpiryTime(state, services.clock) <= 0
           ? primary.findAppendDelay()
           : null;
     }
@@ -216,6 +222,24 @@ final class ShardService implements PrimaryListener {
             && executor.expireIfDue(name, resetTtl)
         ? "log=" + name + " has expired, and its deletion is not yet committed"
         : null;
+  }
+
+  /**
+   * Passes true to {@code callback} once the pending records have committed, or false if the shard
+   * stalls or this primary stops first. There must be such records if it is serving.
+   */
+  void awaitCommits(Consumer<Boolean> callback) {
+    if (executor == null) {
+      callback.accept(false);
+    } else {
+      commitWaiters.add(new CommitWaiter(getStorage().getLastSequence(), callback));
+    }
+  }
+
+  private void failCommitWaiters() {
+    while (!commitWaiters.isEmpty()) {
+      commitWaiters.remove().callback().accept(false);
+    }
   }
 
   /** Returns why a listing must be repeated later, or null. */
@@ -240,6 +264,7 @@ final class ShardService implements PrimaryListener {
       executor.interruptWrites();
       executor = null;
     }
+    failCommitWaiters();
     writes.redirectWrites();
     feeds.onStopped();
   }
@@ -252,6 +277,10 @@ final class ShardService implements PrimaryListener {
   @Override
   public void onCommitsFinished() {
     requireNonNull(executor).sendCommittedResponses();
+    while (!commitWaiters.isEmpty()
+        && commitWaiters.element().sequence() <= getStorage().getCommitSequence()) {
+      commitWaiters.remove().callback().accept(true);
+    }
     if (backupsServe) {
       primary.sendCommitPoint();
     }
@@ -264,6 +293,9 @@ final class ShardService implements PrimaryListener {
       releaseEarlyRequests();
     }
     writes.onTick();
+    if (!commitWaiters.isEmpty() && primary.isStalled()) {
+      failCommitWaiters();
+    }
     if (executor != null) {
       executor.getResponses().onTick();
     }

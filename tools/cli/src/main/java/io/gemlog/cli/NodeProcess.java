@@ -87,19 +87,15 @@ final class NodeProcess {
         });
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
-    Node node = startNode(factory, new NodeContext(runtime, runtime, disk, settings));
+    Node node =
+        startNode(
+            context -> shareClock(factory.start(context), runtime, credentials),
+            new NodeContext(runtime, runtime, disk, settings));
     // Only now is the directory known to belong to this node.
     PrivateFiles.restrictDirectory(settings.get(DATA_DIRECTORY));
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
     if (node instanceof DataServer server) {
       HeapPrefaulter.start();
-      if (credentials != null) {
-        runtime.execute(
-            () ->
-                runtime.scheduleRepeatedly(
-                    CLOCK_UPDATE_INTERVAL.toNanos(),
-                    () -> credentials.setClockMillis(server.getClusterClockMillis())));
-      }
       Supplier<Measurements> measure =
           () ->
               new Measurements(
@@ -128,6 +124,21 @@ final class NodeProcess {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
       Reference.reachabilityFence(disk); // Collecting it would release the directory's lock.
     }
+  }
+
+  /** Passes a server's time to {@code credentials}, from before its first connection. */
+  private static Node shareClock(
+      Node node, NettyRuntime runtime, @Nullable NodeCredentials credentials) {
+    if (node instanceof DataServer server && credentials != null) {
+      credentials.setClockConfirmed(false);
+      runtime.scheduleRepeatedly(
+          CLOCK_UPDATE_INTERVAL.toNanos(),
+          () -> {
+            credentials.setClockMillis(server.getClusterClockMillis());
+            credentials.setClockConfirmed(server.isClusterClockConfirmed());
+          });
+    }
+    return node;
   }
 
   private static Node startNode(Node.Factory factory, NodeContext context) {

@@ -13,6 +13,7 @@ import io.gemlog.runtime.security.Operation;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,12 +45,7 @@ final class TokenClockAcceptanceTest {
                 .sslProvider(SslProvider.JDK)
                 .build();
     try (HttpClient http = HttpClient.newBuilder().sslContext(tls.context()).build();
-        GemlogClient client =
-            CLUSTER
-                .createClientBuilder()
-                .tls(ClientTls.readFrom(credentials.getCaFile()))
-                .token(validToken)
-                .build()) {
+        GemlogClient client = createClient(validToken)) {
       HttpApi api = new HttpApi(http, server.getHttpUrl());
       while (getReadStatus(api, validToken) != 404) {
         Thread.sleep(100);
@@ -57,7 +53,32 @@ final class TokenClockAcceptanceTest {
 
       assertThat(client.getLastEntryNumber("log").join()).isZero();
       assertThat(getReadStatus(api, issueToken(Duration.ofHours(-3)))).isEqualTo(401);
+
+      CLUSTER.getCluster().kill();
+      ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(2));
+      CLUSTER.getCluster().startNode(server.getId());
+
+      assertRefusalsAreTemporary(api, issueToken(Duration.ofHours(1)));
     }
+  }
+
+  private void assertRefusalsAreTemporary(HttpApi api, String token) throws Exception {
+    assertThat(getReadStatus(api, token)).isEqualTo(503);
+    assertThat(getReadStatus(api, "malformed")).isEqualTo(401);
+    try (GemlogClient client = createClient(token)) {
+      var read = client.withTimeout(Duration.ofMinutes(1)).getLastEntryNumber("log");
+      CLUSTER.getCluster().start();
+
+      assertThat(read.join()).isZero();
+    }
+  }
+
+  private GemlogClient createClient(String token) throws IOException {
+    return CLUSTER
+        .createClientBuilder()
+        .tls(ClientTls.readFrom(credentials.getCaFile()))
+        .token(token)
+        .build();
   }
 
   private static int getReadStatus(HttpApi api, String token) {

@@ -114,7 +114,12 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
       authorization = new Authorization(text, token, keys);
       return token;
     } catch (InvalidTokenException e) {
-      disconnect(code, String.valueOf(e.getMessage()));
+      String retryReason = credentials.findRetryReason(e);
+      if (retryReason == null) {
+        disconnect(code, String.valueOf(e.getMessage()));
+      } else {
+        disconnect(RefusalCode.INTERRUPTED, retryReason);
+      }
       return null;
     }
   }

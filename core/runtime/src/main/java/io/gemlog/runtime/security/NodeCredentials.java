@@ -40,6 +40,7 @@ public final class NodeCredentials implements AutoCloseable {
   private final Reloadable<TokenKeys> tokenKeys;
   private final ScheduledExecutorService reloader;
   private volatile LongSupplier clock = System::currentTimeMillis;
+  private volatile boolean clockConfirmed = true;
 
   private NodeCredentials(Settings settings) throws IOException {
     String id = settings.get(NodeSettings.CLUSTER_ID);
@@ -152,6 +153,18 @@ public final class NodeCredentials implements AutoCloseable {
   public void setClockMillis(long clockMillis) {
     long startNanos = System.nanoTime();
     clock = () -> clockMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Sets whether other nodes agree with {@link #getClockMillis}. It is initially true. */
+  public void setClockConfirmed(boolean confirmed) {
+    clockConfirmed = confirmed;
+  }
+
+  /** Returns why a client should retry after {@code failure}, or null if that is final. */
+  public @Nullable String findRetryReason(InvalidTokenException failure) {
+    return clockConfirmed || !failure.isTimeDependent()
+        ? null
+        : "too few nodes confirm the clock of this server, by which " + failure.getMessage();
   }
 
   /** Returns the current keys, which are a new object after each change of the file. */

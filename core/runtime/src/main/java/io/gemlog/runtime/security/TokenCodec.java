@@ -95,7 +95,8 @@ public final class TokenCodec {
     }
     Date notBefore = claims.getNotBeforeTime();
     if (notBefore != null && nowMillis < notBefore.getTime()) {
-      throw new InvalidTokenException("the token is not valid before " + notBefore.toInstant());
+      throw new InvalidTokenException(
+          "the token is not valid before " + notBefore.toInstant(), /* timeDependent= */ true);
     }
     try {
       return new AccessToken(

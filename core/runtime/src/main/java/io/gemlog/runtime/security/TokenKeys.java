@@ -135,7 +135,8 @@ public final class TokenKeys {
     }
     if (token.isExpired(nowMillis)) {
       throw new InvalidTokenException(
-          "the token of subject=%s expired at %s".formatted(token.getSubject(), token.getExpiry()));
+          "the token of subject=%s expired at %s".formatted(token.getSubject(), token.getExpiry()),
+          /* timeDependent= */ true);
     }
     return token;
   }

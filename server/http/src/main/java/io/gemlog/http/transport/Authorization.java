@@ -39,6 +39,10 @@ public final class Authorization {
     try {
       return new Authorization(new PresentedToken(credentials, text));
     } catch (InvalidTokenException e) {
+      String retryReason = credentials.findRetryReason(e);
+      if (retryReason != null) {
+        throw HttpError.ofUnavailable(retryReason);
+      }
       throw new HttpError(UNAUTHORIZED, "unauthorized", String.valueOf(e.getMessage()))
           .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }

@@ -114,6 +114,11 @@ public final class ClusterClock {
     return getBoundedMillis(majorityOffsetMillis);
   }
 
+  /** Returns whether the clocks that were never read could not show the time to be far ahead. */
+  public boolean isConfirmed() {
+    return !expectedSources.isEmpty() && getMillis() - getDeletionMillis() <= WARNING_SKEW_MILLIS;
+  }
+
   private long getBoundedMillis(long maxOffsetMillis) {
     long nowMillis = getMonotonicMillis();
     long localMillis = loop.getClockMillis();

@@ -1,12 +1,19 @@
 package io.gemlog.verification.scenario;
 
+import static io.gemlog.protocol.LifecycleProperties.EXPIRES_AT_MILLIS;
+import static io.gemlog.protocol.LifecycleProperties.TTL_SECONDS;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.replication.ReplicationSettings;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A shard with {@code min-replicas=2}. */
@@ -28,6 +35,24 @@ final class MinReplicasScenarioTest extends ShardScenario {
     recoverCluster();
     append("c");
     assertEntries("a", "b", "c");
+  }
+
+  @Test
+  void newSolePrimaryServesLogsUntilTheirExpiry() {
+    long expiresAtMillis = caller.machine().getProcess().getClockMillis() + 20_000;
+    LogProperties properties =
+        LogProperties.of(
+            Map.of(TTL_SECONDS, "3600", EXPIRES_AT_MILLIS, Long.toString(expiresAtMillis)));
+    awaitResult(client.appendBatchIf(LOG, WriteCondition.NONE, List.of(), properties));
+    runFor(ofSeconds(1));
+    powerOff(primary, backup2);
+    waitForMembers(backup1);
+
+    assertEntries("a");
+    assertThat(awaitResult(client.list(""))).containsExactly(LOG);
+
+    runFor(ofSeconds(20));
+    assertFails(client.read(LOG, 1, 1), RejectedException.class);
   }
 
   @Test
