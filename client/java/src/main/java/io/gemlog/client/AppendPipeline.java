@@ -56,7 +56,7 @@ public final class AppendPipeline {
                   name,
                   WriteCondition.ofLastEntryNumber(expectedLastEntryNumber),
                   new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates));
-          write.inPipeline = true;
+          write.pipeline = this;
           write.predecessor = lastWrite;
           broken = !client.submitRequest(write);
           lastWrite = write;

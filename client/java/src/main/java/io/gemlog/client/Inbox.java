@@ -49,7 +49,7 @@ final class Inbox {
         addUsage(request, 1);
         if (options.chainConditionalWrites()
             && request instanceof WriteRequest write
-            && write.expectedEnd != null) {
+            && (write.expectedEnd != null || write.resultingEnd != null)) {
           chains.addWrite(write);
         }
         queued.add(request);

@@ -92,6 +92,7 @@ final class WriteQueue extends RequestQueue {
   private boolean canSend() {
     return nextToSend != null
         && attemptBytes <= creditBytes
+        && !nextToSend.awaitsDependency()
         && !draining
         && !isBackingOff()
         && getPrimary().requestOpen();
@@ -131,6 +132,7 @@ final class WriteQueue extends RequestQueue {
       primary.startAttempt(write, write.createAttempt(oldestRetainedId, clockMillis));
     } while (nextToSend != null
         && !nextToSend.isDatedTooEarly()
+        && !nextToSend.awaitsDependency()
         && attemptCount < attemptLimit
         && attemptBytes <= creditBytes
         && primary.writeScheduler.hasCapacity());
@@ -166,6 +168,7 @@ final class WriteQueue extends RequestQueue {
     if (abortIfFinal(write, refusal)) {
       // Each one costs the queue a round trip, and is no sign of overload.
       recordSuccess();
+      creditBytes += creditBytes < INITIAL_CREDIT_BYTES ? write.getSizeBytes() : 0;
     }
   }
 

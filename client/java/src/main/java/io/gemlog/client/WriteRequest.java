@@ -24,11 +24,16 @@ final class WriteRequest extends Request {
   /** Null unless the condition has a last entry number. */
   final WriteChains.@Nullable LogEnd expectedEnd;
 
-  /** Null unless this also appends at least one entry. */
+  /** Null unless this is a conditional append. */
   final WriteChains.@Nullable LogEnd resultingEnd;
 
-  /** Whether an {@link AppendPipeline} names the predecessor, if there is one. */
-  boolean inPipeline;
+  /** The pipeline that names the predecessor, or null. */
+  @Nullable AppendPipeline pipeline;
+
+  // Set by WriteChains.
+  long callIndex;
+  WriteChains.@Nullable Group group;
+  WriteChains.@Nullable Dependency dependency;
 
   /**
    * Whether this continues several incomplete appends. At most one of them is applied, and the
@@ -68,6 +73,7 @@ final class WriteRequest extends Request {
   private @Nullable WriteOperation operation;
 
   private long createdMillis;
+  private boolean dependencyFailed;
 
   WriteRequest(
       Inbox inbox,
@@ -98,9 +104,10 @@ final class WriteRequest extends Request {
     sizeBytes = bytes;
     long expected = condition.expectedLastEntryNumber();
     expectedEnd = expected >= 0 ? new WriteChains.LogEnd(name, expected) : null;
+    boolean appends = entryCount > 0 || operation instanceof WriteOperation.Append;
     resultingEnd =
-        expected >= 0 && entryCount > 0
-            ? new WriteChains.LogEnd(name, expected + entryCount)
+        appends && !condition.equals(WriteCondition.NONE)
+            ? new WriteChains.LogEnd(name, expected >= 0 ? expected + entryCount : expected)
             : null;
   }
 
@@ -121,6 +128,10 @@ final class WriteRequest extends Request {
   /** Returns whether a retry would have to keep a creation time below {@link #minCreatedMillis}. */
   boolean isDatedTooEarly() {
     return createdMillis < minCreatedMillis && mayHaveEarlierEffect();
+  }
+
+  boolean awaitsDependency() {
+    return dependency != null && dependency.isPending();
   }
 
   /** Stops waiting for the current attempt. Its refusal may still arrive and remove the doubt. */
@@ -147,6 +158,10 @@ final class WriteRequest extends Request {
     if (!mayHaveEarlierEffect()) {
       createdMillis = Math.max(clockMillis, minCreatedMillis);
     }
+    if (dependency != null) {
+      dependencyFailed = dependency.hasFailed();
+      dependency = null;
+    }
     return new Write(
         id,
         previous == null ? 0 : previous.id,
@@ -160,7 +175,7 @@ final class WriteRequest extends Request {
 
   /** Returns the id of the write that must have been applied, or 0. No write precedes itself. */
   private long getRequiredId() {
-    if (continuesRivals) {
+    if (continuesRivals || dependencyFailed) {
       return id;
     }
     return predecessor == null || predecessor.applied ? 0 : predecessor.id;
@@ -209,6 +224,9 @@ final class WriteRequest extends Request {
   }
 
   private void release() {
+    if (group != null && !applied) {
+      group.lastFailedIndex = Math.max(group.lastFailedIndex, callIndex);
+    }
     withdraw();
     predecessor = null;
     operation = null;

@@ -9,6 +9,7 @@ import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteCondition.Existence;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -20,6 +21,7 @@ import io.gemlog.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -34,6 +36,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 class WriteTest {
   private static final byte[] DATA = encodeText("data");
@@ -212,6 +216,58 @@ class WriteTest {
     successors.forEach(write -> cluster.awaitFailure(write, ConflictException.class));
     assertThat(cluster.store.getTexts("log")).containsExactly("B1", "B2");
     assertThat(cluster.awaitResult(client.appendIf("log", 2, DATA)).lastEntryNumber()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {WriteCondition.ANY_ENTRY_NUMBER, 1})
+  void writeFailsWithAnAppendWithoutEntries(long expectedLastEntryNumber) {
+    cluster.appendEntries("log", List.of("rival"));
+    submitAppend(expectedLastEntryNumber, Existence.ABSENT, 0);
+
+    cluster.awaitFailure(client.appendIf("log", 1, DATA), ConflictException.class);
+    assertThat(cluster.awaitResult(client.appendIf("log", 1, DATA)).lastEntryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void writeFailsWithAnAppendWithoutAnExpectedNumber() {
+    cluster.appendEntries("log", List.of("rival"));
+    submitAppend(WriteCondition.ANY_ENTRY_NUMBER, Existence.ABSENT, 1);
+
+    cluster.awaitFailure(client.appendIf("log", 1, DATA), ConflictException.class);
+  }
+
+  /** Each of three appends without entries leaves the number 1. The index 3 fails none. */
+  @CartesianTest
+  void writeAppliesOnlyIfAllAppendsThatItContinuesDo(
+      @Values(longs = {-1, 1}) long firstNumber,
+      @Values(longs = {-1, 1}) long secondNumber,
+      @Values(longs = {-1, 1}) long thirdNumber,
+      @Values(ints = {0, 1, 2, 3}) int failingIndex) {
+    submitAppend(0, Existence.ANY, 1);
+    long[] numbers = {firstNumber, secondNumber, thirdNumber};
+    for (int index = 0; index < numbers.length; index++) {
+      submitAppend(numbers[index], index == failingIndex ? Existence.ABSENT : Existence.PRESENT, 0);
+    }
+
+    var applied = client.appendIf("log", 1, DATA).handle((_, failure) -> failure == null);
+
+    assertThat(cluster.awaitResult(applied)).isEqualTo(failingIndex == numbers.length);
+  }
+
+  @Test
+  void writeContinuesAPipelineThatEndsWithoutEntries() {
+    AppendPipeline pipeline = client.createPipeline("log", 0);
+    var _ = pipeline.append(DATA);
+    var _ = pipeline.appendBatch(List.of());
+
+    assertThat(cluster.awaitResult(client.appendIf("log", 1, DATA)).lastEntryNumber()).isEqualTo(2);
+  }
+
+  private void submitAppend(long expectedLastEntryNumber, Existence existence, int entryCount) {
+    var condition = new WriteCondition(expectedLastEntryNumber, existence, LogProperties.EMPTY);
+    var _ =
+        client.appendBatchIf(
+            "log", condition, Collections.nCopies(entryCount, DATA), LogProperties.EMPTY);
   }
 
   @Test

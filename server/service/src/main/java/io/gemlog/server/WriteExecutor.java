@@ -159,19 +159,33 @@ final class WriteExecutor {
       return new Refusal(
           requestId, RefusalCode.SUPERSEDED, 0, "a later write of this client has been processed");
     }
-    // First, or a pipeline would get one rejection for each round trip.
+    // Final refusals come first, or a pipeline would get one rejection for each round trip.
     if (isSealed(write.name())
         && !sealedLogs.permitsWrite(write, requireNonNull(findWriteState(write)))) {
       return sealedLogs.createRefusal(requestId, write.name());
     }
-    if (write.previousId() > lastRequestId) {
-      return new Refusal(
-          requestId,
-          RefusalCode.OUT_OF_ORDER,
-          0,
-          "an earlier write of this client has not been processed");
-    }
-    return primary.getFullDisks().findRefusal(write, primary.getConfiguration());
+    Refusal fullDisk = primary.getFullDisks().findRefusal(write, primary.getConfiguration());
+    return fullDisk == null && write.previousId() > lastRequestId
+        ? createOutOfOrderRefusal(write)
+        : fullDisk;
+  }
+
+  /** A lack of capacity is reported at once, as that of disk space is. */
+  private Refusal createOutOfOrderRefusal(Write write) {
+    LogState state = getPendingState(write.name());
+    String exhaustion =
+        write.operation() instanceof WriteOperation.Append
+                && write.operation().toChange(write.name(), state, 0)
+                    instanceof LogChange.Append append
+            ? services.admission.findExhaustedCapacity(primary, append, state)
+            : null;
+    return exhaustion != null
+        ? new Refusal(write.requestId(), RefusalCode.STORAGE_FULL, 0, exhaustion)
+        : new Refusal(
+            write.requestId(),
+            RefusalCode.OUT_OF_ORDER,
+            0,
+            "an earlier write of this client has not been processed");
   }
 
   private void executeWrite(ClientSession session, Write write, long clockMillis) {

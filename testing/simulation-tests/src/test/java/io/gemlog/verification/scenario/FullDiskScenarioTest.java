@@ -12,6 +12,7 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -53,6 +54,24 @@ final class FullDiskScenarioTest {
       assertThat(awaitRejection(client))
           .hasMessageContaining("the disk of " + backup2 + " is full");
       assertRecoveryAfter(client.trim(BULK_LOG, 50));
+    }
+
+    @Test
+    void deleteSucceedsBehindAStreamOfRefusedAppends() {
+      fillDisks(primary, backup1, backup2);
+      Caller caller = connectToPrimary();
+      network.setExtraDelay(primary.getMachine(), caller.machine(), Duration.ofMillis(20));
+      List<CompletableFuture<?>> appends = new ArrayList<>();
+      for (int count = 0; count < 2000; count++) {
+        appends.add(caller.client().append(BULK_LOG, encode("b")));
+        runFor(Duration.ofMillis(1));
+      }
+
+      awaitResult(caller.client().withTimeout(ofSeconds(5)).delete(BULK_LOG));
+
+      assertThat(appends)
+          .extracting(append -> ((RejectedException) append.exceptionNow()).getReason())
+          .containsOnly(RejectedException.Reason.STORAGE_FULL);
     }
 
     @Test

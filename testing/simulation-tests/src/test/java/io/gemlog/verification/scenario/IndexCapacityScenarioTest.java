@@ -43,6 +43,18 @@ final class IndexCapacityScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void deleteSucceedsBehindManyRefusedCreations() {
+    assertThatThrownBy(this::createLogs).hasCauseInstanceOf(RejectedException.class);
+    for (int count = 0; count < 10_000; count++) {
+      var _ = client.append(logs.getLast(), encode("a"));
+    }
+
+    var deletion = client.withTimeout(Duration.ofSeconds(2)).delete(logs.getLast());
+
+    assertThat(awaitResult(deletion).lastEntryNumber()).isZero();
+  }
+
+  @Test
   void learnerStopsCopyingLogsThatWereCreatedWithoutIt() {
     powerOff(backup);
     createLogs();
