@@ -1,5 +1,7 @@
 package io.gemlog.client.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -8,6 +10,8 @@ import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +25,7 @@ final class Erasure {
   private final AdminOperation<String> operation;
   private final EventLoop loop;
   private final EraseData request;
-  private final Map<Address, String> pendingServers = new LinkedHashMap<>();
+  private final Map<Integer, Address> pendingServers = new LinkedHashMap<>();
   private int erasedCount;
 
   private Erasure(AdminOperation<String> operation, EventLoop loop, long viewIndex) {
@@ -43,18 +47,21 @@ final class Erasure {
         operation.fail(ServerInfo.formatId(serverId) + " has never registered", false);
         return;
       }
-      erasure.pendingServers.put(server.location().address(), ServerInfo.formatId(serverId));
+      erasure.pendingServers.put(serverId, server.location().address());
     }
     erasure.pollServers();
   }
 
   private void pollServers() {
     operation.exchangeMessages(
-        pendingServers.keySet(), request, reply -> false, this::handleReplies);
+        pendingServers.values(), request, reply -> false, this::handleReplies);
   }
 
   private void handleReplies(Exchange.Result result) {
-    result.replies().forEach(this::handleReply);
+    result
+        .replies()
+        .forEach(
+            (address, reply) -> handleReply(requireNonNull(result.hellos().get(address)), reply));
     if (pendingServers.isEmpty()) {
       operation.future.complete(
           "trimmed, deleted and moved data is erased on "
@@ -65,13 +72,18 @@ final class Erasure {
     }
   }
 
-  private void handleReply(Address address, Message reply) {
+  /** Another node may have taken the address of a stopped server. */
+  private void handleReply(Hello sender, Message reply) {
+    int serverId = (int) sender.id();
+    if (sender.role() != Role.SERVER || !pendingServers.containsKey(serverId)) {
+      return;
+    }
     if (reply instanceof ClientMessage.Refusal refusal) {
       operation.fail(refusal.message(), false);
     } else if (reply instanceof AdminResult result && result.outcome() == Outcome.REFUSED) {
-      operation.fail(pendingServers.get(address) + " " + result.text(), false);
+      operation.fail(ServerInfo.formatId(serverId) + " " + result.text(), false);
     } else if (reply instanceof AdminResult result && result.outcome() == Outcome.DONE) {
-      pendingServers.remove(address);
+      pendingServers.remove(serverId);
       erasedCount++;
     }
   }

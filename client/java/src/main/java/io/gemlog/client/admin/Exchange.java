@@ -38,7 +38,10 @@ final class Exchange {
 
   /** The replies, why each other node gave none, and the reasons that a retry will not cure. */
   record Result(
-      Map<Address, Message> replies, Map<Address, String> failures, List<String> finalRefusals) {
+      Map<Address, Message> replies,
+      Map<Address, String> failures,
+      List<String> finalRefusals,
+      Map<Address, Hello> hellos) {
     <M extends Message> List<M> getReplies(Class<M> type) {
       return replies.values().stream().filter(type::isInstance).map(type::cast).toList();
     }
@@ -51,7 +54,8 @@ final class Exchange {
   private final Consumer<Result> callback;
   private final Map<Address, Connection> pending = new LinkedHashMap<>();
   private final Result result =
-      new Result(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+      new Result(
+          new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
   private Consumer<Address> failureListener = address -> {};
   private boolean finished;
 
@@ -124,7 +128,8 @@ final class Exchange {
       } else if (message instanceof Hello hello
           && hello.findBootstrapMismatch(bootstrapId) != null) {
         onClose(false, "belongs to another cluster");
-      } else if (message instanceof Hello) {
+      } else if (message instanceof Hello hello) {
+        result.hellos().put(address, hello);
         sendRequest(requireNonNull(pending.get(address)));
       } else {
         result.replies().put(address, message);

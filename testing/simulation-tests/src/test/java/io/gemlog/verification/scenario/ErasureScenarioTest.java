@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -57,6 +58,24 @@ final class ErasureScenarioTest extends ShardScenario {
     awaitResult(erasure);
 
     assertThat(cluster.getServers()).noneMatch(ErasureScenarioTest::holdsSecret);
+  }
+
+  @Test
+  void erasureWaitsForAServerWhoseAddressAnotherHasTaken() {
+    ClusterNode spare = listSpareServers().getFirst();
+    awaitResult(cluster.getAdmin().drain(spare.getId()));
+    runFor(ofSeconds(5));
+    powerOff(spare);
+    spare.getDisk().wipe();
+    spare.setSettings(spare.getSettings().with(NodeSettings.ID, "5"));
+    restart(spare);
+    runFor(ofSeconds(2));
+
+    var erasure = cluster.getAdmin().eraseRemovedData(List.of(spare.getId(), 5), ofSeconds(60));
+    awaitResult(cluster.getAdmin().eraseRemovedData(List.of(5), ofSeconds(30)));
+    runFor(ofSeconds(10));
+
+    assertPending(erasure);
   }
 
   @Test
