@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SettingsLoader {
   private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
 
-  private static final Pattern QUOTED_OR_COMMENTED = Pattern.compile("^[\"'#]|\\s[#;]");
+  private static final Pattern SHELL_SYNTAX = Pattern.compile("^[\"'„\\p{Pi}\\p{Pf}#~$]|\\s[#;]");
 
   private final List<Setting<?>> settings;
 
@@ -48,6 +48,7 @@ final class SettingsLoader {
     for (Setting<?> setting : settings) {
       String value = environment.getOrDefault(setting.getEnvironmentVariable(), "");
       if (!value.isEmpty()) {
+        checkLiteralValue("the environment", setting.getEnvironmentVariable(), value);
         values.put(setting.name(), value);
       }
     }
@@ -67,13 +68,7 @@ final class SettingsLoader {
     for (Map.Entry<String, String> property : PropertiesText.parseValues(text).entrySet()) {
       String name = property.getKey().toLowerCase(Locale.ROOT).replace('_', '-');
       String value = property.getValue();
-      // Taken literally, such a data-directory would be formatted as a new disk.
-      checkArgument(
-          !QUOTED_OR_COMMENTED.matcher(value).find(),
-          "configuration file %s has %s=%s: a value takes no quotes, and a comment needs its own line",
-          file,
-          name,
-          value);
+      checkLiteralValue("configuration file " + file, name, value);
       checkArgument(
           values.put(name, value) == null,
           "configuration file %s has two spellings of key %s",
@@ -85,6 +80,16 @@ final class SettingsLoader {
     checkArgument(
         unknownKeys.isEmpty(), "configuration file %s has unknown keys %s", file, unknownKeys);
     return values;
+  }
+
+  /** Taken literally, such a data-directory would be formatted as a new disk. */
+  private static void checkLiteralValue(String source, String name, String value) {
+    checkArgument(
+        !SHELL_SYNTAX.matcher(value).find(),
+        "%s has %s=%s: a value takes no quotes, ~ and $ are not expanded, and a comment needs its own line",
+        source,
+        name,
+        value);
   }
 
   private Settings validateValues(Settings values) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SettingsLoaderTest {
   private static final Setting<Integer> QUEUE_SIZE = Setting.ofCount("queue-size", null, "");
@@ -56,6 +58,18 @@ final class SettingsLoaderTest {
     assertThatThrownBy(() -> loadFile("zone = \"a\"")).hasMessageContaining("no quotes");
     assertThatThrownBy(() -> loadFile("zone=a")).hasMessageContaining("queue-size is required");
     assertThatThrownBy(() -> loadFile("queue-size=-1")).hasMessageContaining("queue-size=\"-1\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"/data\"", "“/data”", "„/data“", "/data # volume", "~/data", "$HOME/data"})
+  void shellSyntaxIsRefusedInTheFileAndTheEnvironment(String value) {
+    Map<String, String> environment = Map.of("GEMLOG_QUEUE_SIZE", "1", "GEMLOG_ZONE", value);
+
+    assertThatThrownBy(() -> loadFile("queue-size=1\nzone=" + value))
+        .hasMessageContaining("zone=" + value);
+    assertThatThrownBy(() -> LOADER.loadSettings(Map.of(), environment, null))
+        .hasMessageContaining("GEMLOG_ZONE=" + value);
   }
 
   @Test

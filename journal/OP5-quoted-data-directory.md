@@ -1,0 +1,8 @@
+# OP5: a quoted `data-directory` was formatted as a new disk
+
+- **Found by:** an independent tester of the operator's tools (a model).
+- **Symptom:** Typographic quotes, `~` or `$HOME` in the file, and quotes or a comment in a variable, became part of the path.
+- **Cause:** The check knew only ASCII quotes, and only the file.
+- **Fix:** One check covers both sources and these characters.
+- **Cost:** A value that really starts with one of them needs a flag, or `./` in front of a path.
+- **Test:** `SettingsLoaderTest.shellSyntaxIsRefusedInTheFileAndTheEnvironment`.
