@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -130,6 +131,40 @@ final class HttpSecurityAcceptanceTest {
     assertThat(api.send("GET", path, "", "Authorization", reader).body()).isEqualTo("abcd");
     api.send(
         "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+  }
+
+  @Test
+  void duplicateRevealsNoEntryToATokenWithoutRead() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID() + "/docs/a";
+    String token = issueToken(Duration.ofHours(1), Operation.APPEND);
+    String storedUpdate = "\u0002\u0000\u0000";
+    api.send("PUT", path, storedUpdate, "Authorization", token);
+    sendFirstSequence(path, "own", "Authorization", token);
+
+    var equal = sendFirstSequence(path, storedUpdate, "Authorization", token, "If-Match", "0");
+    var different = sendFirstSequence(path, "other", "Authorization", token, "If-Match", "0");
+    var yjsUpdate = sendFirstSequence(path, storedUpdate, "Authorization", token);
+    api.send(
+        "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+
+    for (String header : List.of("Gemlog-First-Entry", "Stream-Next-Offset")) {
+      assertThat(HttpApi.getHeader(different, header)).isEqualTo(HttpApi.getHeader(equal, header));
+    }
+    assertThat(HttpApi.getHeader(yjsUpdate, "Gemlog-First-Entry")).isEqualTo("3");
+  }
+
+  private HttpResponse<String> sendFirstSequence(String path, String body, String... headers) {
+    Stream<String> producerHeaders =
+        Stream.of(
+            "Content-Type", "application/octet-stream",
+            "Producer-Id", "a-1",
+            "Producer-Epoch", "0",
+            "Producer-Seq", "0");
+    return api.send(
+        "POST",
+        path,
+        body,
+        Stream.concat(producerHeaders, Stream.of(headers)).toArray(String[]::new));
   }
 
   @Test

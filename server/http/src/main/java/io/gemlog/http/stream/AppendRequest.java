@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** POST: appends entries, closes the log, or both. */
@@ -252,14 +253,17 @@ final class AppendRequest extends WriteRequest {
 
   /**
    * The Yjs provider reconnects with the same id and epoch at sequence 0, so only the content tells
-   * whether its update is a duplicate. A new one is appended without a producer.
+   * whether its update is a duplicate. A new one is appended without a producer. So is every update
+   * of a token without read access, to which a comparison would reveal entries.
    */
   private void handleDuplicate(LogState state, Producer accepted) {
     ResponseHeaders headers = exchange.createHeaders();
     accepted.addHeaders(headers);
     if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
       handleConditionalDuplicate(state, headers);
-    } else if (isYjsUpdate()) {
+    } else if (!isYjsUpdate()) {
+      respondToDuplicate(state, headers, state.lastEntryNumber());
+    } else if (permitsRead()) {
       exchange.await(
           YjsRequests.isRecentEntry(client, log, entries),
           stored -> {
@@ -270,8 +274,12 @@ final class AppendRequest extends WriteRequest {
             }
           });
     } else {
-      respondToDuplicate(state, headers, state.lastEntryNumber());
+      restartWithoutProducer();
     }
+  }
+
+  private boolean permitsRead() {
+    return exchange.getAuthorization().permitsLog(Operation.READ, log);
   }
 
   private void restartWithoutProducer() {
@@ -282,22 +290,16 @@ final class AppendRequest extends WriteRequest {
   /**
    * A conditional writer gets the position after its own entries. With the log's current end, its
    * next append would pass over a rival's entries unseen. If the entries after If-Match are not
-   * those of the request, it differs from the stored one, and the writer's position stays.
+   * those of the request, it differs from the stored one, and the writer's position stays. A token
+   * without read access gets no such comparison, which would reveal entries.
    */
   private void handleConditionalDuplicate(LogState state, ResponseHeaders headers) {
     long first = expectedLastEntryNumber + 1;
     long last = expectedLastEntryNumber + entries.size();
-    int maxEntries = Math.min(entries.size(), MAX_COMPARED_ENTRIES);
     exchange.await(
-        client.readWithProperties(log, first, maxEntries, MAX_COMPARED_BYTES, PropertySummary.KEYS),
-        slice -> {
-          if (last <= state.lastEntryNumber()
-              && slice.entries().stream()
-                  .takeWhile(entry -> entry.number() < first + maxEntries)
-                  .allMatch(
-                      entry ->
-                          Arrays.equals(
-                              entry.data(), entries.get((int) (entry.number() - first))))) {
+        permitsRead() ? matchesStoredEntries(first) : CompletableFuture.completedFuture(true),
+        matches -> {
+          if (matches && last <= state.lastEntryNumber()) {
             StreamHeaders.addEntryRange(headers, first, last);
             respondToDuplicate(state, headers, last);
           } else {
@@ -305,6 +307,20 @@ final class AppendRequest extends WriteRequest {
                 state, headers, Math.min(expectedLastEntryNumber, state.lastEntryNumber()));
           }
         });
+  }
+
+  private CompletableFuture<Boolean> matchesStoredEntries(long first) {
+    int maxEntries = Math.min(entries.size(), MAX_COMPARED_ENTRIES);
+    return client
+        .readWithProperties(log, first, maxEntries, MAX_COMPARED_BYTES, PropertySummary.KEYS)
+        .thenApply(
+            slice ->
+                slice.entries().stream()
+                    .takeWhile(entry -> entry.number() < first + maxEntries)
+                    .allMatch(
+                        entry ->
+                            Arrays.equals(
+                                entry.data(), entries.get((int) (entry.number() - first)))));
   }
 
   private void respondToDuplicate(LogState state, ResponseHeaders headers, long last) {
