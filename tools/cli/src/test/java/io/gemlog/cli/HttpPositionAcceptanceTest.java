@@ -444,6 +444,24 @@ final class HttpPositionAcceptanceTest {
     assertThat(events.body().limit(2)).containsExactly("event: data", "data:🎨");
   }
 
+  @Test
+  void eventStreamRepeatsNoByteOfABase64Response() {
+    api.send("PUT", path + "/text", "", "Content-Type", "text/plain");
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      client.append(log + "/text", new byte[] {"🎨".getBytes(UTF_8)[0]}).join();
+    }
+    String target = path + "/text?offset=1&live=sse";
+    String cursorParameter = "";
+
+    for (int responseIndex = 0; responseIndex < 3; responseIndex++) {
+      var events = api.openStream(target + cursorParameter);
+      assertThat(getHeader(events, "Stream-SSE-Data-Encoding")).isEqualTo("base64");
+      String control =
+          events.body().filter(line -> line.contains("streamCursor")).findFirst().orElseThrow();
+      cursorParameter = control.replaceFirst(".*streamCursor\\D+(\\d+).*", "&cursor=$1");
+    }
+  }
+
   /** An empty {@code update} is the provider's disconnect request. */
   private void sendAsYjsProvider(String documentPath, String update, int sequence) {
     String[] headers = {

@@ -23,6 +23,9 @@ final class EventStream extends LiveReader {
   /** No budget counts a page while the carry before it is read. */
   private static final int MAX_UNCHARGED_PAGE_BYTES = 4 << 10;
 
+  /** Cursors from here on mark a reader of a text log whose previous response was base64. */
+  private static final long MIN_BYTE_READ_CURSOR = 1_000_000_000_000L;
+
   private final long lifetimeNanos;
 
   /** Null until the response has started. */
@@ -34,6 +37,7 @@ final class EventStream extends LiveReader {
   /** Until the response starts, the position for which {@link #carry} was read. */
   private long carryPosition;
 
+  private long cursorBase;
   private boolean sending;
   private boolean overdue;
 
@@ -71,8 +75,11 @@ final class EventStream extends LiveReader {
     } else if (carryPosition != position) {
       readCarry(position, page.heapBytes <= MAX_UNCHARGED_PAGE_BYTES ? page : null);
       return;
+    } else if (getStreamCursor() >= MIN_BYTE_READ_CURSOR) {
+      encoding = EventEncoding.BASE64;
     } else if (SplitText.isIncompleteCharacter(carry) && continuesByteRead()) {
       encoding = EventEncoding.BASE64;
+      cursorBase = MIN_BYTE_READ_CURSOR;
     }
     startResponse(page);
   }
@@ -119,7 +126,7 @@ final class EventStream extends LiveReader {
     boolean followsTail = page.upToDate || isInTail();
     exchange.sendChunk(
         dataEvent,
-        page.encodeControlEvent(exchange.getOffsets(), getStreamCursor()),
+        page.encodeControlEvent(exchange.getOffsets(), cursorBase + getStreamCursor()),
         () -> continueAfterPage(closed, followsTail));
   }
 
