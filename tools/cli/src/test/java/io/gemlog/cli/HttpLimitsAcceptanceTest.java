@@ -100,6 +100,24 @@ final class HttpLimitsAcceptanceTest {
     assertThat(api.send("GET", path, "").body()).isEqualTo("first");
   }
 
+  /** The rate is too low to free a third of a full send buffer within the timeout. */
+  @Test
+  void steadyDownloadIsNotHiddenByTheSendBuffer() throws IOException, InterruptedException {
+    String entry = "x".repeat(7 << 20);
+    assertThat(sendAppend(entry).statusCode()).isEqualTo(204);
+    Socket socket = sendText("GET " + path + " HTTP/1.1\r\nConnection: close\r\n");
+    socket.setReceiveBufferSize(64 << 10);
+    socket.getOutputStream().write("\r\n".getBytes(UTF_8));
+
+    int receivedBytes = 0;
+    for (int index = 0; index < 60; index++) {
+      receivedBytes += socket.getInputStream().readNBytes(20 << 10).length;
+      Thread.sleep(100);
+    }
+
+    assertThat(receivedBytes + readToEnd(socket).length()).isGreaterThan(entry.length());
+  }
+
   @Test
   void steadyUploadMayOutlastTheTransferTimeout() throws IOException, InterruptedException {
     byte[] part = new byte[64 << 10];

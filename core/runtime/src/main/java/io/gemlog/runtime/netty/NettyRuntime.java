@@ -272,7 +272,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     loop.checkCurrentThread();
     // Netty enables TCP_NODELAY on every socket.
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
-
+    Sockets.limitUnsentBytes(channel);
     return loop.registerChannel(channel).isSuccess();
   }
 
