@@ -12,6 +12,9 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +40,30 @@ final class HttpShutdownAcceptanceTest {
   @AfterEach
   void closeClient() {
     httpClient.shutdownNow();
+  }
+
+  /** A proxy repeats such requests on another server, and the client then continues. */
+  @Test
+  void resumedServerDiscardsAbandonedPutAndDelete() throws Exception {
+    LocalNode paused = servers.getFirst();
+    HttpApi api = createApi(servers.getLast());
+    createApi(paused).send("PUT", path, "saved", "Content-Type", "text/plain");
+    URI url = URI.create(paused.getHttpUrl());
+
+    paused.pause();
+    try {
+      for (String request : List.of("DELETE " + path, "PUT " + path + "/deleted")) {
+        try (var socket = new Socket(InetAddress.ofLiteral(url.getHost()), url.getPort())) {
+          socket.getOutputStream().write((request + " HTTP/1.0\r\n\r\n").getBytes(UTF_8));
+        }
+      }
+    } finally {
+      paused.resume();
+    }
+    Thread.sleep(Duration.ofSeconds(2));
+
+    assertThat(createApi(paused).send("GET", path, "").body()).isEqualTo("saved");
+    assertThat(api.send("GET", path + "/deleted", "").statusCode()).isEqualTo(404);
   }
 
   @Test

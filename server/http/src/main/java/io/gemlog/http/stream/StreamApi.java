@@ -156,10 +156,11 @@ public final class StreamApi {
           BodySplitter.prepareSplitter(
               exchange,
               jsonWorker,
-              splitter -> new CreateRequest(client, exchange, log, splitter).start());
+              splitter ->
+                  new CreateRequest(client, exchange, log, splitter).startUnlessDisconnected());
       case "DELETE" ->
           new RemoveRequest(client, exchange, log, condition -> client.deleteIf(log, condition))
-              .start();
+              .startUnlessDisconnected();
       default -> throw new IllegalStateException("unchecked method=" + exchange.getMethod());
     }
   }

@@ -51,6 +51,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private @Nullable Authorization authorization;
 
   private boolean responseStarted;
+  private boolean disconnected;
   private Transfers.@Nullable Transfer transfer;
   private int chargedHeadBytes;
   private Runnable disconnectHandler = () -> {};
@@ -406,7 +407,12 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     responseHandler.run();
   }
 
+  public boolean isDisconnected() {
+    return disconnected;
+  }
+
   void notifyDisconnected() {
+    disconnected = true;
     endTransfer();
     disconnectHandler.run();
   }
