@@ -45,6 +45,7 @@ final class IndexCapacityScenarioTest extends ClusterScenario {
   @Test
   void deleteSucceedsBehindManyRefusedCreations() {
     assertThatThrownBy(this::createLogs).hasCauseInstanceOf(RejectedException.class);
+    runFor(Duration.ofSeconds(2)); // Every primary gets the report of the backup.
     for (int count = 0; count < 10_000; count++) {
       var _ = client.append(logs.getLast(), encode("a"));
     }
