@@ -6,8 +6,12 @@
 
 **Cause.** A pass ends by merging all property runs at once, but the server kept free only the size of its largest ordinary run. The pass waited for space, and no later pass started.
 
-**Fix, in part.** If the merge cannot start, the next requested pass supersedes the waiting one and erases entries. No pass counts as complete before the merge.
+**First fix.** If the merge cannot start, the next requested pass supersedes the waiting one and erases entries. No pass counts as complete before the merge.
 
-**Undone (F11).** Keeping free the size of all property runs let every pass end. But an independent tester of that fix (a model) showed that it exhausted the disks of an upgraded cluster, and that deletes no longer restored appends. Deleted properties therefore still wait for room.
+**Undone (F11).** Keeping free the size of all property runs let every pass end. But an independent tester of that fix (a model) showed that it exhausted the disks of an upgraded cluster, and that deletes no longer restored appends.
 
-**Tests.** `FullDiskTest.erasureCompletesOnADiskThatPropertiesHaveFilled`, expected to fail, and `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`.
+**Second fix.** Property runs are derived data, so a pass without room deletes them, and they are rebuilt. Their former size stays reserved until then, so the state of the disk does not change. It waits while a chunk is damaged, since a property run may then hold a last copy.
+
+**Cost.** On such a disk, each pass scans all runs, and until then a read of uncached properties scans the log's entries. A restart forgets the reservation.
+
+**Tests.** In `FullDiskTest`: `erasureCompletesOnADiskThatPropertiesHaveFilled`, `erasureOfPropertiesNeitherFreesNorExhaustsAFullDisk` and `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`.

@@ -41,6 +41,7 @@ final class Learner implements ReplicaRole {
   private final Follower follower;
   private boolean started;
   private boolean copying;
+  private boolean indexFull;
   private int consecutiveFailures;
   private boolean closed;
   private long nextAttemptNanos;
@@ -111,6 +112,23 @@ final class Learner implements ReplicaRole {
     if (follower.hasGap()) {
       follower.abandonStream();
     }
+  }
+
+  /** Returns whether the last page was refused because of {@code log-index-size}. */
+  boolean isIndexFull() {
+    return indexFull;
+  }
+
+  private boolean checkIndexCapacity(ChangePage page) {
+    boolean wasFull = indexFull;
+    indexFull = !storage.hasIndexCapacityFor(page);
+    if (indexFull && !wasFull) {
+      LOGGER.warn(
+          "Cannot copy the new logs of shard={}: log-index-size={} is exceeded",
+          replica.getShard(),
+          context.storage().getIndexMemory().getLimitBytes());
+    }
+    return !indexFull;
   }
 
   private @Nullable Peer findPrimary() {
@@ -196,7 +214,7 @@ final class Learner implements ReplicaRole {
     }
 
     private void onPage(Peer source, @Nullable ChangePage page) {
-      if (closed || page == null || !storage.hasIndexCapacityFor(page)) {
+      if (closed || page == null || !checkIndexCapacity(page)) {
         finish(false);
         return;
       }

@@ -105,6 +105,13 @@ final class ReplicaReporter {
               .formatted(server, lostCommit.sequence()),
           "gemlog admin accept-loss " + replica.getShard());
     }
+    if (replica.getRole() instanceof Learner learner && learner.isIndexFull()) {
+      return new BlockedShard(
+          replica.getShard(),
+          "a replica cannot catch up, because the logs of %s fill its log-index-size: restart it with more memory, or drain it"
+              .formatted(server),
+          BlockedShard.WAIT_COMMAND);
+    }
     Integer damagedServerId =
         replica.getRole() instanceof Recovering recovering ? recovering.findStalledSource() : null;
     if (damagedServerId != null
@@ -141,7 +148,9 @@ final class ReplicaReporter {
     if (absent.isEmpty() && holdsOnlyCopy(replica)) {
       return BlockedShard.ofSalvage(
           replica.getShard(),
-          damage + ": start the servers that held the shard, or give up the damaged blocks");
+          damage
+              + ": start the servers that held the shard, or give up the damaged blocks. That needs disk space for a second copy of the shard, and the disk has headroomBytes="
+              + storage.getDiskHeadroomBytes());
     }
     return absent.isEmpty()
         ? new BlockedShard(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Merges runs, rewrites runs with obsolete changes, and merges index files. It drops only what the
@@ -48,6 +49,9 @@ final class Compactor {
 
   /** Merges and rewrites take turns, so that neither waits for a backlog of the other. */
   private boolean rewriteIsNext;
+
+  /** Every second rewrite is the oldest, so that new garbage cannot starve an erasure. */
+  private boolean oldestIsNext;
 
   Compactor(Store store, SpaceMonitor space, Settings settings) {
     this.store = store;
@@ -108,20 +112,28 @@ final class Compactor {
 
     Optional<Run> rewritten = selectRewrite(checkpoint);
     if (rewritten.isPresent() && (rewriteIsNext || !merge.isDue())) {
+      oldestIsNext = !oldestIsNext;
       compactRuns(checkpoint, MergePolicy.Merge.ofRewrite(rewritten.get()));
     } else if (merge.isDue()) {
       compactRuns(checkpoint, merge);
     }
   }
 
-  /** Returns the most obsolete run whose remaining changes fit on the disk. */
+  /**
+   * Returns the oldest request or the most obsolete run, of those whose remaining changes fit on
+   * the disk.
+   */
   private Optional<Run> selectRewrite(Checkpoint checkpoint) {
     rewritesByName.keySet().retainAll(checkpoint.getFileNames());
-    return rewritesByName.values().stream()
-        .filter(rewrite -> !store.damage.isDamaged(rewrite.run()))
-        .filter(rewrite -> space.hasRoomFor(rewrite.liveBytes()))
-        .min(Comparator.comparingDouble(Rewrite::getLiveFraction))
-        .map(Rewrite::run);
+    Stream<Rewrite> candidates =
+        rewritesByName.values().stream()
+            .filter(rewrite -> !store.damage.isDamaged(rewrite.run()))
+            .filter(rewrite -> space.hasRoomFor(rewrite.liveBytes()));
+    Optional<Rewrite> selected =
+        oldestIsNext
+            ? candidates.findFirst()
+            : candidates.min(Comparator.comparingDouble(Rewrite::getLiveFraction));
+    return selected.map(Rewrite::run);
   }
 
   private void compactRuns(Checkpoint checkpoint, MergePolicy.Merge selected) {

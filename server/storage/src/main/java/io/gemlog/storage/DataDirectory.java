@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -52,6 +53,18 @@ final class DataDirectory {
   /** Returns the names of all segments, runs and index files. */
   List<String> listNumberedFiles() throws IOException {
     return disk.listFiles().stream().filter(NUMBERED_NAME.asMatchPredicate()).toList();
+  }
+
+  /** Returns the names of the open files that another process has deleted. */
+  Set<String> listUnlinkedFiles() throws IOException {
+    Set<String> names = getOpenNames();
+    disk.listFiles().forEach(names::remove);
+    names.retainAll(getOpenNames());
+    return names;
+  }
+
+  private synchronized Set<String> getOpenNames() {
+    return new TreeSet<>(openFiles.keySet());
   }
 
   boolean hasFile(String name) throws IOException {
@@ -95,11 +108,7 @@ final class DataDirectory {
   }
 
   void closeFiles() throws IOException {
-    List<String> names;
-    synchronized (this) {
-      names = List.copyOf(openFiles.keySet());
-    }
-    for (String name : names) {
+    for (String name : getOpenNames()) {
       closeFile(name);
     }
   }
@@ -178,7 +187,7 @@ final class DataDirectory {
       throw new CorruptFileException("file=" + name + " has invalid size=" + file.getSize());
     }
     ByteBuffer trailer = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    file.readUncached(length, trailer);
+    Extent.readRange(name, file, length, trailer, /* cached= */ false);
     return new Extent(0, (int) length, trailer.getInt(0));
   }
 
@@ -190,8 +199,8 @@ final class DataDirectory {
   }
 
   /**
-   * Prefixes the names of the checkpoint and the numbered files. The checkpoint goes first, so that
-   * recovery repeats an interrupted call.
+   * Prefixes the names of the checkpoint, the numbered files and their identity. The checkpoint
+   * goes first, so that recovery repeats an interrupted call.
    *
    * @return whether there was such a file
    */
@@ -200,6 +209,9 @@ final class DataDirectory {
     List<String> names = new ArrayList<>(listNumberedFiles());
     if (hasFile(CHECKPOINT)) {
       names.addFirst(CHECKPOINT);
+    }
+    if (!names.isEmpty() && hasFile(IDENTITY)) {
+      names.add(IDENTITY);
     }
     for (String name : names) {
       disk.renameFile(name, prefix + name);

@@ -68,6 +68,7 @@ public final class DiskStorage implements Storage {
     this.directory = directory;
     workers = new Workers(context);
     state = recovery.state();
+    state.logMemory.markRecovered();
     memory = memtables.memory;
     recoveredState = image.disk();
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
@@ -107,7 +108,7 @@ public final class DiskStorage implements Storage {
     eraser = new Eraser(context.loop(), store, segments, groupCommit, compactor);
     eraser.schedulePasses(settings.get(StorageSettings.ERASURE_TIME));
     MetadataScrubber metadata =
-        new MetadataScrubber(store, state.identity, compactor.indexes, groupCommit);
+        new MetadataScrubber(store, state.identity, compactor, segments, groupCommit);
     new Scrubber(context.loop(), store, metadata, settings).scheduleFirstPass();
     compactor.properties.startDueMerge();
   }

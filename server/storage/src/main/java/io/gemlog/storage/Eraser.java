@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import io.gemlog.runtime.EventLoop;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -104,7 +105,9 @@ final class Eraser {
               search.getRunsByName().keySet(),
               () -> {
                 if (search.isComplete() && store.damage.getRepairCount() == checkpointRepairCount) {
-                  waitForPropertyMerge(compactor.properties.requestFullMerge());
+                  Set<String> inputNames = new HashSet<>(compactor.indexes.requestMerge());
+                  inputNames.addAll(compactor.properties.requestFullMerge());
+                  waitForPropertyMerge(inputNames);
                 } else {
                   eraseSegments();
                 }
@@ -112,11 +115,16 @@ final class Eraser {
         });
   }
 
-  /** While the merge cannot start, a requested pass supersedes this one, and erases entries. */
+  /**
+   * Index files hold properties too. While a merge cannot start, a requested pass supersedes this
+   * one, and erases entries.
+   */
   private void waitForPropertyMerge(Set<String> inputNames) {
     if (Collections.disjoint(inputNames, store.getCheckpoint().getFileNames())) {
       waitForDeletion(inputNames, this::finishPass);
-    } else if (requestedPass > startedPass && !compactor.properties.isMerging()) {
+    } else if (requestedPass > startedPass
+        && !compactor.properties.isMerging()
+        && !compactor.indexes.isMerging()) {
       startPass();
     } else if (!store.workers.isStopping()) {
       loop.schedule(POLL_INTERVAL_NANOS, () -> waitForPropertyMerge(inputNames));

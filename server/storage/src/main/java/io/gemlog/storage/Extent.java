@@ -5,6 +5,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,13 +32,26 @@ record Extent(long offset, int length, int checksum) {
       throw new CorruptFileException("file=" + fileName + " ends before offset=" + getEndOffset());
     }
     byte[] bytes = new byte[length];
-    if (cached) {
-      file.read(offset, ByteBuffer.wrap(bytes));
-    } else {
-      file.readUncached(offset, ByteBuffer.wrap(bytes));
-    }
+    readRange(fileName, file, offset, ByteBuffer.wrap(bytes), cached);
     verify(fileName, bytes, 0);
     return bytes;
+  }
+
+  /** Fills {@code target}, or throws an {@link UnreadableFileException} if the device fails. */
+  static void readRange(
+      String fileName, DiskFile file, long offset, ByteBuffer target, boolean cached)
+      throws IOException {
+    try {
+      if (cached) {
+        file.read(offset, target);
+      } else {
+        file.readUncached(offset, target);
+      }
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UnreadableFileException(fileName, offset, e);
+    }
   }
 
   /** Returns whether the range is readable and valid on the device. It needs little memory. */

@@ -25,6 +25,7 @@ final class IndexCompactor {
   private final SpaceMonitor space;
   private final Set<Long> damagedReplicaIds = new TreeSet<>();
   private boolean merging;
+  private boolean mergeRequested;
 
   IndexCompactor(Store store, SpaceMonitor space) {
     this.store = store;
@@ -36,6 +37,18 @@ final class IndexCompactor {
     if (damagedReplicaIds.add(replicaId)) {
       LOG.warn("Rewriting the damaged index of replicaId={} from memory", replicaId);
     }
+  }
+
+  /** Makes a merge due, which replaces every index file, and returns their names. */
+  List<String> requestMerge() {
+    List<String> names = store.getCheckpoint().indexFiles().stream().map(IndexFile::name).toList();
+    mergeRequested = !names.isEmpty();
+    startDueMerge();
+    return names;
+  }
+
+  boolean isMerging() {
+    return merging;
   }
 
   void startDueMerge() {
@@ -65,9 +78,10 @@ final class IndexCompactor {
   /** Keeps the updates that a restart reads below about twice the size of the index. */
   private boolean isMergeDue(List<IndexFile> files) {
     long totalBytes = sumSizes(files);
-    return files.size() >= MIN_MERGED_FILES
-        && (files.size() >= MAX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes())
-        && space.hasRoomFor(totalBytes);
+    boolean hasGrown =
+        files.size() >= MIN_MERGED_FILES
+            && (files.size() >= MAX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes());
+    return (hasGrown || mergeRequested) && space.hasRoomFor(totalBytes);
   }
 
   private static long sumSizes(List<IndexFile> files) {
@@ -75,6 +89,7 @@ final class IndexCompactor {
   }
 
   private void mergeFiles(Map<Long, Replacement> replacements) {
+    mergeRequested = false;
     Checkpoint checkpoint = store.getCheckpoint();
     store.workers.submitTask(
         store.workers.maintenance,

@@ -5,7 +5,7 @@ import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.Settings;
 
 /** What the {@link ShardLogs} of a server share. Owned by the loop. */
-record LogMemory(MemoryAccount index, PropertyCache properties) {
+final class LogMemory {
   /** Beyond the capacity, this part of it remains for closing logs and setting their expiry. */
   private static final int SUMMARY_RESERVE_DIVISOR = 8;
 
@@ -17,17 +17,35 @@ record LogMemory(MemoryAccount index, PropertyCache properties) {
 
   private static final int MAX_DIRECTORY_DIVISOR = 4;
 
+  private final MemoryAccount index;
+  private final PropertyCache properties;
+  private long recoveredIndexBytes;
+
   LogMemory(Settings settings) {
-    this(
-        new MemoryAccount(settings, StorageSettings.LOG_INDEX_SIZE),
-        new PropertyCache(settings.get(StorageSettings.PROPERTY_CACHE_SIZE)));
+    index = new MemoryAccount(settings, StorageSettings.LOG_INDEX_SIZE);
+    properties = new PropertyCache(settings.get(StorageSettings.PROPERTY_CACHE_SIZE));
+  }
+
+  MemoryAccount index() {
+    return index;
+  }
+
+  PropertyCache properties() {
+    return properties;
+  }
+
+  /** A server that starts above its capacity needs the reserve too, to copy what it has missed. */
+  void markRecovered() {
+    recoveredIndexBytes = index.getUsedBytes();
   }
 
   IndexSpace getIndexSpace() {
     if (index.getUsedBytes() < index.getLimitBytes()) {
       return IndexSpace.AMPLE;
     }
-    return exceedsReserve(SUMMARY_RESERVE_DIVISOR) ? IndexSpace.EXHAUSTED : IndexSpace.FULL;
+    return exceedsReserve(index.getLimitBytes(), SUMMARY_RESERVE_DIVISOR)
+        ? IndexSpace.EXHAUSTED
+        : IndexSpace.FULL;
   }
 
   /** Returns the part of the index's memory that the logs leave to the {@link DirectoryCache}. */
@@ -40,10 +58,11 @@ record LogMemory(MemoryAccount index, PropertyCache properties) {
   }
 
   boolean exceedsTransferReserve() {
-    return exceedsReserve(TRANSFER_RESERVE_DIVISOR);
+    return exceedsReserve(
+        Math.max(index.getLimitBytes(), recoveredIndexBytes), TRANSFER_RESERVE_DIVISOR);
   }
 
-  private boolean exceedsReserve(int divisor) {
-    return index.getUsedBytes() - index.getLimitBytes() > index.getLimitBytes() / divisor;
+  private boolean exceedsReserve(long baseBytes, int divisor) {
+    return index.getUsedBytes() - baseBytes > index.getLimitBytes() / divisor;
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -17,18 +18,25 @@ import org.slf4j.LoggerFactory;
 final class MetadataScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataScrubber.class);
 
-  private record Damage(boolean checkpoint, List<Long> indexReplicaIds) {}
+  private record Damage(
+      boolean checkpoint, List<Long> indexReplicaIds, Set<String> unlinkedNames) {}
 
   private final Store store;
   private final Identity identity;
-  private final IndexCompactor indexCompactor;
+  private final Compactor compactor;
+  private final WalSegments segments;
   private final GroupCommit groupCommit;
 
   MetadataScrubber(
-      Store store, Identity identity, IndexCompactor indexCompactor, GroupCommit groupCommit) {
+      Store store,
+      Identity identity,
+      Compactor compactor,
+      WalSegments segments,
+      GroupCommit groupCommit) {
     this.store = store;
     this.identity = identity;
-    this.indexCompactor = indexCompactor;
+    this.compactor = compactor;
+    this.segments = segments;
     this.groupCommit = groupCommit;
   }
 
@@ -54,9 +62,36 @@ final class MetadataScrubber {
       store.updateCheckpoint(latest -> latest, () -> {});
     }
     if (!damage.indexReplicaIds().isEmpty()) {
-      damage.indexReplicaIds().forEach(indexCompactor::reportDamage);
+      damage.indexReplicaIds().forEach(compactor.indexes::reportDamage);
       groupCommit.requestCheckpoint();
     }
+    if (!damage.unlinkedNames().isEmpty()) {
+      replaceFiles(damage.unlinkedNames());
+    }
+  }
+
+  /** The files are still open, so their contents survive until the process ends. */
+  private void replaceFiles(Set<String> unlinkedNames) {
+    LOG.warn("Rewriting files={}, which another process has deleted", unlinkedNames);
+    for (Run run : store.getCheckpoint().runs()) {
+      if (unlinkedNames.contains(run.name())) {
+        compactor.addRewrite(Compactor.Rewrite.ofUnknownSize(run));
+      }
+    }
+    if (hasPrefix(unlinkedNames, DataDirectory.INDEX_PREFIX)) {
+      compactor.indexes.requestMerge();
+    }
+    if (hasPrefix(unlinkedNames, DataDirectory.PROPERTIES_PREFIX)) {
+      compactor.properties.requestFullMerge();
+    }
+    if (hasPrefix(unlinkedNames, DataDirectory.WAL_PREFIX)) {
+      segments.replaceSegments(_ -> groupCommit.requestCheckpoint());
+    }
+    compactor.startDueWork();
+  }
+
+  private static boolean hasPrefix(Set<String> names, String prefix) {
+    return names.stream().anyMatch(name -> name.startsWith(prefix));
   }
 
   /** Runs on a worker, and returns the damage whose repair needs the loop. */
@@ -80,7 +115,10 @@ final class MetadataScrubber {
         }
       }
     }
-    return new Damage(!store.directory.isIntact(DataDirectory.CHECKPOINT), damagedReplicaIds);
+    return new Damage(
+        !store.directory.isIntact(DataDirectory.CHECKPOINT),
+        damagedReplicaIds,
+        store.directory.listUnlinkedFiles());
   }
 
   private static void repairFooter(

@@ -40,6 +40,9 @@ final class SpaceMonitor {
   private long unmeasuredLogBytes;
   private boolean measuring;
 
+  /** The space of deleted property runs, which stays reserved for their rebuild. */
+  long rebuildBytes;
+
   SpaceMonitor(Store store, Memtables memtables, Settings settings) throws IOException {
     this.store = store;
     this.memtables = memtables;
@@ -97,7 +100,8 @@ final class SpaceMonitor {
                 directory.sumUnreferencedBytes(checkpoint.getFileNames())),
         measurement -> {
           measuring = false;
-          if (checkpoint.runs().equals(store.getCheckpoint().runs())) {
+          if (checkpoint.runs().equals(store.getCheckpoint().runs())
+              && checkpoint.propertyRuns().equals(store.getCheckpoint().propertyRuns())) {
             applyMeasurement(measurement);
           } else {
             startMeasurement();
@@ -111,6 +115,7 @@ final class SpaceMonitor {
         freeBytes
             + measurement.transientBytes()
             - memtables.memory.writes().getUsedBytes()
+            - rebuildBytes
             - getLargestRunBytes();
     headroomBytes = spareBytes - reserveBytes;
     boolean wasFull = space.isFull();

@@ -50,9 +50,10 @@ final class Store {
     }
   }
 
-  /** Records damage, unless a compaction has replaced the run since it was read. */
+  /** Records damage, unless a compaction has replaced the run, or its replica is dropped. */
   void reportDamage(DamagedChunkException exception) {
-    if (checkpoint.getFileNames().contains(exception.chunk.run().name())) {
+    if (checkpoint.getFileNames().contains(exception.chunk.run().name())
+        && checkpoint.image().getReplicaIds().contains(exception.chunk.section().replicaId())) {
       damage.reportDamage(exception);
       damage.pruneChunks(checkpoint);
     }

@@ -11,6 +11,8 @@ import io.gemlog.protocol.WriteOperation;
 import io.gemlog.simulation.FileSearch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EraserTest {
@@ -48,6 +50,19 @@ class EraserTest {
     assertErased();
   }
 
+  /** Index files of format 1 hold every property, and later ones those of the summary. */
+  @Test
+  void deletedPropertyLeavesTheIndexFiles() {
+    LogProperties properties = LogProperties.of(Map.of("media-type", "text/secret"));
+    fixture.commitOperation(REMOVED, new WriteOperation.Append(EntryBatch.EMPTY, properties));
+    eraseData();
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+
+    eraseData();
+
+    assertThat(findFilesWith("text/secret")).isEmpty();
+  }
+
   @Test
   void droppedReplicaIsErasedOnRequest() {
     appendAmongOtherEntries(1);
@@ -68,6 +83,36 @@ class EraserTest {
     eraseData();
 
     assertErased();
+  }
+
+  @Test
+  void passCompletesWhileRunsBecomeObsoleteFasterThanTheyAreRewritten() {
+    fixture.settings =
+        fixture
+            .settings
+            .with(StorageSettings.RECLAIM_INTERVAL, "20ms")
+            .with(StorageSettings.COMPACTION_FAN_IN, 10_000);
+    fixture.restartAfterPowerLoss();
+    appendAmongOtherEntries(0);
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+    IntStream.range(0, 100).forEach(_ -> writeObsoleteRun());
+
+    long pass = fixture.storage.requestErasure();
+    long deadlineNanos = fixture.simulation.getNowNanos() + Duration.ofSeconds(2).toNanos();
+    while (fixture.storage.getErasureStatus().completedPass() < pass) {
+      assertThat(fixture.simulation.getNowNanos()).isLessThan(deadlineNanos);
+      writeObsoleteRun();
+    }
+
+    assertErased();
+  }
+
+  private void writeObsoleteRun() {
+    LogName name = LogName.of("temporary");
+    EntryBatch batch = EntryBatch.of(List.of(new byte[20 << 10]));
+    fixture.commitOperation(name, new WriteOperation.Delete());
+    fixture.commitOperation(name, new WriteOperation.Append(batch, LogProperties.EMPTY));
+    fixture.sync();
   }
 
   @Test

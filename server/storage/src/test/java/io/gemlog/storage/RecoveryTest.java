@@ -11,6 +11,7 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
@@ -99,6 +100,21 @@ class RecoveryTest {
     assertThat(state.damaged()).isTrue();
     assertThat(fixture.storage.getShards()).isEmpty();
     assertThat(fixture.listFiles("damaged-")).anyMatch(file -> file.contains("-run-"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server-identity", "checkpoint", "index-", "run-"})
+  void unreadableMetadataIsQuarantined(String prefix) {
+    writeBatches(3);
+    long diskId = fixture.restartAfterPowerLoss().diskId();
+    List<String> names = fixture.listFiles("");
+    fixture.disk.failReads(fixture.listFiles(prefix).getFirst());
+
+    DiskState state = fixture.restartAfterPowerLoss();
+
+    assertThat(state.diskId()).isNotEqualTo(diskId);
+    assertThat(state.damaged()).isTrue();
+    assertThat(fixture.listFiles("damaged-")).hasSameSizeAs(names);
   }
 
   @Test

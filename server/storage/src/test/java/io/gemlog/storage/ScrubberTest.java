@@ -3,12 +3,14 @@ package io.gemlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LogName;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScrubberTest {
   private static final Duration UPTIME = Duration.ofSeconds(5);
@@ -106,6 +108,27 @@ class ScrubberTest {
     assertThat(fixture.storage.openShard(1).getLogState(name).lastEntryNumber()).isEqualTo(510);
     fixture.assertEntries(0, name, 1, 500);
     fixture.assertEntries(1, name, 1, 510);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run-", "index-", "wal-"})
+  void replacesFilesThatWereUnlinkedWhileOpen(String prefix) throws IOException {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.SCRUB_INTERVAL, "1s"));
+    LogName name = LogName.of("doc/1");
+    fixture.appendEntries(0, name, 500);
+    fixture.runBackgroundWork();
+
+    for (String file : fixture.listFiles(prefix)) {
+      fixture.machine.getProcess().getDisk().deleteFile(file);
+    }
+    fixture.machine.getProcess().getDisk().syncDirectory();
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertThat(fixture.storage.openShard(0).getLastSequence()).isEqualTo(500);
+    fixture.assertEntries(0, name, 1, 500);
   }
 
   @Test

@@ -94,6 +94,19 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
   }
 
   @Test
+  void statusSaysThatASalvageLacksDiskSpace() {
+    continueAloneAndDamageFirstBlock();
+    primary.getDisk().setCapacityBytes(100 << 20);
+    restart(backup1, backup2);
+    salvageAsAdvised();
+    runFor(ofSeconds(15));
+
+    assertThat(getBlockedShards())
+        .anyMatch(
+            blocked -> blocked.advisesSalvageOf(0) && blocked.reason().contains("headroomBytes=0"));
+  }
+
+  @Test
   void salvageTakesTheBlocksEntriesFromUncommittedRecordsAndSegments() {
     appendEntries(LOG, 1);
     continueAlone();

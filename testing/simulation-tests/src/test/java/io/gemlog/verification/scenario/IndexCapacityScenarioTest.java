@@ -67,6 +67,36 @@ final class IndexCapacityScenarioTest extends ClusterScenario {
     logs.forEach(log -> awaitResult(client.append(log, encode("b"))));
   }
 
+  @Test
+  void statusNamesTheLearnerWhoseIndexIsFull() {
+    powerOff(backup);
+    createLogs();
+
+    restart(backup);
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).blockedShards())
+        .isNotEmpty()
+        .allMatch(blocked -> blocked.reason().contains(backup + " fill its log-index-size"));
+  }
+
+  /** An upgrade from a version without the limit has the same effect as a lower limit. */
+  @Test
+  void serverThatStartsAboveItsCapacityRejoins() {
+    List<String> storedLogs = logs.subList(0, LOG_CAPACITY * 3 / 4);
+    storedLogs.forEach(log -> awaitResult(client.append(log, encode("a"))));
+    powerOff(backup);
+    awaitResult(client.append(logs.getLast(), encode("a")));
+
+    backup.setSettings(
+        backup.getSettings().with(StorageSettings.LOG_INDEX_SIZE, CAPACITY_BYTES / 2 + "B"));
+    restart(backup);
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getMonitor().getShardOf(logs.getLast()).findMember(backup.getId()))
+        .isNotNull();
+  }
+
   private void createLogs() {
     logs.forEach(log -> awaitResult(client.append(log, encode("a"))));
   }
