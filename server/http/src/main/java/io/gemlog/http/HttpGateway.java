@@ -17,6 +17,7 @@ import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,8 +60,9 @@ public final class HttpGateway {
       return null;
     }
     NettyRuntime runtime = new NettyRuntime("gemlog-http", failureHandler, credentials);
-    AdminClient admin =
-        new AdminClient(runtime, runtime, settings.get(NodeSettings.CONTROLLERS), STATUS_TIMEOUT);
+    List<Address> seeds = new ArrayList<>(settings.get(NodeSettings.CONTROLLERS));
+    seeds.add(redirectOwnAddress(settings, runtime)); // It knows of replaced controllers.
+    AdminClient admin = new AdminClient(runtime, runtime, seeds, STATUS_TIMEOUT);
     Drain drain = new Drain(settings);
     Map<String, Route> operationsRoutes =
         new OperationsApi(admin, measurements, readiness, drain).createRoutes();
@@ -89,11 +91,15 @@ public final class HttpGateway {
     return listener;
   }
 
+  /** Returns the address that this server advertises, which it may not reach behind NAT. */
+  private static Address redirectOwnAddress(Settings settings, NettyRuntime runtime) {
+    Address address = settings.get(NodeSettings.ADDRESS);
+    runtime.redirectAddress(address, NodeSettings.getBindAddress(settings));
+    return address;
+  }
+
   private static GemlogClient createClient(Settings settings, NettyRuntime runtime) {
-    // Behind NAT, a server may be unable to reach the address that it advertises.
-    runtime.redirectAddress(
-        settings.get(NodeSettings.ADDRESS), NodeSettings.getBindAddress(settings));
-    return GemlogClient.builder(List.of(settings.get(NodeSettings.ADDRESS)))
+    return GemlogClient.builder(List.of(redirectOwnAddress(settings, runtime)))
         .clusterId(settings.get(NodeSettings.CLUSTER_ID))
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))

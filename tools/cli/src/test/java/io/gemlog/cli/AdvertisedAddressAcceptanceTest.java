@@ -17,6 +17,32 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 final class AdvertisedAddressAcceptanceTest {
   @Test
+  void statusDoesNotNeedAConfiguredController(@TempDir Path directory) throws IOException {
+    ClusterLayout layout = ClusterLayout.onFreePorts(1, 3).withShardCount(1);
+    LaunchOptions options =
+        new LaunchOptions().putSetting(Role.SERVER, "http-operation-timeout", "50s");
+    try (TemporaryCluster temporary = TemporaryCluster.start(directory, layout, options);
+        HttpClient client = HttpClient.newHttpClient()) {
+      LocalNode server = temporary.getCluster().getServer(1);
+      LocalNode controller = temporary.getCluster().getNodes(Role.CONTROLLER).getFirst();
+      server.stop();
+      options.putSetting(Role.SERVER, "controllers", controller.getAddress().toString());
+      temporary.getCluster().startNode(server.getId());
+      HttpApi api = new HttpApi(client, server.getHttpUrl());
+      assertThat(api.send("PUT", "/v1/stream/log", "a").statusCode()).isEqualTo(201);
+
+      controller.stop();
+
+      // This waits for the election.
+      CommandResult.runCommand(
+              "admin", "wait", "--timeout=60", "--bootstrap=" + server.getAddress())
+          .assertSuccess();
+
+      assertThat(api.send("GET", "/status", "").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void httpApiDoesNotNeedTheAdvertisedAddressOfItsServer(@TempDir Path directory)
       throws IOException {
     ClusterLayout layout = ClusterLayout.onFreePorts(1, 1).withShardCount(1);
