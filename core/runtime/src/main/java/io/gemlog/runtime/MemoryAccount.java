@@ -18,6 +18,7 @@ public final class MemoryAccount {
   private final String name;
   private final long limitBytes;
   private long usedBytes;
+  private long cachedBytes;
 
   /** {@code name} identifies the limit in refusals. */
   public MemoryAccount(String name, long limitBytes) {
@@ -34,7 +35,7 @@ public final class MemoryAccount {
   }
 
   public long getUsedBytes() {
-    return usedBytes;
+    return usedBytes + cachedBytes;
   }
 
   public boolean hasCapacity(long bytes) {
@@ -43,17 +44,12 @@ public final class MemoryAccount {
 
   /** Returns whether {@code bytes} fit, for a requester that already holds {@code heldBytes}. */
   public boolean hasCapacity(long bytes, long heldBytes) {
-    return fitsWithinLimit(bytes, heldBytes) || usedBytes <= limitBytes / IDLE_DIVISOR;
-  }
-
-  /** Like {@link #hasCapacity(long, long)}, for a cache, which must never exceed the limit. */
-  public boolean fitsWithinLimit(long bytes, long heldBytes) {
     long maxReserveBytes = limitBytes / RESERVE_DIVISOR;
     long reserveBytes =
         heldBytes + bytes > SMALL_BYTES
             ? maxReserveBytes
             : Math.min(maxReserveBytes, HEADROOM_FACTOR * heldBytes);
-    return usedBytes + bytes <= limitBytes - reserveBytes;
+    return usedBytes + bytes <= limitBytes - reserveBytes || usedBytes <= limitBytes / IDLE_DIVISOR;
   }
 
   /** Charges {@code bytes}, or releases them if negative. */
@@ -62,6 +58,15 @@ public final class MemoryAccount {
     if (usedBytes < 0) {
       throw new IllegalStateException("usedBytes=" + usedBytes + " of " + name + " is negative");
     }
+  }
+
+  public boolean hasCacheCapacity(long bytes) {
+    return getUsedBytes() + bytes <= limitBytes;
+  }
+
+  /** Like {@link #addBytes}, for a short-lived cache, which {@link #hasCapacity} ignores. */
+  public void addCachedBytes(long bytes) {
+    cachedBytes += bytes;
   }
 
   @Override

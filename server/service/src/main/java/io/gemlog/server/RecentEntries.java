@@ -62,8 +62,7 @@ final class RecentEntries {
   }
 
   private boolean hasCapacity(long bytes) {
-    return costBytes + bytes <= MAX_COST_BYTES
-        && memory.fitsWithinLimit(MEMORY_FACTOR * bytes, MEMORY_FACTOR * costBytes);
+    return costBytes + bytes <= MAX_COST_BYTES && memory.hasCacheCapacity(MEMORY_FACTOR * bytes);
   }
 
   private boolean continuesLastAppend(LogChange.Append append) {
@@ -98,6 +97,6 @@ final class RecentEntries {
 
   private void addCost(long bytes) {
     costBytes += bytes;
-    memory.addBytes(MEMORY_FACTOR * bytes);
+    memory.addCachedBytes(MEMORY_FACTOR * bytes);
   }
 }
