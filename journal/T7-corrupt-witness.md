@@ -15,4 +15,4 @@
 
 **Cost.** One copy of the shard on the witness, until the shard is at full strength. It waits while that disk is low, or the log index is full. Damage to that copy is not repaired, like damage on a removed member.
 
-**Test.** `CorruptWitnessScenarioTest`.
+**Test.** `CorruptWitnessScenarioTest`; the case of a damaged copy is expected to fail.

@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
@@ -160,6 +161,25 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     appendEntries(LOG, 40);
     powerOff(backup1);
     restart(backup1);
+    salvageFirstBlockOf(backup1);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica keeps the last commits of only 64 epochs",
+      withExceptions = AssertionError.class)
+  void salvageKeepsTheLastEntryBeforeAFailoverAfterManyRestarts() {
+    appendEntries(LOG, 1);
+    continueAloneOn(backup1);
+    appendEntries(LOG, 40);
+    backup1.setSettings(backup1.getSettings().with(StorageSettings.COMPACTION_FAN_IN, 1_000));
+    for (int count = 0; count < 64; count++) {
+      powerOff(backup1);
+      restart(backup1);
+      appendEntries(LOG, 1);
+    }
     salvageFirstBlockOf(backup1);
 
     assertThat(readSurvivingNumbers(LOG)).contains(2L);

@@ -13,6 +13,7 @@ import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scrub of a witness finds a corrupt block, while the members are intact. */
 final class CorruptWitnessScenarioTest extends ShardScenario {
@@ -80,6 +81,22 @@ final class CorruptWitnessScenarioTest extends ShardScenario {
 
     witness.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
     runFor(ofSeconds(6));
+    assertEntriesSurviveWithoutMembers();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a running member repairs its replica",
+      withExceptions = AssertionError.class)
+  void corruptBlockOfTheWitnessCopyIsRepairedToo() {
+    List<String> segmentRuns = listRuns(witness);
+    corruptSegment();
+    runFor(ofSeconds(10));
+    listRuns(witness).stream()
+        .filter(run -> !segmentRuns.contains(run))
+        .forEach(run -> witness.getDisk().flipBit(run, /* bitIndex= */ 4_000));
+    runFor(ofSeconds(10));
+
     assertEntriesSurviveWithoutMembers();
   }
 

@@ -7,6 +7,7 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the disk of a deposed primary survives, with records that its successor never received. */
 final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
@@ -67,17 +68,34 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
 
   @Test
   void successorCommitsNothingBeforeItsEpochIsRecorded() {
-    var records =
-        messages
-            .select(Propose.class)
-            .where(propose -> propose.proposals().getFirst().recovery() != null)
-            .drop();
+    var records = dropEpochStarts();
     failOver(backup1);
     var append = client.append(LOG, encode("b"));
 
     assertPending(append);
     records.stopDropping();
     assertEntryNumber(append, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an unrecorded primary may have inherited and committed the record",
+      withExceptions = AssertionError.class)
+  void salvageOmitsAReplacedAppendAlthoughTheLastEpochIsNotRecorded() {
+    storeUncommitted(List.of("replaced"), backup1, backup2);
+    failOver(backup1);
+    append("lost");
+    dropEpochStarts();
+    failOver(backup2);
+
+    assertSalvageOfFormerPrimaryYields("a");
+  }
+
+  private MessageScript.Selection<Propose> dropEpochStarts() {
+    return messages
+        .select(Propose.class)
+        .where(propose -> propose.proposals().getFirst().recovery() != null)
+        .drop();
   }
 
   private void assertSalvageOfFormerPrimaryYields(String... expected) {
