@@ -5,6 +5,8 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * The branches of a shard's history. Each recovery begins one, since disks that were rolled back
@@ -55,6 +57,26 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
   /** Returns whether the branch of {@code mark} began later, so that this may be an old copy. */
   public boolean predatesMark(HistoryMark mark) {
     return getFirstEpoch() < mark.branchId() >>> Integer.SIZE;
+  }
+
+  /**
+   * Returns whether a branch of this lineage, begun by {@code epoch}, is not one of {@code other}.
+   */
+  public boolean divergesFrom(ShardLineage other, long epoch) {
+    OptionalLong branch = findBranchAt(epoch);
+    if (branch.isEmpty()) {
+      return false;
+    }
+    OptionalLong otherBranch = other.findBranchAt(branch.getAsLong() >>> Integer.SIZE);
+    return otherBranch.isPresent() && !otherBranch.equals(branch);
+  }
+
+  /** Returns the id of the branch that contains {@code epoch}, unless it is forgotten. */
+  private OptionalLong findBranchAt(long epoch) {
+    return LongStream.concat(
+            ancestors.stream().mapToLong(Ancestor::branchId), LongStream.of(branchId))
+        .filter(id -> id >>> Integer.SIZE <= epoch)
+        .max();
   }
 
   /** Returns the epoch that the latest recovery began, or 0. */

@@ -3,6 +3,7 @@ package io.gemlog.replication.control;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
@@ -14,18 +15,20 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a ready server's view on its disk, so that the configurations outlive the controllers'
  * disks. No request waits for the file, and the server never acts on its contents: it only shows
- * them to the controllers. Owned by the event loop.
+ * them to the controllers, and compares them with their view. Owned by the event loop.
  */
 public final class ViewStore {
   public static final String FILE_NAME = "view";
@@ -38,7 +41,9 @@ public final class ViewStore {
   private final FrameFile file;
   private long writtenIndex;
   private long appendLimitBytes;
-  private boolean started;
+
+  /** The stored view, if it has feature level 2, until the controllers accept this server. */
+  private @Nullable ClusterView unconfirmedView;
 
   /** Loads the file, blocking. Create it before the {@link Registration}, which it must precede. */
   public ViewStore(
@@ -57,12 +62,14 @@ public final class ViewStore {
             new StoredView(
                 stored.getDeltaAfter(index), readable ? diskIncarnation : 0, address, tails));
     if (stored.getFeatureLevel() >= 2) {
+      unconfirmedView = stored;
+      views.addListener(this::checkHistory);
       StoredView announcement =
           new StoredView(
               stored.getDeltaAfter(stored.getIndex()), diskIncarnation, address, List.of());
       controllers.addLeaderListener(
           () -> {
-            if (!started) {
+            if (unconfirmedView != null) {
               controllers.send(announcement);
             }
           });
@@ -71,10 +78,33 @@ public final class ViewStore {
 
   /** Replaces the stored view, now that the controllers have accepted this server. */
   public void startWriting() {
-    started = true;
+    unconfirmedView = null;
     views.setStoredView(null);
     views.addListener(_ -> writeChanges());
     writeChanges();
+  }
+
+  /**
+   * Stops a starting server if the cluster has reused epochs that it has seen. Its records would
+   * then pass for those of the current history. A forced recovery skips such epochs instead.
+   */
+  private void checkHistory(ClusterDelta delta) {
+    ClusterView stored = unconfirmedView;
+    if (stored == null
+        || stored.getShardCount() == 0
+        || stored.getMetadata().bootstrapId() != delta.metadata().bootstrapId()
+        || stored.getIndex() / ClusterView.GENERATION_STEP
+            != delta.index() / ClusterView.GENERATION_STEP) {
+      return;
+    }
+    for (ShardConfiguration current : delta.shards()) {
+      ShardConfiguration seen = stored.getShard(current.shard());
+      if (current.recoveries().lineage().divergesFrom(seen.recoveries().lineage(), seen.epoch())) {
+        throw new NodeFailureException(
+            "the cluster was rolled back without this disk, and has recovered shard=%d within epochs that the disk has seen, up to epoch=%d: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
+                .formatted(current.shard(), seen.epoch()));
+      }
+    }
   }
 
   /** Keeps one write in flight, so that a stalled disk holds no backlog in memory. */
