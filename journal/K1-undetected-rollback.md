@@ -4,16 +4,22 @@
 
 | Row | History A | History B | A needs | B needs |
 |---|---|---|---|---|
-| K1 | Everything loses power at time T, and two of three disks die. | Appends continue for half a second after T. Two disks die, and the third returns as it was at T. | To reopen from the last disk (P1) | To stay blocked (P2) |
+| K1 | Everything loses power at time T, and two of three disks die. | Appends continue for half a second after T. Two disks die, and the third returns as it was at T. | To reopen from the last disk (REP9: one member suffices if the others' disks are lost) | To stay blocked (P2) |
 | N5 | As K1's. | The controllers stop at T, and appends continue for any time. Then as K1's. | The same | The same |
-| D9 | Everything loses power at T, and one machine never returns. | Appends continue after T. Two disks return as they were at T, and the third is late. | To reopen without an operator (D7) | To wait for the third (P1) |
+| D9 | Everything loses power at T, and one machine never returns. | Appends continue after T. Two disks return as they were at T, and the third is late. | To reopen without an operator (D7; REP9: two members suffice after `cold-recovery-wait`) | To wait for the third (P1) |
 
 **K1 and N5.** Waiting cannot help: no further disk exists. Blocking in both would seal the logs in A, where one intact disk must suffice. Only a record outside the members separates them, so every commit would have to wait for the controllers, and appends would stop whenever those are down. A running Java client that saw the lost entries is [refused](replaced-history.md).
 
-**D9.** Waiting would keep P1 in B, but would block every shard of a dead machine after each power cut, which is bug D7. The wait is therefore `cold-recovery-wait`. The divergence is no longer silent: the third disk keeps its entries, and the status reports them (`LateIntactDiskScenarioTest`).
+N5 has no evidence that K1 lacks. The controllers know that their last report is old, but it is equally old after a power cut of that length. A server could mark its disk while the controllers are away, but a snapshot from the start of the outage predates the mark, and every power cut that reaches the controllers first would set it.
+
+*Attempt.* Refusing the last proof when only one copy has its disk made the tests of K1 and N5 pass. It broke 21 other cases among 103 scenario tests. In 8 of them, a staggered power cut with one lost or old disk no longer resumed, which is bug D1.
+
+**D9.** Waiting would keep P1 in B, but would block every shard of a dead machine after each power cut, which is bug D7. The wait is therefore `cold-recovery-wait`. The divergence is no longer silent: the third disk keeps its entries, and the status reports them (`LateIntactDiskScenarioTest`). A machine that is still booting sends nothing, exactly like a dead one.
+
+*Attempt.* Waiting for every member made the tests of D9 and [K11](K11-old-controller-disks.md) pass, and all 6 runs of D7's test fail.
 
 **K24** is the same choice with one disk: a shard with two copies, of which one returns. There it waits, since a single rolled-back disk is within the fault model. Witnesses make two copies rare: only while no spare server runs.
 
-**K2.** After a completed move, the replaced server deletes its replica. If all new members then lose their disks, the entries are gone although a server that acknowledged them has its disk. Keeping the replica would mean that no drain or rebalancing ever frees space, and that a decommissioned server could never be switched off. Until the move is confirmed at full strength, it is kept.
+**K2.** After a completed move, the replaced server deletes its replica. If all new members then lose their disks, the entries are gone although a server that acknowledged them has its disk. This is a conflict of promises. In history A, a client deletes the log after the move, and [erasure](A4-deleted-entries-stay-on-disk.md) demands that it leaves every disk. In history B, the new members lose their disks instead, and P1 demands that the replaced server has it. Only a server that keeps receiving the records can tell them apart, and then no move would ever end. Keeping the replica for `erasure-time` would only delay the loss, let a salvage return deleted logs, and keep a move from freeing a full disk. Until the move is confirmed at full strength, it is kept.
 
 **Tests.** `IndistinguishableLossScenarioTest`, all expected to fail.
