@@ -29,6 +29,7 @@ import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.RemoveController;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
@@ -207,7 +208,12 @@ final class Leader {
               new Command.SalvageDamagedShard(salvage),
               connection,
               reply -> reply.ifPresent(connection::send));
-      case DeclareLost _, SetDrainState _, Salvage _, AcceptLoss _, ReserveEntryNumbers _ ->
+      case DeclareLost _,
+          SetDrainState _,
+          Salvage _,
+          AcceptLoss _,
+          ReserveEntryNumbers _,
+          ImportLoss _ ->
           submitRequest(request, connection);
       case RemoveController removal ->
           respondAfterBarrier(connection, () -> group.removeController(removal.controllerId()));

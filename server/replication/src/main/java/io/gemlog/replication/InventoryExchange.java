@@ -107,7 +107,13 @@ final class InventoryExchange {
         replica.getStorage().getCommitPosition(),
         replica.getStorage().getLastPosition(),
         context.segments().getRanges(configuration.shard()).stream()
-            .filter(range -> salvaging || configuration.recoveries().admitsPosition(range.commit()))
+            .filter(
+                range ->
+                    salvaging
+                        || configuration
+                            .recoveries()
+                            .omitPointsBefore(range.tail())
+                            .admitsPosition(range.commit()))
             .toList());
   }
 

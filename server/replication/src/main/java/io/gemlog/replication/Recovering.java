@@ -235,7 +235,7 @@ final class Recovering implements ReplicaRole {
   }
 
   private void salvageShard(CompletenessProof proof) {
-    Position tail = proof.getRequiredTail();
+    Position tail = getGaplessTail();
     List<SegmentFetcher.Source> sources =
         findHigherSegments(proof)
             .sorted(Comparator.comparing(source -> source.range().start()))
@@ -259,13 +259,37 @@ final class Recovering implements ReplicaRole {
     return configuration.recoveries().boundaries().isReplaced(record, configuration.epoch() - 1);
   }
 
+  /**
+   * Returns a position through which a salvage by this replica certainly has every commit. Segments
+   * may follow a gap, and so may the seal of an interrupted attempt, which has the fence's epoch.
+   */
+  private Position getGaplessTail() {
+    Position tail = storage.getLastPosition();
+    return tail.epoch() == configuration.epoch() ? Position.ZERO : tail;
+  }
+
   private void finishSalvage(RecoveryPoint point, CompletenessProof proof) {
     salvage = point;
     // Only its own damage makes a running member advise a salvage. Other salvages give up no block.
     if (configuration.getPrimary().equals(context.self())
         && !storage.getDamagedRanges().isEmpty()) {
-      rebuild = new ReplicaRebuild(context, replica, proof.inventories(), () -> rebuild = null);
+      long intactSequence =
+          storage.getDamagedRanges().stream()
+              .mapToLong(damaged -> damaged.range().afterSequence())
+              .reduce(point.tail().sequence(), Math::min);
+      RecoveryPoint withoutBlocks =
+          createPoint(new Position(point.tail().epoch(), intactSequence), point.seal());
+      rebuild =
+          new ReplicaRebuild(
+              context, replica, proof.inventories(), () -> finishRebuild(withoutBlocks));
       rebuild.start();
+    }
+  }
+
+  private void finishRebuild(RecoveryPoint withoutBlocks) {
+    rebuild = null;
+    if (storage.getDamagedRanges().isEmpty()) {
+      salvage = withoutBlocks;
     }
   }
 

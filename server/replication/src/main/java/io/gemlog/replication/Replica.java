@@ -3,6 +3,7 @@ package io.gemlog.replication;
 import static io.gemlog.protocol.Checks.checkState;
 
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
@@ -62,6 +63,9 @@ final class Replica {
   private long installedViewIndex;
   private long installedNanos;
   private long nextFenceNanos;
+
+  /** The epoch of the latest salvage that had to wait for this disk, or -1. */
+  private long suppliedSealEpoch = -1;
 
   /** The replica has no role until {@link #installConfiguration} is called. */
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
@@ -172,10 +176,50 @@ final class Replica {
    */
   boolean isUsable() {
     ShardStorage.Transfer transfer = storage.getTransfer();
-    return configuration
-        .recoveries()
-        .admitsPosition(
-            transfer == null ? storage.getCommitPosition() : transfer.snapshot().position());
+    return transfer == null
+        ? getMissedRecoveries().admitsPosition(storage.getCommitPosition())
+        : configuration.recoveries().admitsPosition(transfer.snapshot().position());
+  }
+
+  /** Takes the place of {@code dropped}, whose segments remain. */
+  void replaceReplica(Replica dropped) {
+    suppliedSealEpoch = dropped.suppliedSealEpoch;
+    installConfiguration(dropped.configuration);
+  }
+
+  /** Returns whether {@code point} is a salvage that had to wait for the data of this process. */
+  boolean hasSupplied(RecoveryPoint point) {
+    Position seal = point.seal();
+    return seal != null && seal.epoch() == suppliedSealEpoch;
+  }
+
+  /**
+   * Returns whether a salvage in {@code next} must wait for this disk. It may have done without one
+   * that returned after it began.
+   */
+  private boolean isAwaited(ShardConfiguration next, boolean startedEarlier) {
+    int serverId = context.self().serverId();
+    long trustedSince = context.view().getServer(serverId).trustedSinceIncarnation();
+    return next.getCopySets().stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            holder ->
+                holder.serverId() == serverId
+                    && (startedEarlier || holder.incarnation() >= trustedSince));
+  }
+
+  /** Of two logs that end in one epoch, one is a prefix of the other. */
+  private boolean agreesWithSalvage(RecoveryPoint point) {
+    return hasSupplied(point)
+        || (point.seal() != null && point.tail().epoch() == storage.getCommitPosition().epoch());
+  }
+
+  /** Returns the recoveries that may have left out the commit of this replica. */
+  RecoveryHistory getMissedRecoveries() {
+    RecoveryHistory recoveries = configuration.recoveries();
+    return recoveries.points().isEmpty()
+        ? recoveries
+        : recoveries.omitPointsBefore(storage.getLastPosition());
   }
 
   /**
@@ -186,7 +230,9 @@ final class Replica {
     return sequence <= storage.getCommitSequence()
         && (isUsable()
             || (sequence > 0
-                && !configuration.recoveries().excludesPosition(storage.getCommitPosition())));
+                && !getMissedRecoveries()
+                    .omitPoints(this::agreesWithSalvage)
+                    .excludesPosition(storage.getCommitPosition())));
   }
 
   /** Returns whether this member has damaged data that no other server has supplied. */
@@ -229,6 +275,9 @@ final class Replica {
         "%s does not follow %s",
         next,
         previous);
+    if (next.hasFenceState(Fence.State.SALVAGING) && isAwaited(next, previous.version() > 0)) {
+      suppliedSealEpoch = next.epoch();
+    }
     configuration = next;
     predecessor = next.version() == previous.version() + 1 ? previous : null;
     installedViewIndex = context.view().getIndex();

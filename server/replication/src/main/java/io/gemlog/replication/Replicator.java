@@ -276,9 +276,7 @@ public final class Replicator {
           shard,
           replica.getConfiguration().recoveries().getLatestPoint());
       dropReplica(replica);
-      replicasByShard
-          .computeIfAbsent(shard, this::createReplica)
-          .installConfiguration(replica.getConfiguration());
+      replicasByShard.computeIfAbsent(shard, this::createReplica).replaceReplica(replica);
     }
   }
 

@@ -1,26 +1,35 @@
 package io.gemlog.replication;
 
-import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.replication.peer.PeerStatus;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of the data in {@code replica} and its segments this server must keep. */
 record Retention(ReplicationContext context, Replica replica) {
   /** Returns a commit here that a recovery has left out, or null. Only an operator gives it up. */
   @Nullable Position findLostCommit() {
-    RecoveryHistory recoveries = replica.getConfiguration().recoveries();
-    return recoveries.points().isEmpty()
-        ? null
-        : Stream.concat(
-                Stream.of(replica.getStorage().getCommitPosition()),
-                context.segments().getRanges(replica.getShard()).stream().map(SegmentRange::commit))
-            .filter(recoveries::revealsLoss)
+    if (replica.getConfiguration().recoveries().points().isEmpty()) {
+      return null;
+    }
+    Position commit = replica.getStorage().getCommitPosition();
+    return isLost(commit, replica.getStorage().getLastPosition())
+        ? commit
+        : context.segments().getRanges(replica.getShard()).stream()
+            .filter(range -> isLost(range.commit(), range.tail()))
+            .map(SegmentRange::commit)
             .findFirst()
             .orElse(null);
+  }
+
+  private boolean isLost(Position commit, Position tail) {
+    return replica
+        .getConfiguration()
+        .recoveries()
+        .omitPointsBefore(tail)
+        .omitPoints(replica::hasSupplied)
+        .revealsLoss(commit);
   }
 
   /** Returns whether members hold everything in the segments: this server, or all targets. */

@@ -28,7 +28,10 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
                     cluster.shardCount()));
       }
       Snapshot.Shard[] shards = new Snapshot.Shard[cluster.shardCount()];
-      progress.runShards(shards.length, shard -> shards[shard] = exportShard(shard, previous));
+      long[] unusedNumbers = UnusedNames.readLastEntryNumbers(client, shards.length);
+      progress.runShards(
+          shards.length,
+          shard -> shards[shard] = exportShard(shard, previous, unusedNumbers[shard]));
       Snapshot snapshot =
           new Snapshot(
               previous == null ? 1 : previous.number() + 1, cluster.clusterId(), List.of(shards));
@@ -38,7 +41,8 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
   }
 
   /** Joins the shard's names with the previous index, which has the same order. */
-  private Snapshot.Shard exportShard(int shard, @Nullable Snapshot previous) throws IOException {
+  private Snapshot.Shard exportShard(
+      int shard, @Nullable Snapshot previous, long unusedLastEntryNumber) throws IOException {
     Snapshot.Shard retained =
         previous == null ? Snapshot.Shard.EMPTY : previous.shards().get(shard);
     try (ShardReader previousLogs =
@@ -63,7 +67,7 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
       copier.finishLogs();
       data.sync();
       index.sync();
-      return new Snapshot.Shard(logCount, data.getOffset());
+      return new Snapshot.Shard(logCount, data.getOffset(), unusedLastEntryNumber);
     }
   }
 }

@@ -30,6 +30,8 @@ public record BackupRestore(
   /** A larger entry starts a write, which could otherwise exceed the limit of a batch. */
   private static final int MAX_BATCHED_ENTRY_BYTES = 1 << 20;
 
+  private static final int MAX_IMPORT_ATTEMPTS = 100;
+
   public void restoreSnapshot(Snapshot snapshot) throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
     if (cluster.clusterId().equals(snapshot.clusterId())) {
@@ -46,6 +48,22 @@ public record BackupRestore(
     ByteBudget budget = new ByteBudget();
     progress.runShards(
         snapshot.shards().size(), shard -> restoreShard(snapshot, shard, reservedGapCount, budget));
+    importLosses(snapshot, cluster.shardCount());
+  }
+
+  /** Follows the logs, which need unused names, and repeats until each primary has the change. */
+  private void importLosses(Snapshot snapshot, int shardCount) throws IOException {
+    Map<Integer, Long> missing = UnusedNames.findMissingLosses(client, snapshot, shardCount);
+    for (int attempt = 0; !missing.isEmpty(); attempt++) {
+      if (attempt == MAX_IMPORT_ATTEMPTS) {
+        throw new IOException(
+            "the primaries of shards=" + missing.keySet() + " have not received the accepted loss");
+      }
+      try (AdminClient admin = adminConnector.connectAdmin()) {
+        missing.forEach((shard, number) -> admin.importLoss(shard, number).join());
+      }
+      missing = UnusedNames.findMissingLosses(client, snapshot, shardCount);
+    }
   }
 
   private void restoreShard(

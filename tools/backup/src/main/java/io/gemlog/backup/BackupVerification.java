@@ -39,6 +39,14 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     if (exact && NameScanner.countNames(client, cluster.shardCount(), logCount + 1) > logCount) {
       throw new IOException("the cluster has more logs than the backup's logCount=" + logCount);
     }
+    Map<Integer, Long> missing =
+        exact ? UnusedNames.findMissingLosses(client, snapshot, cluster.shardCount()) : Map.of();
+    if (!missing.isEmpty()) {
+      throw new IOException(
+          "the unused names of shards="
+              + missing.keySet()
+              + " are behind the loss that the exported cluster had accepted");
+    }
   }
 
   private void compareShard(BackupClient client, int shard, boolean exact) throws IOException {

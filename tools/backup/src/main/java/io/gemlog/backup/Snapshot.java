@@ -12,16 +12,18 @@ import java.util.List;
  * @param shards by shard number in the exported cluster
  */
 public record Snapshot(int number, String clusterId, List<Shard> shards) {
-  private static final int FORMAT_VERSION = 1;
+  /** Adds {@link Shard#unusedLastEntryNumber}, and is written only if one is not 0. */
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * The files of one shard.
    *
    * @param logCount the number of frames in the index file
    * @param dataBytes the length of the data file after this export
+   * @param unusedLastEntryNumber the last entry number of the names that the index lacks
    */
-  public record Shard(long logCount, long dataBytes) {
-    static final Shard EMPTY = new Shard(0, 0);
+  public record Shard(long logCount, long dataBytes, long unusedLastEntryNumber) {
+    static final Shard EMPTY = new Shard(0, 0, 0);
   }
 
   /** Returns the number of logs, deleted ones included. */
@@ -30,21 +32,32 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeInt(FORMAT_VERSION).writeVarLong(number).writeString(clusterId);
+    boolean hasLoss = shards.stream().anyMatch(shard -> shard.unusedLastEntryNumber() > 0);
+    writer.writeInt(hasLoss ? FORMAT_VERSION : 1).writeVarLong(number).writeString(clusterId);
     writer.writeList(
         shards,
-        (shard, output) -> output.writeVarLong(shard.logCount()).writeVarLong(shard.dataBytes()));
+        (shard, output) -> {
+          output.writeVarLong(shard.logCount()).writeVarLong(shard.dataBytes());
+          if (hasLoss) {
+            output.writeVarLong(shard.unusedLastEntryNumber());
+          }
+        });
   }
 
   static Snapshot readFrom(ByteReader reader) {
     int version = reader.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "it has formatVersion=%d, expected %d".formatted(version, FORMAT_VERSION));
+          "it has formatVersion=%d, expected 1 to %d".formatted(version, FORMAT_VERSION));
     }
     return new Snapshot(
         reader.readVarInt(),
         reader.readString(),
-        reader.readList(input -> new Shard(input.readVarLong(), input.readVarLong())));
+        reader.readList(
+            input ->
+                new Shard(
+                    input.readVarLong(),
+                    input.readVarLong(),
+                    version == 1 ? 0 : input.readVarLong())));
   }
 }

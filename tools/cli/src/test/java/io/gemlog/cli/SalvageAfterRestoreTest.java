@@ -30,6 +30,7 @@ final class SalvageAfterRestoreTest {
     String backup = exportSalvagedLog().toString();
     CLUSTER.runCommand("backup", "restore", backup, "--timeout=60").assertSuccess();
 
+    CLUSTER.runCommand("append", "lost", "old", "--timeout=60").assertSuccess();
     LocalNode server = CLUSTER.getCluster().getServer(1);
     server.kill();
     Directories.deleteTree(server.getDataDirectory());
@@ -43,6 +44,25 @@ final class SalvageAfterRestoreTest {
 
     assertThat(CLUSTER.runCommand("append", "doc", "new", "--timeout=60").assertSuccess())
         .isEqualTo("2000000000001\n");
+    assertLostNamesSurviveARestore();
+  }
+
+  /** Restores a backup of {@link #CLUSTER}, whose lost names count as deleted. */
+  private void assertLostNamesSurviveARestore() throws IOException {
+    String backup = directory.resolve("second-backup").toString();
+    CLUSTER.runCommand("backup", "export", backup, "--timeout=60").assertSuccess();
+
+    ClusterLayout layout = ClusterLayout.onFreePorts(1, 1).withShardCount(3);
+    try (TemporaryCluster target = TemporaryCluster.start(directory, layout, new LaunchOptions())) {
+      String option = "--directory=" + target.getCluster().getDirectory();
+      CommandResult.runCommand("backup", "restore", backup, "--timeout=60", option).assertSuccess();
+      CommandResult.runCommand("backup", "verify", backup, "--timeout=60", option).assertSuccess();
+
+      assertThat(
+              CommandResult.runCommand("append", "lost", "new", "--timeout=60", option)
+                  .assertSuccess())
+          .isEqualTo("2000000000001\n");
+    }
   }
 
   private Path exportSalvagedLog() throws IOException {

@@ -16,6 +16,7 @@ import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.RemoveController;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
@@ -217,6 +218,15 @@ public final class AdminClient implements AutoCloseable {
    */
   public CompletableFuture<String> reserveEntryNumbers(long lastEntryNumber) {
     return runCommand(new ReserveEntryNumbers(lastEntryNumber));
+  }
+
+  /**
+   * Follows the import of a shard whose loss was accepted. The unused names of {@code shard} then
+   * count as deleted, with {@code lastEntryNumber} or a higher one.
+   */
+  public CompletableFuture<String> importLoss(int shard, long lastEntryNumber) {
+    checkArgument(shard >= 0, "shard=%d must not be negative", shard);
+    return runCommand(new ImportLoss(shard, lastEntryNumber));
   }
 
   private CompletableFuture<String> runShardCommand(

@@ -5,6 +5,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The recovery points of a shard, oldest first, against which a returning replica is tested, and
@@ -65,6 +66,20 @@ public record RecoveryHistory(
   /** Returns whether there is a salvage whose loss no operator has accepted. */
   public boolean isSealed() {
     return !points.isEmpty() && getSalvages().stream().anyMatch(point -> !point.accepted());
+  }
+
+  /**
+   * Returns the history against which to test the commit of a log that ends at {@code tail}. That
+   * log has matched a primary of the tail's epoch, so no earlier recovery left its commit out,
+   * although a merged point may say so.
+   */
+  public RecoveryHistory omitPointsBefore(Position tail) {
+    return omitPoints(point -> point.seal() == null && point.epoch() <= tail.epoch());
+  }
+
+  public RecoveryHistory omitPoints(Predicate<RecoveryPoint> omitted) {
+    return new RecoveryHistory(
+        points.stream().filter(omitted.negate()).toList(), lineage, importedGapCount, boundaries);
   }
 
   /** Returns whether what was committed through {@code position} is a prefix of the shard. */
@@ -148,6 +163,20 @@ public record RecoveryHistory(
   public RecoveryHistory withImportedEntryNumber(long entryNumber) {
     return new RecoveryHistory(
         points, lineage, Math.max(importedGapCount, countGaps(entryNumber)), boundaries);
+  }
+
+  /**
+   * Returns a history in which unused names count as deleted, at {@code entryNumber} or above. It
+   * begins with an accepted salvage before the first record, which excludes and seals nothing.
+   */
+  public RecoveryHistory withImportedLoss(long entryNumber) {
+    List<RecoveryPoint> next = new ArrayList<>(points);
+    long gapCount = Math.max(importedGapCount + getSalvages().size(), countGaps(entryNumber));
+    if (getSalvages().isEmpty()) {
+      next.add(0, new RecoveryPoint(0, Position.ZERO, Position.ZERO, /* accepted= */ true));
+    }
+    return new RecoveryHistory(
+        List.copyOf(next), lineage, gapCount - Math.max(1, getSalvages().size()), boundaries);
   }
 
   /**

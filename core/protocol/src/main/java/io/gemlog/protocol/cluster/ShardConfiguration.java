@@ -99,13 +99,18 @@ public record ShardConfiguration(
 
   /** Returns the next version and epoch, in which every loss so far is accepted. */
   public ShardConfiguration withLossAccepted() {
+    return withRecoveriesInNextEpoch(recoveries.withLossAccepted());
+  }
+
+  /** Returns the next version and epoch, whose primary starts from {@code nextRecoveries}. */
+  public ShardConfiguration withRecoveriesInNextEpoch(RecoveryHistory nextRecoveries) {
     return new ShardConfiguration(
         shard,
         version + 1,
         epoch + 1,
         members,
         targets,
-        recoveries.withLossAccepted(),
+        nextRecoveries,
         witnesses,
         formerCopySets,
         fence);

@@ -75,6 +75,23 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
+  /** Makes the unused names of {@code shard} count as deleted at {@code lastEntryNumber}. */
+  record ImportLoss(int shard, long lastEntryNumber) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(lastEntryNumber);
+    }
+
+    @Override
+    public int getMinVersion() {
+      return 2;
+    }
+
+    static ImportLoss readFrom(ByteReader reader) {
+      return new ImportLoss(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
   /** Makes every shard continue above {@code lastEntryNumber} after a later loss. */
   record ReserveEntryNumbers(long lastEntryNumber) implements AdminMessage {
     @Override

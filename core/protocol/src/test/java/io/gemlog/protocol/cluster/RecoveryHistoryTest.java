@@ -87,8 +87,20 @@ class RecoveryHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "the merged point covers the epoch of the member's last commit",
+      value = "the merged point covers the epoch of the replica's last record",
       withExceptions = AssertionError.class)
+  void replicaThatMissesMoreRecoveriesThanTheHistoryKeepsIsAdmitted() {
+    RecoveryHistory history = RECOVERED;
+    for (int epoch = 7; epoch < 1_000; epoch += 2) {
+      Position tail = new Position(epoch - 2, 10L * epoch);
+      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false), MAX_LENGTH);
+    }
+
+    Position commit = new Position(5, 20);
+    assertThat(history.omitPointsBefore(commit).admitsPosition(commit)).isTrue();
+  }
+
+  @Test
   void memberThatCommitsNothingInALongCrashLoopIsAdmitted() {
     assertAdmitsCommitAfterCrashLoop(/* storesRecords= */ true);
   }
@@ -102,7 +114,7 @@ class RecoveryHistoryTest {
       tail = storesRecords ? new Position(epoch, tail.sequence() + 1) : tail;
     }
 
-    assertThat(history.admitsPosition(commit)).isTrue();
+    assertThat(history.omitPointsBefore(tail).admitsPosition(commit)).isTrue();
     assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
     assertThat(history.points()).hasSize(MAX_LENGTH);
   }

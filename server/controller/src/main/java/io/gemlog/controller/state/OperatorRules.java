@@ -11,6 +11,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
@@ -127,6 +128,25 @@ public final class OperatorRules {
       }
     }
     return AdminResult.ofDone("reserved the numbers through lastEntryNumber=" + number);
+  }
+
+  static AdminResult importLoss(ClusterState state, ImportLoss request) {
+    ShardConfiguration current = state.findShard(request.shard());
+    long number = request.lastEntryNumber();
+    if (current == null
+        || RecoveryHistory.countGaps(number) < 1
+        || number > WriteOperation.Import.MAX_FIRST_ENTRY_NUMBER) {
+      return AdminResult.ofRefusal(
+          "cannot import lastEntryNumber=%d to shard=%d".formatted(number, request.shard()));
+    }
+    if (current.isFenced()) {
+      return AdminResult.ofRetry("shard=" + current.shard() + " is recovering");
+    }
+    RecoveryHistory next = current.recoveries().withImportedLoss(number);
+    if (!next.equals(current.recoveries())) {
+      state.publishChange(current.withRecoveriesInNextEpoch(next), "a restore imported a loss");
+    }
+    return AdminResult.ofDone("the unused names of shard=" + current.shard() + " count as deleted");
   }
 
   static AdminResult acceptLoss(ClusterState state, AcceptLoss request) {

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.CommitBound;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +115,27 @@ public record CompletenessProof(
 
   /** Returns the position that a replica must reach before it reopens the shard. */
   public Position getRequiredTail() {
-    Position seal = configuration.recoveries().getSeal();
-    return reachesPosition(seal) ? getHighestTail() : seal;
+    return Collections.max(
+        List.of(configuration.recoveries().getSeal(), getHighestTail(), getMergedHistoryEnd()));
+  }
+
+  /**
+   * The oldest point of a full history may be merged, and so hide replicas and segments with valid
+   * commits. Returns a position at or above those: one that all later recoveries inherited.
+   */
+  private Position getMergedHistoryEnd() {
+    List<RecoveryPoint> points = configuration.recoveries().points();
+    if (points.size() < RecoveryHistory.getMaxLength(view.getShardCount())
+        || configuration.hasFenceState(Fence.State.SALVAGING)) {
+      return Position.ZERO;
+    }
+    List<RecoveryPoint> sinceSeal =
+        points.reversed().stream().takeWhile(point -> point.seal() == null).toList().reversed();
+    return sinceSeal.stream()
+        .skip(1)
+        .map(RecoveryPoint::tail)
+        .min(Comparator.naturalOrder())
+        .orElse(Position.ZERO);
   }
 
   private Position getHighestTail() {

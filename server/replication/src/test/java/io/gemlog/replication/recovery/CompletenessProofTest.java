@@ -8,6 +8,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -37,6 +38,7 @@ class CompletenessProofTest {
   private final List<List<Member>> formerCopySets = new ArrayList<>(List.of(listMembers(1, 2, 3)));
   private List<Member> members = listMembers(1, 2, 3);
   private List<Member> witnesses = List.of();
+  private RecoveryHistory recoveries = RecoveryHistory.EMPTY;
   private Fence fence = new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true);
 
   @Test
@@ -47,6 +49,19 @@ class CompletenessProofTest {
     addInventory(3, CommitBound.PRESUMED, 12);
     assertThat(isProven()).isTrue();
     assertThat(createProof().getRequiredTail()).isEqualTo(new Position(1, 12));
+  }
+
+  @Test
+  void fullHistoryRequiresWhatItsMergedPointMayHide() {
+    int maxLength = RecoveryHistory.getMaxLength(/* shardCount= */ 1);
+    for (int index = 0; index <= maxLength; index++) {
+      Position tail = new Position(2L * index + 1, 10L + index);
+      recoveries =
+          recoveries.withPoint(new RecoveryPoint(tail.epoch() + 2, tail, null, false), maxLength);
+    }
+    addInventory(1, CommitBound.NONE, 10);
+
+    assertThat(createProof().getRequiredTail()).isEqualTo(new Position(5, 12));
   }
 
   @Test
@@ -185,7 +200,7 @@ class CompletenessProofTest {
                 id -> new ServerInfo(id, location, 2, 0, true, replacedDisks.contains(id) ? 2 : 1))
             .toList();
     ClusterView view = new ClusterView();
-    view.applyDelta(new ClusterDelta(0, 1, view.getMetadata(), 0, List.of(), servers, List.of()));
+    view.applyDelta(new ClusterDelta(0, 1, view.getMetadata(), 1, List.of(), servers, List.of()));
     ShardConfiguration configuration =
         new ShardConfiguration(
             0,
@@ -193,7 +208,7 @@ class CompletenessProofTest {
             2,
             members,
             List.of(1, 2, 3),
-            RecoveryHistory.EMPTY,
+            recoveries,
             witnesses.stream().map(member -> new Witness(member, 8)).toList(),
             formerCopySets,
             fence);

@@ -1,0 +1,66 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.verification.cluster.ClusterNode;
+import org.junit.jupiter.api.Test;
+
+/** A disk returns with commits that lie in a gap below the last record of a salvage. */
+final class DiskAfterSalvageScenarioTest extends ShardScenario {
+  DiskAfterSalvageScenarioTest() {
+    super(/* serverCount= */ 5, SERVER_SETTINGS);
+  }
+
+  @Test
+  void replicaKeepsItsEntriesUntilTheLossIsAccepted() {
+    removeBackup2();
+
+    salvageWithout(backup2);
+
+    assertThat(readDisk(backup2)).containsExactly("a");
+    assertReportedUntilAccepted(backup2);
+  }
+
+  @Test
+  void segmentIsReportedUntilTheLossIsAccepted() {
+    removeBackup2();
+    append("b");
+    runFor(ofSeconds(1));
+    ClusterNode witness =
+        cluster.getServer(getConfiguration().witnesses().getFirst().member().serverId());
+    powerOff(witness);
+
+    salvageWithout(witness);
+
+    assertReportedUntilAccepted(witness);
+  }
+
+  /** Loses both members after a witnessed append, salvages, and then starts {@code absent}. */
+  private void salvageWithout(ClusterNode absent) {
+    assertThat(append("witnessed").copyCount()).isEqualTo(3);
+    runFor(ofSeconds(1));
+    wipe(primary, backup1);
+    listOtherServers(absent).forEach(this::restart);
+    runFor(ofSeconds(5));
+    declareLost(absent);
+    salvageAsAdvised();
+    runFor(ofSeconds(10));
+    assertThat(getBlockedShards()).isEmpty();
+
+    restart(absent);
+    runFor(ofSeconds(30));
+  }
+
+  private void assertReportedUntilAccepted(ClusterNode server) {
+    assertThat(getBlockedShards())
+        .singleElement()
+        .asString()
+        .contains("entries are lost: " + server);
+
+    acceptLoss();
+    recoverCluster();
+    runFor(ofSeconds(5));
+    assertThat(getBlockedShards()).isEmpty();
+  }
+}

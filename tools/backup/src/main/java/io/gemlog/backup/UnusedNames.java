@@ -1,0 +1,64 @@
+package io.gemlog.backup;
+
+import io.gemlog.client.BackupClient;
+import io.gemlog.client.IncompleteLogException;
+import io.gemlog.protocol.LogName;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * The last entry number of the names that a shard does not store. It is 0, unless a loss was
+ * accepted, after which any of them may be that of a lost log.
+ */
+final class UnusedNames {
+  private UnusedNames() {}
+
+  /** Returns that number for each shard, by reading a random name of it. */
+  static long[] readLastEntryNumbers(BackupClient client, int shardCount) {
+    long[] numbers = new long[shardCount];
+    BitSet probedShards = new BitSet(shardCount);
+    RequestWindow window = new RequestWindow();
+    String prefix = UUID.randomUUID() + "-";
+    for (int suffix = 0, probeCount = 0; probeCount < shardCount; suffix++) {
+      String name = prefix + suffix;
+      int shard = LogName.of(name).getShard(shardCount);
+      if (!probedShards.get(shard)) {
+        probedShards.set(shard);
+        probeCount++;
+        window.addRequest(
+            IncompleteLogException.acceptSurviving(
+                    client.readWithProperties(name, 0, 0, 1), _ -> {})
+                .thenAccept(slice -> numbers[shard] = slice.state().lastEntryNumber()),
+            0);
+      }
+    }
+    window.awaitAll();
+    return numbers;
+  }
+
+  /**
+   * Returns the number that {@code snapshot} requires, for each of the cluster's {@code shardCount}
+   * shards that has a lower one.
+   */
+  static SortedMap<Integer, Long> findMissingLosses(
+      BackupClient client, Snapshot snapshot, int shardCount) {
+    SortedMap<Integer, Long> numbersByShard = new TreeMap<>();
+    int exportedCount = snapshot.shards().size();
+    for (int exported = 0; exported < exportedCount; exported++) {
+      long number = snapshot.shards().get(exported).unusedLastEntryNumber();
+      // Shards are equal ranges of the hash, so these are the ones that overlap the exported one.
+      int first = (int) ((long) exported * shardCount / exportedCount);
+      long end = Math.ceilDiv((exported + 1L) * shardCount, exportedCount);
+      for (int shard = first; number > 0 && shard < end; shard++) {
+        numbersByShard.merge(shard, number, Math::max);
+      }
+    }
+    if (!numbersByShard.isEmpty()) {
+      long[] actual = readLastEntryNumbers(client, shardCount);
+      numbersByShard.entrySet().removeIf(entry -> actual[entry.getKey()] >= entry.getValue());
+    }
+    return numbersByShard;
+  }
+}
