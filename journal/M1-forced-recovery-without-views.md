@@ -10,7 +10,7 @@
 
 **Second symptom.** If the only later holders were stopped servers that the log never saw, an outdated member had the highest tail, and reopened the shard.
 
-**Second fix.** The recovery needs evidence that every server has responded. A majority of the controllers with their logs has every decision, and so names every server. Without one, it waits until the operator gives `--servers`, and then for that many disks. If a member has dropped its replica and no other server shows the highest tail, the shard stays blocked whatever the count.
+**Second fix.** The recovery needs evidence that every server has responded. A majority of the controllers with their logs has every decision, and so names every server. Without one, it waits until the operator gives `--servers`, and then for that many disks. If a member has dropped its replica, and its successors neither respond nor are declared lost, the shard stays blocked whatever the count.
 
 **Rejected.** Dropped replicas alone are no proof: all three members may stop just after a fourth has joined. Blocking every shard that lacks a proof would seal all logs although the surviving controller is usually current.
 

@@ -192,6 +192,7 @@ final class GroupFormation {
             adopted.getDeltaAfter(0), generation, getAddresses(controllers), loop.getClockMillis());
     AdoptionRules.fenceUncertainShards(
         state, views.getRunningServerIds(), views.getLostServerIds(), views.getTails());
+    views.listLaterProcesses(adopted).forEach(log::admitDiskOf);
     group.formGroup(generation, log.encodeAdoptedSnapshot(state));
   }
 

@@ -3,6 +3,7 @@ package io.gemlog.controller;
 import io.gemlog.controller.state.ReportedTails;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.Collections;
@@ -78,6 +79,20 @@ final class ViewCollection {
 
   Set<Integer> getRunningServerIds() {
     return runningServerIds;
+  }
+
+  /**
+   * Returns the last process of each disk that the operator has counted as this cluster's, if it
+   * started after {@code view}. Such a disk may have replaced the one that the log knows.
+   */
+  List<Member> listLaterProcesses(ClusterView view) {
+    return view.getServers().stream()
+        .map(
+            server ->
+                new Member(server.id(), diskIncarnationsByServerId.getOrDefault(server.id(), 0L)))
+        .filter(process -> serverCount > 0 && process.incarnation() != RUNNING)
+        .filter(process -> process.incarnation() > view.getServer(process.serverId()).incarnation())
+        .toList();
   }
 
   ReportedTails getTails() {

@@ -46,6 +46,17 @@ record AbsentDisk(
             .toList());
   }
 
+  /** Describes a disk of which only its last {@code incarnation} is known. */
+  static AbsentDisk ofIncarnation(long incarnation) {
+    return new AbsentDisk(
+        UNKNOWN_ID, incarnation, 0, List.of(new IncarnationRange(incarnation, incarnation)));
+  }
+
+  /** Returns whether {@code disk} is this one, in whatever state. */
+  boolean identifiesDisk(DiskState disk) {
+    return diskId == disk.diskId() || isIntact(disk);
+  }
+
   /**
    * Returns whether {@code disk} is this one, neither damaged, rolled back nor used since. A copy
    * that another incarnation has written to is not.

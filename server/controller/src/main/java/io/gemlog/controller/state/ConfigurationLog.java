@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.level1.FrozenStateMachine;
 import io.gemlog.controller.raft.ReplicatedState;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.ControlMessage.Register;
@@ -50,11 +51,10 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
    */
   public boolean isForeignDisk(Register request) {
     int serverId = request.serverId();
-    long diskId = request.disk().diskId();
     return request.disk().incarnation() > 0
         && (state.getView().findServer(serverId) == null
-            || !(state.getServerDetails(serverId).mayOwnDisk(diskId)
-                || (level1 != null && level1Disks.containsDisk(serverId, diskId))));
+            || !(state.getServerDetails(serverId).mayOwnDisk(request.disk())
+                || (level1 != null && level1Disks.containsDisk(serverId, request.disk()))));
   }
 
   /**
@@ -109,6 +109,11 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
     return level1 == null
         ? ByteWriter.encode(state::writeTo)
         : level1Disks.appendToSnapshot(level1.encodeSnapshot());
+  }
+
+  /** Lets the disk that {@code process} last wrote register after a forced recovery at level 1. */
+  public void admitDiskOf(Member process) {
+    level1Disks.addDisk(process.serverId(), AbsentDisk.ofIncarnation(process.incarnation()));
   }
 
   /** Returns the snapshot of {@code adopted}, which a forced recovery has derived from this log. */

@@ -1,5 +1,6 @@
 package io.gemlog.controller.state;
 
+import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -32,14 +33,18 @@ final class Level1DiskHistory {
       AbsentDisk replaced =
           state.hasDiskOf(server.toMember()) ? null : AbsentDisk.of(server, entry.getValue());
       if (replaced != null) {
-        servers.computeIfAbsent(server.id(), _ -> new ServerDetails()).addAbsentDisk(replaced);
+        addDisk(server.id(), replaced);
       }
     }
   }
 
-  boolean containsDisk(int serverId, long diskId) {
+  void addDisk(int serverId, AbsentDisk disk) {
+    servers.computeIfAbsent(serverId, _ -> new ServerDetails()).addAbsentDisk(disk);
+  }
+
+  boolean containsDisk(int serverId, DiskState disk) {
     ServerDetails details = servers.get(serverId);
-    return details != null && details.hasAbsentDisk(diskId);
+    return details != null && details.hasAbsentDisk(disk);
   }
 
   /** Returns {@code stateSnapshot}, followed by the disks if there are any. */

@@ -48,9 +48,15 @@ public final class ReportedTails {
     if (highest.equals(Position.ZERO)) {
       return adopted;
     }
-    // A member drops its replica only after a move, whose destination must then have responded.
+    // A member drops its replica only at full strength, so that many must respond or be lost.
+    long accountedCount =
+        tails.values().stream().filter(tail -> !tail.equals(Position.ZERO)).count()
+            + state.getView().getServers().stream()
+                .filter(server -> !server.hasDiskOf(server.toMember()))
+                .count();
     boolean destinationMissing =
-        highestIds.stream().allMatch(adopted::hasCopyOn)
+        accountedCount < adopted.targets().size()
+            && highestIds.stream().allMatch(adopted::hasCopyOn)
             && adopted.members().stream()
                 .filter(state::hasDiskOf)
                 .map(Member::serverId)

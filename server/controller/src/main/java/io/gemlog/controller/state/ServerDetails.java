@@ -38,13 +38,13 @@ public final class ServerDetails {
     return drainState;
   }
 
-  /** Returns whether the server has registered {@code candidateId}, or its disk is unknown. */
-  boolean mayOwnDisk(long candidateId) {
-    return diskId == null || diskId == candidateId || hasAbsentDisk(candidateId);
+  /** Returns whether the server has registered {@code disk}, or its disk is unknown. */
+  boolean mayOwnDisk(DiskState disk) {
+    return diskId == null || diskId == disk.diskId() || hasAbsentDisk(disk);
   }
 
-  boolean hasAbsentDisk(long candidateId) {
-    return absentDisks.stream().anyMatch(absent -> absent.diskId() == candidateId);
+  boolean hasAbsentDisk(DiskState disk) {
+    return absentDisks.stream().anyMatch(absent -> absent.identifiesDisk(disk));
   }
 
   /** Forgets what is known of the disk's contents. */

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
@@ -119,6 +120,46 @@ final class Level1DiskScenarioTest extends ShardScenario {
 
     assertUnavailable();
     assertThat(waitForBlockedShard().command()).contains("salvage");
+  }
+
+  @Test
+  void diskThatWasReplacedAfterTheLogEndsJoins() {
+    ClusterNode staleController = cluster.getControllers().getLast();
+    powerOff(staleController);
+    wipe(backup1);
+    restart(backup1);
+    runFor(ofSeconds(10));
+    holders.forEach(this::powerOff);
+    powerOff(primary, backup2);
+    append("b");
+    upgradeDuringAnOutage();
+    restart(staleController);
+
+    forceRecovery();
+
+    salvageAsAdvised();
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a", "b");
+  }
+
+  @Test
+  void shardReopensIfOneBackupMovedAndItsSuccessorLacksOnlyAnUncommittedRecord() {
+    ClusterNode staleController = cluster.getControllers().getLast();
+    powerOff(staleController);
+    runFor(ofSeconds(5));
+    awaitResult(cluster.getAdmin().decommission(backup2.getId()));
+    runFor(ofSeconds(10));
+    append("b");
+    var records = messages.select(Replicate.class).drop();
+    beginAppend(caller, "c");
+    runFor(Duration.ofMillis(50));
+    upgradeDuringAnOutage();
+    records.stopDropping();
+    restart(staleController);
+
+    forceRecovery();
+
+    assertThat(getBlockedShards()).isEmpty();
+    assertEntries("a", "b", "c");
   }
 
   @Test
