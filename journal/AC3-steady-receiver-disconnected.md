@@ -3,6 +3,6 @@
 - **Found by:** an independent tester of HTTP and access control (a model).
 - **Symptom:** A response of 7 MiB ended after 4 MB, although the documented minimum rate is 32 KiB/s.
 - **Cause:** Linux reports a socket as writable only when a third of its send buffer of up to 4 MiB is free. The server saw no progress until then.
-- **Fix:** HTTP sockets get the `TCP_NOTSENT_LOWAT` of 256 KiB that native ones have.
-- **Cost:** A slow reader's page stays in the server's buffer budget for longer, instead of in the kernel.
+- **Failed attempt (FC4):** With a `TCP_NOTSENT_LOWAT` of 256 KiB, pages stayed in the server's budget instead of the kernel. An independent tester of that change (a model) saw about 80 of 100 steady readers disconnected by the resulting shortage.
+- **Fix:** Outside a shortage, an HTTP/1.1 response continues while `TCP_INFO` shows that the kernel still sends it. HTTP/2 and the WebSocket keep the earlier rule; the bug was not shown there.
 - **Test:** `HttpLimitsAcceptanceTest.steadyDownloadIsNotHiddenByTheSendBuffer`.

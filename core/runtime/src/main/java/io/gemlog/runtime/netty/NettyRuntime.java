@@ -19,6 +19,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -272,8 +273,15 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     loop.checkCurrentThread();
     // Netty enables TCP_NODELAY on every socket.
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
-    Sockets.limitUnsentBytes(channel);
+
     return loop.registerChannel(channel).isSuccess();
+  }
+
+  /** Returns the time since the kernel last sent data of {@code channel}; with NIO, the maximum. */
+  public static long getSendIdleNanos(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+        ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent())
+        : Long.MAX_VALUE;
   }
 
   /** Returns a bootstrap for connections of another protocol, which share this loop. */

@@ -73,17 +73,12 @@ final class Sockets {
     config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
-    limitUnsentBytes(channel);
+    config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES); // Not in NIO.
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }
     channel.pipeline().addLast(handler);
     return loop.registerChannel(channel);
-  }
-
-  /** Has no effect with NIO. */
-  static void limitUnsentBytes(Channel channel) {
-    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
   }
 
   Channel bindListener(Address address, ChannelHandler handler) throws IOException {

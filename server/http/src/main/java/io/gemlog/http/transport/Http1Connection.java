@@ -269,7 +269,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     if (state == State.RECEIVING && exchange != null) {
       late = exchange.isRequestOverdue(late);
     }
-    if (!late) {
+    if (!late || (state == State.RESPONDING && worker.permitsSendBufferToDrain(channel))) {
       return;
     }
     if (state != State.RECEIVING) {

@@ -73,6 +73,7 @@ final class HttpWorker {
   private boolean drainSeen;
   private long seenShortageCount;
   private boolean connectionsExhausted;
+  private boolean resourcesShort;
 
   HttpWorker(
       NettyRuntime runtime,
@@ -197,9 +198,8 @@ final class HttpWorker {
   private void enforceDeadlines() {
     long nowNanos = getNanoTime();
     long shortageCount = budget.getShortageCount();
-    long transferCutoffNanos =
-        getCutoffNanos(
-            transferTimeoutNanos, connectionsExhausted || shortageCount > seenShortageCount);
+    resourcesShort = connectionsExhausted || shortageCount > seenShortageCount;
+    long transferCutoffNanos = getCutoffNanos(transferTimeoutNanos, resourcesShort);
     long idleCutoffNanos = getCutoffNanos(idleTimeoutNanos, connectionsExhausted);
     seenShortageCount = shortageCount;
     connectionsExhausted = false;
@@ -233,6 +233,11 @@ final class HttpWorker {
   long extendReceiveDeadline(long deadlineNanos, int receivedBytes) {
     return Math.min(
         deadlineNanos + receivedBytes * NANOS_PER_BODY_BYTE, getNanoTime() + transferTimeoutNanos);
+  }
+
+  /** A socket accepts more only once a third of its send buffer of several MiB is free. */
+  boolean permitsSendBufferToDrain(Channel channel) {
+    return !resourcesShort && NettyRuntime.getSendIdleNanos(channel) < transferTimeoutNanos;
   }
 
   HttpError createSlowSenderRefusal() {
