@@ -4,7 +4,7 @@
 - **Symptom:** A server that reached the controllers but no peer kept up to all of its shards on one copy, while healthy servers ran. Losing its disk then lost acknowledged appends. Triggers were a rejecting firewall, an outage of all links or of the leader, a restart without UDP, and a third server that was down.
 - **Cause:** Only a shorter timeout let the larger side win the compare-and-set. After a commit on one copy, nothing can reverse the result.
 - **Fix:**
-  - `SoleMemberGuard`: the leader delays a proposal to continue alone for as long as two other usable servers report, one of them with a copy. A draining or low-disk server is usable if it has a copy. After an interruption of the proposer's own reports, the leader first waits 4 s for the others to reconnect. It rejects it meanwhile, so that a server whose links recover can propose again.
+  - `SoleMemberGuard`: the leader delays a proposal to continue alone for as long as two other usable servers report, one of them with a copy. A draining or low-disk server is usable while it is a running member ([FL2](FL2-guard-waited-for-full-disks.md)). After an interruption of the proposer's own reports, the leader first waits 4 s for the others to reconnect. It rejects it meanwhile, so that a server whose links recover can propose again.
   - Without a recent reply to a probe, a server becomes the only member, or replaces a witness as the only member, only once all its peers have failed. Otherwise it would pass the guard by naming witnesses that it cannot reach.
   - A recovery does not defer to a failed server.
   - `Connectivity`: between two remaining servers, the one without any TCP response since the fault waits a quarter longer. A refusal by a killed server's host is such a response.

@@ -233,11 +233,15 @@ final class Liveness {
         && loop.getNanoTime() - contact.reportNanos() < maxAgeNanos;
   }
 
-  /** A server that is draining or has a low disk keeps its copies, but may get no new one. */
+  /**
+   * A proposer may pass over a reachable server that is draining or has a low disk, unless that is
+   * still a member.
+   */
   private boolean canKeepCopy(int serverId, ShardConfiguration shard) {
+    ServerInfo server = state.getView().getServer(serverId);
+    boolean runningMember = !shard.isFenced() && shard.members().contains(server.toMember());
     return !state.getServerDetails(serverId).isQuarantined()
-        && (shard.hasCopyOn(serverId)
-            || (!state.getView().getServer(serverId).draining() && !hasLowDisk(serverId)));
+        && (runningMember || (!server.draining() && !hasLowDisk(serverId)));
   }
 
   Availability getAvailability(ServerInfo server) {

@@ -95,6 +95,34 @@ final class FullDiskScenarioTest {
     }
 
     @Test
+    void fullBackupsRestartBeforeTheirRemoval() {
+      fillDisks(primary, backup1, backup2);
+      selectProposals(primary).drop();
+      powerOff(backup1, backup2);
+      restart(backup1, backup2);
+      runFor(ofSeconds(4));
+
+      recoverCluster();
+
+      assertEntries("a");
+      assertRecoveryAfter(client.delete(BULK_LOG));
+    }
+
+    @Test
+    void fullServersRecoverAfterExchangingSpaceReports() {
+      fillDisks(primary, backup1, backup2);
+      cluster.getServers().forEach(server -> selectProposals(server).drop());
+      powerOff(primary, backup1, backup2);
+      restart(primary, backup1, backup2);
+      runFor(ofSeconds(4));
+
+      recoverCluster();
+
+      assertEntries("a");
+      assertRecoveryAfter(client.delete(BULK_LOG));
+    }
+
+    @Test
     void fullClusterRestartsWithAllCopies() {
       fillDisks(primary, backup1, backup2);
 
