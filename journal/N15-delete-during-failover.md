@@ -14,6 +14,8 @@
 
 **Its cost.** Live HTTP reads have such conditions too. With 3,000 subscriptions of one client and 20,000 appends a second, on four cores of an overloaded machine, the longest delivery after a server's crash took 123 ms before and 864 ms after, in one run each. It took 1,081 ms until `ShardView` stopped sorting the memtable's changes beyond the searched log.
 
-**Still open.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stores the same bytes as after a trim alone. Ending every subscription that has missed a trim would report false conflicts, and keeping the changes would defeat erasure.
+**Third fix.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stores the same bytes as after a trim alone. Keeping the changes would defeat erasure, so no server can tell the two apart. It used to continue, and now ends the subscription with a conflict whose message says that the condition may have been violated. That needs a missed trim, and a checkpoint or transfer after the latest delivery. A trim that a subscription sees live sends it an empty delivery, or each later failover would end it.
+
+**Its cost.** A subscription that missed only such a trim ends too, as does one whose trim preceded the upgrade of its primary. Live HTTP reads read the log's state and continue. `TrimmedException` was rejected: resuming at its first entry number would repeat entries.
 
 **Tests.** `SubscriptionConditionScenarioTest`.

@@ -190,6 +190,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public long getMaxCompactedSequence() {
+    return state.getMaxCompactedSequence();
+  }
+
+  @Override
   public void readIntactChanges(
       ChangeRange range,
       Set<ChunkId> abandonedChunks,
