@@ -295,8 +295,8 @@ test("with the documented nginx locations, crashes lose no text", async () => {
 });
 
 describe("a late sequence 0 of a new epoch", () => {
-  /** Sends `maxInFlight` batches, of which the first arrives after the others have a response. */
-  async function expectAllBatchesStored(maxInFlight: number) {
+  /** Sends `maxInFlight` batches, of which the first `lateCount` arrive after the others have a response. */
+  async function expectAllBatchesStored(maxInFlight: number, lateCount = 1) {
     const [{ httpUrl }] = await cluster.getServers();
     const stream = await DurableStream.create({
       url: `${httpUrl}/v1/stream/${randomUUID()}`,
@@ -310,9 +310,12 @@ describe("a late sequence 0 of a new epoch", () => {
         const headers = new Headers(options?.headers);
         if (
           headers.get("producer-epoch") === "1" &&
-          headers.get("producer-seq") === "0"
+          Number(headers.get("producer-seq")) < lateCount
         ) {
-          await vi.waitUntil(() => responseCount === maxInFlight, LONG_TIMEOUT);
+          await vi.waitUntil(
+            () => responseCount > maxInFlight - lateCount,
+            LONG_TIMEOUT,
+          );
         }
         return fetch(url, options).finally(() => responseCount++);
       },
@@ -329,9 +332,12 @@ describe("a late sequence 0 of a new epoch", () => {
   test("loses no batch with the default maxInFlight", () =>
     expectAllBatchesStored(5));
 
+  test("loses no batch with a higher maxInFlight", () =>
+    expectAllBatchesStored(20));
+
   // The protocol's conformance suite requires a final 400 for this request of sequence 5.
-  test.fails("loses no batch with a higher maxInFlight", () =>
-    expectAllBatchesStored(6),
+  test.fails("loses no batch if sequences 1 to 4 are late too", () =>
+    expectAllBatchesStored(6, 5),
   );
 });
 

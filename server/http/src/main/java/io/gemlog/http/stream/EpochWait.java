@@ -11,7 +11,9 @@ final class EpochWait {
   /** The stock producer's default {@code maxInFlight}. */
   private static final int USUAL_CONCURRENT_BATCHES = 5;
 
-  /** A higher sequence is more likely an error of the client, which should learn of it soon. */
+  /**
+   * A higher sequence alone is more likely an error of the client, which should learn of it soon.
+   */
   private static final int HIGH_SEQUENCE_DIVISOR = 5;
 
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -19,20 +21,30 @@ final class EpochWait {
 
   private final long operationTimeoutNanos;
   private final SequencedAppends sequencedAppends;
+  private final PipelinedEpochs pipelinedEpochs;
   private long waitedNanos;
 
-  EpochWait(long operationTimeoutNanos, SequencedAppends sequencedAppends) {
+  EpochWait(
+      long operationTimeoutNanos,
+      SequencedAppends sequencedAppends,
+      PipelinedEpochs pipelinedEpochs) {
+    this.pipelinedEpochs = pipelinedEpochs;
     this.sequencedAppends = sequencedAppends;
     this.operationTimeoutNanos = operationTimeoutNanos;
   }
 
   /**
    * Schedules {@code retry}, or returns false if the append of {@code producer} has timed out. One
-   * of the usual concurrent batches then fails with a sequence gap instead: sequence 0 may still be
+   * of several concurrent batches then fails with a sequence gap instead: sequence 0 may still be
    * uploading to a proxy, and after a gap the producer itself waits for it and repeats the append.
    */
   boolean scheduleRetry(Exchange exchange, String log, Producer producer, Runnable retry) {
-    boolean likelyConcurrent = producer.sequence() < USUAL_CONCURRENT_BATCHES;
+    boolean likelyConcurrent =
+        producer.sequence() < USUAL_CONCURRENT_BATCHES
+            || pipelinedEpochs.containsEpoch(log, producer);
+    if (likelyConcurrent) {
+      pipelinedEpochs.addEpoch(log, producer);
+    }
     int divisor = likelyConcurrent ? 1 : HIGH_SEQUENCE_DIVISOR;
     if (waitedNanos >= operationTimeoutNanos / divisor || !exchange.isConnected()) {
       if (likelyConcurrent) {

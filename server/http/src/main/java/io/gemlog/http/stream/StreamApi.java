@@ -48,6 +48,7 @@ public final class StreamApi {
   private final long operationTimeoutNanos;
   private final LiveReaders liveReaders;
   private final SequencedAppends sequencedAppends;
+  private final PipelinedEpochs pipelinedEpochs;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
   private final GemlogClient bulkClient;
@@ -68,6 +69,7 @@ public final class StreamApi {
       EventLoop loop,
       Settings settings,
       ReaderLimit readerLimit,
+      PipelinedEpochs pipelinedEpochs,
       PageMemory memory) {
     this.client = client;
     this.bulkClient = bulkClient;
@@ -75,6 +77,7 @@ public final class StreamApi {
     this.producerClient =
         client.withTimeout(Duration.ofNanos(PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
     this.loop = loop;
+    this.pipelinedEpochs = pipelinedEpochs;
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
     this.sequencedAppends = new SequencedAppends(loop);
@@ -177,7 +180,7 @@ public final class StreamApi {
                             exchange,
                             log,
                             splitter,
-                            new EpochWait(operationTimeoutNanos, sequencedAppends))
+                            new EpochWait(operationTimeoutNanos, sequencedAppends, pipelinedEpochs))
                         .start());
     sequencedAppends.submitAppend(exchange, log, getTimeoutNanos(exchange), append);
   }
