@@ -20,11 +20,13 @@ const PARTS_PER_BODY = LARGE_BODY_BYTES / MAX_PART_BYTES;
 class FakeSocket {
   onmessage: ((event: { data: ArrayBufferLike }) => void) | null = null;
   sentBodyBytes = 0;
+  bufferedAmount = 0;
   private readonly undeliveredMessages: Message[] = [];
 
   send(bytes: Uint8Array<ArrayBuffer>): void {
     const message = decodeMessage(bytes.buffer);
     this.sentBodyBytes += message.body.length;
+    this.bufferedAmount += bytes.length;
     this.undeliveredMessages.push(message);
   }
 
@@ -130,6 +132,37 @@ test("a slow upload keeps its connection until it stalls", async () => {
   expect(connection.isOpen()).toBe(true);
   await vi.advanceTimersByTimeAsync(5000);
   expect(connection.isOpen()).toBe(false);
+});
+
+test("a slow download keeps its connection until it stalls", async () => {
+  sendRequest();
+  for (let index = 0; index < 30; index++) {
+    socket.emitMessage(MessageKind.Part, 1);
+    await vi.advanceTimersByTimeAsync(1000);
+  }
+  expect(connection.isOpen()).toBe(true);
+  await vi.advanceTimersByTimeAsync(5000);
+  expect(connection.isOpen()).toBe(false);
+});
+
+test("an upload follows the socket's buffer while its pongs are behind a download", () => {
+  const emitParts = () => {
+    for (let index = 0; index < 10; index++) {
+      socket.emitMessage(
+        MessageKind.Part,
+        1,
+        undefined,
+        new Uint8Array(MAX_PART_BYTES),
+      );
+    }
+  };
+  sendRequest();
+  sendRequest(LARGE_BODY_BYTES);
+  emitParts();
+  expect(socket.sentBodyBytes).toBe(WINDOW_BYTES);
+  socket.bufferedAmount = 0;
+  emitParts();
+  expect(socket.sentBodyBytes).toBe(2 * WINDOW_BYTES);
 });
 
 test("an unanswered request ends the connection only after another's download", async () => {

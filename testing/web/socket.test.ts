@@ -110,6 +110,17 @@ test("a steady upload may take longer than the transfer timeout", async () => {
   expect(findStatus(1)).toBe("201");
 });
 
+test("an empty part announces a large body", async () => {
+  await openClient(url).append("announced", "x".repeat(10_000));
+  const { socket, messages } = await openSocket();
+  const head = { ":method": "GET", ":path": "/v1/stream/announced" };
+
+  socket.send(encodeMessage(MessageKind.End, 1, head));
+
+  await pollValue(() => messages.at(-1)?.kind).toBe(MessageKind.End);
+  expect(messages.map(({ body }) => body.length)).toEqual([0, 10_000]);
+});
+
 test("a receiver that stalls is disconnected", async () => {
   const client = openClient(url);
   await client.append("large", Array(8).fill("x".repeat(1 << 20)));

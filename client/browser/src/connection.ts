@@ -118,8 +118,12 @@ export class Connection implements MonitoredConnection {
     this.sendWindow.sendPing(onPong);
   }
 
-  getBytesBeforePing(): number {
-    return this.sendWindow.getBytesBeforePing();
+  /** Returns how many bytes may have to cross the link before the next message arrives. */
+  getBytesBeforeInput(): number {
+    return Math.max(
+      this.sendWindow.getBytesBeforePing(),
+      this.downloadingIds.size > 0 ? MAX_PART_BYTES : 0,
+    );
   }
 
   /** Returns whether a large body is in transit, which a new connection would send from its start. */
@@ -170,6 +174,7 @@ export class Connection implements MonitoredConnection {
     request.parts.push(body);
     if (kind === MessageKind.Part) {
       this.downloadingIds.add(requestId);
+      this.sendWindow.recordDownload(body.length);
       return;
     }
     this.downloadingIds.delete(requestId);

@@ -1,6 +1,6 @@
 export interface MonitoredConnection {
   sendPing(onPong: () => void): void;
-  getBytesBeforePing(): number;
+  getBytesBeforeInput(): number;
   findOldestUnansweredId(): number | undefined;
   close(reason: string): void;
 }
@@ -15,7 +15,7 @@ const MAX_ROUND_TRIP_MILLIS = 1000;
 /** About one packet, whose transfer {@link PING_TIMEOUT_MILLIS} includes. */
 const PACKET_BYTES = 1400;
 /** Far below the server's minimum rate, because a retransmission stalls a slow link for seconds. */
-const MIN_UPLOAD_BYTES_PER_MILLI = 4;
+const MIN_TRANSFER_BYTES_PER_MILLI = 4;
 
 /**
  * Closes a connection whose server is silent, or answers pings but not a request. It counts silence
@@ -89,12 +89,12 @@ export class HealthMonitor {
     this.trackOldestRequest();
     if (this.awaitingPong) {
       const silentMillis = this.silentTickCount * TICK_MILLIS;
-      const uploadMillis =
-        Math.max(0, this.connection.getBytesBeforePing() - PACKET_BYTES) /
-        MIN_UPLOAD_BYTES_PER_MILLI;
+      const transferMillis =
+        Math.max(0, this.connection.getBytesBeforeInput() - PACKET_BYTES) /
+        MIN_TRANSFER_BYTES_PER_MILLI;
       if (
         silentMillis >=
-        this.scaleTimeout(PING_TIMEOUT_MILLIS) + uploadMillis
+        this.scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis
       ) {
         return this.connection.close(
           `the server did not answer a ping within ${silentMillis} ms`,

@@ -1,6 +1,8 @@
 import { encodeMessage, MAX_PART_BYTES, MessageKind } from "./messages.js";
 
 const MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
+/** After this much of a download without a pong, the pongs are behind that download. */
+const MAX_BYTES_BETWEEN_PONGS = 64 << 10;
 
 interface SentPing {
   /** The bytes that were sent between the previous ping and this one. */
@@ -17,6 +19,7 @@ export class SendWindow {
   private readonly sentPings: SentPing[] = [];
   private bytesSincePing = 0;
   private unacknowledgedBytes = 0;
+  private bytesSincePong = 0;
 
   constructor(private readonly socket: WebSocket) {}
 
@@ -36,8 +39,14 @@ export class SendWindow {
   handlePong(): void {
     const ping = this.sentPings.shift();
     this.unacknowledgedBytes -= ping?.precedingBytes ?? 0;
+    this.bytesSincePong = 0;
     this.runQueuedSends();
     ping?.onPong?.();
+  }
+
+  recordDownload(bytes: number): void {
+    this.bytesSincePong += this.sentPings.length > 0 ? bytes : 0;
+    this.runQueuedSends();
   }
 
   isUploading(): boolean {
@@ -56,7 +65,11 @@ export class SendWindow {
 
   private runQueuedSends(): void {
     for (const send of this.queuedSends) {
-      if (this.unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
+      const pendingBytes =
+        this.bytesSincePong < MAX_BYTES_BETWEEN_PONGS
+          ? this.unacknowledgedBytes
+          : this.socket.bufferedAmount;
+      if (pendingBytes >= MAX_UNACKNOWLEDGED_BYTES) {
         return;
       }
       this.queuedSends.delete(send);

@@ -23,6 +23,9 @@ final class SocketOutput {
   /** Several times what the open requests of a client that reads can cause. */
   private static final int MAX_UNSENT_MESSAGES = 16 << 10;
 
+  /** An empty part precedes a larger body, whose transfer a page would take for silence. */
+  private static final int MAX_UNANNOUNCED_BYTES = 4 << 10;
+
   private final HttpWorker worker;
   private final Channel channel;
   private final DeferredTask flushTask;
@@ -58,6 +61,9 @@ final class SocketOutput {
     }
     ByteBuf unsentHead = Unpooled.wrappedBuffer(head);
     ByteBuf unsentBody = Unpooled.wrappedBuffer(body);
+    if (body.length > MAX_UNANNOUNCED_BYTES) {
+      writeMessage(new SocketMessage(Kind.PART, requestId, unsentHead, Unpooled.EMPTY_BUFFER));
+    }
     while (unsentBody.readableBytes() > SocketMessage.MAX_BODY_BYTES) {
       ByteBuf part = unsentBody.readSlice(SocketMessage.MAX_BODY_BYTES);
       writeMessage(new SocketMessage(Kind.PART, requestId, unsentHead, part));
