@@ -10,6 +10,8 @@
 
 **Rejected.** Assuming that an absent log starts at 1 is wrong after a delete. Failing every write with several predecessors would fail a correct sole writer.
 
+**FL1.** A tester of this fix (a model) found that a future which completed during the search left an empty group, after which every write with that number threw. Only one method now removes from a group (`appendThatCompletesDuringTheNextCallLeavesItsLogUsable`).
+
 **Cost.** An `appendIf` that follows an incomplete "create if absent" of an existing log conflicts, and succeeds when repeated. A write that waits delays its shard's later writes by one round trip.
 
 **Tests.** `WriteTest.writeAppliesOnlyIfAllAppendsThatItContinuesDo` and `writeFailsWithAnAppendWithout*`.

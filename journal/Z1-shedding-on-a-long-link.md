@@ -11,8 +11,9 @@
 | An interval of twice the shortest round trip | The round trip can grow (F12). |
 | Twice the latency of the latest lone request | A busy client has no lone request. |
 | Doubling the limit's time whenever the rate halves, with a decay | On a link of 600 ms, the decay outran the recovery of the rate. |
+| Ending the limit whenever the rate halves | With a timeout of 2 s, most appends timed out before the limit returned. A third tester (a model) found that (FC3). |
 
-**Fix.** The client measures the latency of every request. `RoundTripEstimator` counts gradual growth as queueing, and a step or a constant latency as the round trip. Unless the buffer is full, shedding begins only after a request has queued for three intervals, or has used three quarters of its timeout. It ends if the rate halves under the limit, so a wrong estimate cannot sustain itself.
+**Fix.** The client measures the latency of every request. `RoundTripEstimator` counts gradual growth as queueing, and a step or a constant latency as the round trip. Unless the buffer is full, shedding begins only after a request has queued for three intervals, or has used three quarters of its timeout. If the rate halves under the limit, the limit is set to two of the current round trips, up to half the timeout, so a wrong estimate cannot sustain itself. It ends if one round trip exceeds that.
 
 Rejected appends to one log on real processes, behind a proxy whose round trip grows from 100 ms; one run each:
 
@@ -25,6 +26,6 @@ Rejected appends to one log on real processes, behind a proxy whose round trip g
 
 The third row is a real queue: a shard's [credit](flow-control.md) is at most half of `write-window`, or 1 MiB per round trip. `2684925` had no credit.
 
-**Cost.** An overload in which the server's rate halves builds its queue a second time. A round trip that grows gradually by over 750 ms within seconds still looks like a queue.
+**Cost.** Each time that a server's rate halves in an overload, the latency can double, up to half the timeout. A round trip that grows gradually by over 750 ms within seconds still looks like a queue.
 
 **Tests.** `DistantClientScenarioTest` and `LoadShedderRoundTripTest`.

@@ -39,7 +39,7 @@ final class LoadShedder {
   private static final double MIN_INTERVAL_GROWTH = 1.005;
   private static final double MIN_TOTAL_GROWTH = 1.25;
   private static final double DECAY_FACTOR = 0.75;
-  private static final double MAX_TARGET_TIMEOUT_SHARE = 0.25;
+  private static final double MAX_TARGET_TIMEOUT_SHARE = 0.5;
   private static final int MIN_LIMIT_COUNT = 8;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
@@ -152,19 +152,21 @@ final class LoadShedder {
     peakResultsPerNano = Math.max(resultsPerNano, limitCount == UNLIMITED ? 0 : peakResultsPerNano);
     // If the round trip outgrows the target, the limit lowers the rate, and the rate the limit.
     boolean rateHalved = 2 * resultsPerNano < peakResultsPerNano;
+    double maxTargetNanos = MAX_TARGET_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);
     boolean shedding =
         limitCount == UNLIMITED
             ? saturatedIntervals >= DECISION_INTERVALS
                 && (rejectedInInterval || isOverloaded(resultsPerNano, nowNanos))
-            : nowNanos < limitExpiryNanos && !rateHalved;
+            : nowNanos < limitExpiryNanos && !(rateHalved && roundTripNanos > maxTargetNanos);
     if (shedding && limitCount == UNLIMITED) {
       limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
+    }
+    if (limitCount == UNLIMITED || rateHalved) {
+      peakResultsPerNano = resultsPerNano;
       targetLatencyNanos =
           Math.max(
               (double) intervalNanos,
-              Math.min(
-                  (double) MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos,
-                  MAX_TARGET_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos)));
+              Math.min((double) MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos, maxTargetNanos));
     }
     sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
     limitCount =

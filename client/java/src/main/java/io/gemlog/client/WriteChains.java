@@ -70,8 +70,9 @@ final class WriteChains {
     while (candidates.hasNext()) {
       WriteRequest candidate = candidates.next();
       if (candidate.future.isDone()) {
-        candidates.remove();
-      } else if (write.predecessor == null) {
+        continue; // Only removeWrite may empty a group.
+      }
+      if (write.predecessor == null) {
         write.predecessor = candidate;
         if (expectedEnd.equals(candidate.expectedEnd) && candidate.pipeline == null) {
           return; // It has no entries, and itself continues the earlier candidates.

@@ -77,6 +77,17 @@ class LoadShedderRoundTripTest {
     assertThat(maxLatencyMillis).isLessThan(TIMEOUT_MILLIS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {350, 600, 1500})
+  void overloadStaysLimitedAfterTheRoundTripGrew(int roundTripMillis) {
+    runLoad(20_000, 2 * CAPACITY, 1);
+    maxLatencyMillis = 0;
+
+    runLoad(60_000, 2 * CAPACITY, roundTripMillis);
+
+    assertThat(maxLatencyMillis).isLessThan(3L * roundTripMillis);
+  }
+
   private void runLoad(int durationMillis, int rate, int roundTripMillis) {
     for (int step = 0; step < durationMillis; step++) {
       nowMillis++;

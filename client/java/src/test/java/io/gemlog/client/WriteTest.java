@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -259,6 +262,34 @@ class WriteTest {
     AppendPipeline pipeline = client.createPipeline("log", 0);
     var _ = pipeline.append(DATA);
     var _ = pipeline.appendBatch(List.of());
+
+    assertThat(cluster.awaitResult(client.appendIf("log", 1, DATA)).lastEntryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void appendThatCompletesDuringTheNextCallLeavesItsLogUsable() throws Exception {
+    WriteRequest first =
+        ((DefaultClient) client)
+            .createWrite(
+                LogName.of("log"),
+                WriteCondition.ofLastEntryNumber(0),
+                new WriteOperation.Append(EntryBatch.of(List.of(DATA)), LogProperties.EMPTY));
+    // It stands for a future that another thread completes between two tests.
+    var future =
+        new CompletableFuture<Acknowledgment>() {
+          private int callCount;
+
+          @Override
+          public boolean isDone() {
+            return ++callCount > 1;
+          }
+        };
+    var field = WriteRequest.class.getDeclaredField("future");
+    field.setAccessible(true);
+    field.set(first, future);
+    ((DefaultClient) client).submitRequest(first);
+
+    cluster.awaitResult(client.trimIf("log", WriteCondition.ofLastEntryNumber(1), 2));
 
     assertThat(cluster.awaitResult(client.appendIf("log", 1, DATA)).lastEntryNumber()).isEqualTo(2);
   }
