@@ -6,7 +6,7 @@
 
 **Cause.** A salvage must keep uncommitted records, since a disk learns of a commit only after the acknowledgment. Nothing that survived said where the next epoch began.
 
-**Fix.** A new primary of a shard that lacks a member records its inherited tail in the configuration before it commits (`EpochRecorder`, `EpochBoundaries`). A reopening records it in the same decision. The salvage omits the records that the last primary did not inherit. Boundaries are encoded as recovery points of epoch 0, which exclude nothing on an older node.
+**Fix.** A new primary of a shard that lacks a member records its inherited tail in the configuration (`EpochRecorder`, `EpochBoundaries`). A reopening records it in the same decision. The salvage omits the records that the last primary did not inherit. Boundaries are encoded as recovery points of epoch 0, which exclude nothing on an older node.
 
 | Rejected | Reason |
 |---|---|
@@ -14,8 +14,12 @@
 | Omit only unproven trims and deletes | Leaves two entries at one number |
 | Record the tail in the takeover's proposal | The backup keeps acknowledging until the decision. A limit would stop the shard while the controllers are down |
 
-**Cost.** A failover takes one more compare-and-set, concurrent with the first replication, and two more on a sole member. If the controllers fail between the two, the shard waits for them.
+**Undone (FR4).** At first, commits waited for that record. An independent tester of the fix (a model) showed that a healthy shard then served nothing if the controllers failed just after its failover. The record is now concurrent with the commits. Without a boundary, a salvage omits the unproven trims and deletes of earlier epochs, and keeps their appends.
 
-**What remains.** A salvage keeps replaced records if the last primary failed before it was recorded, if it or the leader ran an earlier version, or if the records are older than the retained boundaries. An unrecorded primary of an earlier version may have committed what its predecessor lacked, and the configuration does not show its version.
+**Cost.** One more compare-and-set after a failover, and two on a sole member. Without a boundary, a salvage can undo an acknowledged trim or delete whose commit no surviving disk stored.
+
+**Incomplete at first (FR2).** The boundaries applied only if the epoch before the fence was recorded. The same tester showed the bug again after a forced recovery, which skips epochs. An unrecorded primary commits only once all of its copies have a record of its epoch, so the boundaries now apply unless such a record survives.
+
+**What remains.** A salvage keeps replaced appends without a boundary: if the epoch's disks were lost before it was recorded, a forced recovery lost the record, the failover ran an earlier version, or it is older than the retained boundaries. The surviving disks then equal those of a history in which the append was acknowledged and inherited. That test is expected to fail.
 
 **Tests.** `ReplacedRecordSalvageScenarioTest`, `EpochBoundariesTest`, and the model's rule `EPOCH_BOUNDARIES`.

@@ -77,9 +77,11 @@ proctype run_server(byte s) {
   /* The first record of an epoch is its start, and the only one until that commits. */
   :: STEP(IS_PRIMARY(s) && REPLICA(s).tail < (VIEW(s).epoch > seal_epoch && seal_epoch != 0 -> SEQUENCES : RECORDS)
         && (IS_SERVING(s) || REPLICA(s).epochs[REPLICA(s).tail] != VIEW(s).epoch))
-      record_epoch(s);
       REPLICA(s).tail++;
       REPLICA(s).epochs[REPLICA(s).tail] = VIEW(s).epoch DONE
+#if SALVAGE
+  :: STEP(IS_PRIMARY(s) && VIEW(s).epoch > 1) record_epoch(s) DONE
+#endif
   :: STEP(IS_PRIMARY(s) && REPLICA(s).commit < REPLICA(s).tail) try_commit(s) DONE
   :: STEP(!VIEW(s).is_fenced && ((SIZE(VIEW(s).members) == COPIES && holder_since[s] == 0) || IS_MEMBER(s)
         || (!HAS(RETENTION) && VIEW(s).named_in[s] == 0)))

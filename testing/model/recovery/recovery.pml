@@ -84,24 +84,33 @@ inline record_epoch(p) {
   WHEN(SALVAGE && seal_epoch == 0 && VIEW(p).epoch == CURRENT.epoch && recorded_epoch < CURRENT.epoch)
     recorded_epoch = CURRENT.epoch;
     for (i : 1 .. RECORDS) {
-      inherited_epochs[i] = REPLICA(p).epochs[i]
+      inherited_epochs[i] = (REPLICA(p).epochs[i] < recorded_epoch -> REPLICA(p).epochs[i] : 0)
     }
   END
 }
 
-/* If the last primary is recorded, no salvaged record differs from a visible one. */
+/* The boundaries apply unless a later epoch has a surviving record. If the last primary is recorded, no
+ * salvaged record differs from a visible one. */
 inline omit_replaced_records(s) {
+  highest = 0;
+  for (j : 0 .. SERVERS * SLOTS - 1) {
+    highest = MAX(highest, TAIL(logs[j]))
+  }
   for (i : REPLICA(s).commit + 1 .. RECORDS) {
-    WHEN(recorded_epoch == CURRENT.epoch - 1)
+    WHEN(highest / 8 <= recorded_epoch)
       limit = REPLICA(s).epochs[i];
       WHEN(HAS(EPOCH_BOUNDARIES) && limit < recorded_epoch && limit != inherited_epochs[i])
         REPLICA(s).epochs[i] = 0
       END;
-      p2_holds = REPLICA(s).epochs[i] == 0 || visible_epochs[i] == 0 || limit == visible_epochs[i];
+      p2_holds = (REPLICA(s).epochs[i] == 0 || visible_epochs[i] == 0 || limit == visible_epochs[i]
+        || recorded_epoch < CURRENT.epoch - 1);
       assert(p2_holds)
     END
   }
-  skip
+  for (i : 1 .. RECORDS) {
+    inherited_epochs[i] = 0
+  }
+  recorded_epoch = 0
 }
 
 /* At each sequence, takes the record of the segment with the highest tail that holds one. */

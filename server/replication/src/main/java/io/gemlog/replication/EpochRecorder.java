@@ -7,8 +7,8 @@ import io.gemlog.storage.ShardStorage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the epoch of a new primary to the configuration's {@code EpochBoundaries} before its first
- * commit, if a former holder may have records that the epoch replaces. Owned by the loop.
+ * Adds the epoch of a new primary to the configuration's {@code EpochBoundaries} if a former holder
+ * may have records that the epoch replaces. No commit waits for that. Owned by the loop.
  */
 final class EpochRecorder {
   /** During a rolling upgrade, the leader may decide the proposal without recording the epoch. */
@@ -28,17 +28,13 @@ final class EpochRecorder {
     this.replica = replica;
   }
 
-  /** Returns whether the primary must not commit yet. */
-  boolean isPending() {
-    return pending;
-  }
-
   /** Runs for each configuration, before a new primary appends its first record. */
   void onReconfigured(boolean beginsEpoch) {
     ShardConfiguration configuration = replica.getConfiguration();
     ShardStorage storage = replica.getStorage();
     if (beginsEpoch) {
       proposalCount = 0;
+      pending = false;
       epochStart =
           !configuration.isFenced() && configuration.getPrimary().equals(self)
               ? new RecoveryPoint(
@@ -48,7 +44,7 @@ final class EpochRecorder {
     // At full strength, the proposal would release the former holders before a commit.
     pending =
         epochStart != null
-            && storage.getCommitPosition().epoch() < configuration.epoch()
+            && (pending || storage.getCommitPosition().epoch() < configuration.epoch())
             && !configuration.formerCopySets().isEmpty()
             && !configuration.getLearners().isEmpty()
             && configuration.recoveries().boundaries().getLastEpoch() < configuration.epoch()

@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.cluster.EpochBoundaries;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
@@ -9,8 +10,10 @@ import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
+import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.recovery.CompletenessProof;
@@ -250,13 +253,21 @@ final class Recovering implements ReplicaRole {
         tail,
         sources.size());
     mergeSegments(
-        new SalvageMerge(storage, seal, this::isReplaced),
+        new SalvageMerge(storage, seal, record -> isReplaced(record, proof.getRequiredTail())),
         sources,
         () -> finishSalvage(createPoint(tail, seal), proof));
   }
 
-  private boolean isReplaced(Position record) {
-    return configuration.recoveries().boundaries().isReplaced(record, configuration.epoch() - 1);
+  /**
+   * Decides an uncommitted {@code record}. If a later epoch may have replaced it, and no boundary
+   * tells, it keeps an append and omits a trim or delete, which loses no acknowledged entry.
+   */
+  private boolean isReplaced(ShardRecord record, Position highestTail) {
+    EpochBoundaries boundaries = configuration.recoveries().boundaries();
+    return boundaries.coversRecord(record.getPosition(), highestTail)
+        ? !boundaries.isInherited(record.getPosition())
+        : record.epoch() < configuration.epoch() - 1
+            && !(record.change() instanceof LogChange.Append);
   }
 
   /**

@@ -245,9 +245,6 @@ final class Replica {
    * that leaves it alone may already have made its durable tail at that time the floor.
    */
   long getAcknowledgeLimit() {
-    if (epochRecorder.isPending()) {
-      return storage.getCommitSequence();
-    }
     Position floor = proposedFloor;
     if (floor == null) {
       return Long.MAX_VALUE;

@@ -35,15 +35,18 @@ public record EpochBoundaries(List<Position> positions) {
   }
 
   /**
-   * Returns whether the primary of {@code lastEpoch} provably did not inherit {@code record}. One
-   * that is not recorded may have inherited what its predecessor lacked.
+   * Returns whether {@link #isInherited} decides {@code record}. A later primary may have inherited
+   * more, but commits only once all of its copies have a record of its epoch. The boundaries thus
+   * apply unless {@code highestTail}, of all surviving disks, has a later epoch.
    */
-  public boolean isReplaced(Position record, long lastEpoch) {
-    return !positions.isEmpty()
-        && getLastEpoch() == lastEpoch
-        && record.epoch() >= positions.get(0).epoch()
-        && record.epoch() < lastEpoch
-        && positions.stream()
-            .noneMatch(end -> end.epoch() == record.epoch() && !record.isAfter(end));
+  public boolean coversRecord(Position record, Position highestTail) {
+    return record.epoch() < getLastEpoch()
+        && highestTail.epoch() <= getLastEpoch()
+        && record.epoch() >= positions.get(0).epoch();
+  }
+
+  public boolean isInherited(Position record) {
+    return positions.stream()
+        .anyMatch(end -> end.epoch() == record.epoch() && !record.isAfter(end));
   }
 }

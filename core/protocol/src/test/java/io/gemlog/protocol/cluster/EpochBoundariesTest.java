@@ -14,27 +14,27 @@ class EpochBoundariesTest {
 
   @Test
   void onlyRecordsAfterTheInheritedTailAreReplaced() {
-    assertThat(FAILOVER.isReplaced(new Position(2, 11), 3)).isTrue();
-    assertThat(FAILOVER.isReplaced(new Position(2, 10), 3)).isFalse();
-    assertThat(FAILOVER.isReplaced(new Position(1, 5), 3)).isFalse();
-    assertThat(FAILOVER.isReplaced(new Position(3, 99), 3)).isFalse();
+    assertThat(isReplaced(FAILOVER, new Position(2, 11), 3)).isTrue();
+    assertThat(isReplaced(FAILOVER, new Position(2, 10), 3)).isFalse();
+    assertThat(isReplaced(FAILOVER, new Position(1, 5), 3)).isFalse();
+    assertThat(isReplaced(FAILOVER, new Position(3, 99), 3)).isFalse();
   }
 
   @Test
   void laterPrimaryMayInheritWhatItsPredecessorLacked() {
     EpochBoundaries next = FAILOVER.withEpoch(4, new Position(2, 11), MAX_LENGTH);
 
-    assertThat(FAILOVER.isReplaced(new Position(2, 11), 4)).isFalse();
-    assertThat(next.isReplaced(new Position(2, 11), 4)).isFalse();
-    assertThat(next.isReplaced(new Position(3, 11), 4)).isTrue();
+    assertThat(isReplaced(FAILOVER, new Position(2, 11), 4)).isFalse();
+    assertThat(isReplaced(next, new Position(2, 11), 4)).isFalse();
+    assertThat(isReplaced(next, new Position(3, 11), 4)).isTrue();
   }
 
   @Test
   void nothingIsKnownBeforeAnUnrecordedEpoch() {
     EpochBoundaries next = FAILOVER.withEpoch(5, new Position(4, 20), MAX_LENGTH);
 
-    assertThat(next.isReplaced(new Position(2, 11), 5)).isFalse();
-    assertThat(next.isReplaced(new Position(4, 21), 5)).isTrue();
+    assertThat(isReplaced(next, new Position(2, 11), 5)).isFalse();
+    assertThat(isReplaced(next, new Position(4, 21), 5)).isTrue();
   }
 
   @Test
@@ -49,5 +49,11 @@ class EpochBoundariesTest {
     reader.setVersion(2);
 
     assertThat(RecoveryHistory.readFrom(reader)).isEqualTo(history);
+  }
+
+  private static boolean isReplaced(
+      EpochBoundaries boundaries, Position record, long survivingEpoch) {
+    return boundaries.coversRecord(record, new Position(survivingEpoch, 99))
+        && !boundaries.isInherited(record);
   }
 }

@@ -32,7 +32,7 @@ public final class SalvageMerge {
 
   private final ShardStorage storage;
   private final Position seal;
-  private final Predicate<Position> isReplaced;
+  private final Predicate<ShardRecord> isReplaced;
   private final Map<LogName, List<ShardRecord>> uncommitted = new LinkedHashMap<>();
 
   /** Above the creation time of every merged write, since their receipts are not kept. */
@@ -44,7 +44,7 @@ public final class SalvageMerge {
   }
 
   /** The sequence of {@code seal} must be above that of every change to be merged. */
-  public SalvageMerge(ShardStorage storage, Position seal, Predicate<Position> isReplaced) {
+  public SalvageMerge(ShardStorage storage, Position seal, Predicate<ShardRecord> isReplaced) {
     this.isReplaced = isReplaced;
     this.storage = storage;
     this.seal = seal;
@@ -70,7 +70,7 @@ public final class SalvageMerge {
       horizonMillis = Math.max(horizonMillis, receipt.createdMillis() + 1);
     }
     if (record.change() instanceof LogChange change
-        && (committed || !isReplaced.test(record.getPosition()))
+        && (committed || !isReplaced.test(record))
         && record.sequence() > storage.getLogSequence(change.name())) {
       List<ShardRecord> records =
           uncommitted.computeIfAbsent(change.name(), _ -> new ArrayList<>());

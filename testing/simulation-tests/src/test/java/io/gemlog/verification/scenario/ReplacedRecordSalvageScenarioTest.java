@@ -1,10 +1,12 @@
 package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,12 +24,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
 
   @Test
   void salvageOmitsAReplacedDelete() {
-    Caller writer = connectToPrimary();
-    messages.select(Replicate.class).from(primary).drop();
-    var delete = writer.client().delete(LOG);
-    runFor(ofMillis(50));
-    assertThat(delete).isNotDone();
-    writer.machine().crash();
+    storeUncommittedDelete();
     failOver(backup1);
     append("lost");
 
@@ -67,20 +64,41 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
   }
 
   @Test
-  void successorCommitsNothingBeforeItsEpochIsRecorded() {
+  void epochIsRecordedAfterItsFirstCommitsToo() {
+    storeUncommitted(List.of("replaced"), backup1, backup2);
     var records = dropEpochStarts();
     failOver(backup1);
-    var append = client.append(LOG, encode("b"));
-
-    assertPending(append);
+    append("lost");
     records.stopDropping();
-    assertEntryNumber(append, 2);
+    runFor(ofSeconds(3));
+
+    assertSalvageOfFormerPrimaryYields("a");
+  }
+
+  @Test
+  void salvageWithoutBoundariesOmitsAnUnprovenDelete() {
+    storeUncommittedDelete();
+    dropEpochStarts();
+    failOver(backup1);
+    append("lost");
+
+    assertSalvageOfFormerPrimaryYields("a");
   }
 
   @Test
   @ExpectedToFail(
-      value = "an unrecorded primary may have inherited and committed the record",
+      value = "the surviving disks equal those after an acknowledgment of the record",
       withExceptions = AssertionError.class)
+  void salvageWithoutBoundariesOmitsAReplacedAppend() {
+    storeUncommitted(List.of("replaced"), backup1, backup2);
+    dropEpochStarts();
+    failOver(backup1);
+    append("lost");
+
+    assertSalvageOfFormerPrimaryYields("a");
+  }
+
+  @Test
   void salvageOmitsAReplacedAppendAlthoughTheLastEpochIsNotRecorded() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
     failOver(backup1);
@@ -89,6 +107,47 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     failOver(backup2);
 
     assertSalvageOfFormerPrimaryYields("a");
+  }
+
+  @Test
+  void salvageOmitsAReplacedAppendAfterAForcedRecovery() {
+    storeUncommitted(List.of("replaced"), backup1, backup2);
+    failOver(backup1);
+    append("lost");
+    runFor(ofSeconds(2));
+    cluster.getControllers().forEach(this::powerOff);
+    wipe(backup1, backup2, cluster.getControllers().get(0), cluster.getControllers().get(1));
+    messages.stopDropping();
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+    runFor(ofSeconds(5));
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(backup1.getId(), backup2.getId())));
+    runFor(ofSeconds(10));
+
+    salvageAsAdvised();
+
+    assertEveryReplicaIsSealedWith("a");
+  }
+
+  @Test
+  void successorServesIfTheControllersFailAfterTheTakeover() {
+    dropEpochStarts();
+    failOver(backup1);
+    runFor(ofMillis(100));
+    cluster.getControllers().forEach(this::powerOff);
+
+    var append = client.append(LOG, encode("b"));
+    runFor(ofSeconds(5));
+
+    assertThat(append).isCompleted();
+  }
+
+  private void storeUncommittedDelete() {
+    Caller writer = connectToPrimary();
+    messages.select(Replicate.class).from(primary).drop();
+    var delete = writer.client().delete(LOG);
+    runFor(ofMillis(50));
+    assertThat(delete).isNotDone();
+    writer.machine().crash();
   }
 
   private MessageScript.Selection<Propose> dropEpochStarts() {
