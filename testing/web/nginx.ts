@@ -1,6 +1,6 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -13,6 +13,15 @@ const CERTIFICATE_ARGUMENTS =
 export interface Proxy {
   url: string;
   stop(): Promise<void>;
+}
+
+export async function readDocumentedLocations(): Promise<string> {
+  const manual = await readFile(
+    new URL("../../docs/http.md", import.meta.url),
+    "utf8",
+  );
+  const [locations] = manual.match(/^  location .*?(?=^})/ms)!;
+  return locations;
 }
 
 /** Starts nginx as a balancer for `serverUrls`, by default with a bare `proxy_pass`. */

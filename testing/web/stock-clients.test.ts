@@ -4,7 +4,6 @@ import {
   stream as openStream,
 } from "@durable-streams/client";
 import { randomUUID } from "node:crypto";
-import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
   afterAll,
@@ -17,7 +16,7 @@ import {
 } from "vitest";
 import { Cluster } from "./cluster.js";
 import { connectProvider } from "./editor.js";
-import { startNginx, type Proxy } from "./nginx.js";
+import { readDocumentedLocations, startNginx, type Proxy } from "./nginx.js";
 
 const MEBIBYTE = 1 << 20;
 const LONG_TIMEOUT = { timeout: 180_000 };
@@ -279,16 +278,11 @@ describe.each(["http", "https"] as const)("behind nginx with %s", (scheme) => {
 });
 
 test("with the documented nginx locations, crashes lose no text", async () => {
-  const manual = await readFile(
-    new URL("../../docs/http.md", import.meta.url),
-    "utf8",
-  );
-  const [locations] = manual.match(/^  location .*?(?=^})/ms)!;
   const servers = await cluster.getServers();
   const proxy = await startNginx(
     "http",
     servers.map((server) => server.httpUrl),
-    locations,
+    await readDocumentedLocations(),
   );
   onTestFinished(() => proxy.stop());
   await expectLosslessRestarts(proxy.url, "SIGKILL");
