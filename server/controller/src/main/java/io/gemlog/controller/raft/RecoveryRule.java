@@ -15,7 +15,8 @@ import java.util.List;
  *
  * <p>Without arbiters it hears from a majority plus one. Any majority shares two controllers with
  * that set, so the set covers everything decided even if one disk is old. A controller that has
- * returned with an empty disk may count as that one.
+ * returned with an empty disk may count as that one. A learner needs only a majority: had it been
+ * part of a quorum as a voter, one of those would show that term or log.
  */
 final class RecoveryRule {
   /** A log with two arbiters proves that the first was committed, and so binds every leader. */
@@ -63,7 +64,7 @@ final class RecoveryRule {
     int voterCount = best.voters().size();
     int responseCount = voterCount - missing.size() + (hasReplacement ? 1 : 0);
     int requiredCount =
-        best.arbiterCount() >= MIN_ARBITER_COUNT
+        best.arbiterCount() >= MIN_ARBITER_COUNT || best.learners().contains(self.sender())
             ? QuorumRule.getMajority(voterCount)
             : QuorumRule.getMajorityPlusOne(voterCount);
     if (responseCount < requiredCount) {
