@@ -25,6 +25,7 @@ test.each([
       await readDocumentedLocations(),
     );
     onTestFinished(() => proxy.stop());
+    requestCount = 0; // Excludes the readiness probe.
 
     const response = await fetch(`${proxy.url}/v1/stream/doc`, { method });
 
