@@ -5,4 +5,4 @@
 - **Cause:** The proposer names no full server as a witness, but the guard waited for any server that the configuration named, in any incarnation.
 - **Fix:** A draining or low-disk server counts only as a running member of a shard that is not fenced. A proposer leaves such a member out only if it has failed.
 - **Cost:** Beside only such servers, an isolated one may recover a shard alone.
-- **Tests:** `FullDiskScenarioTest`: `fullServersRecoverAfterExchangingSpaceReports`, `fullBackupsRestartBeforeTheirRemoval`.
+- **Test:** `FullDiskScenarioTest.fullServersRecoverAfterExchangingSpaceReports`.

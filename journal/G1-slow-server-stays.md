@@ -19,4 +19,4 @@ On real processes that shared five cores, no run below removed a healthy server.
 
 The failed saves were rejections by the client's flow control, in runs that shared the cores with a build.
 
-**Open:** With about 5% loss or less, a server is overdue for under a sixth of the time, and stays or returns. Halving the decay of its harm removed it after 38 s in one run, and not in another. A lower limit nears the pauses of 150 ms every 2 s, which must remove nobody. `removesServerThatLosesFewPackets` is expected to fail.
+[S2](S2-low-packet-loss.md) covers the loss of 5%.

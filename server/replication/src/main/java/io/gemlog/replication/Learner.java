@@ -6,10 +6,12 @@ import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
 import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.transfer.Throttle;
+import io.gemlog.replication.transfer.TransferSource;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,12 @@ final class Learner implements ReplicaRole {
 
   /** What the stream had matched when the last attempt was due. */
   private long streamedSequence = -1;
+
+  /** The range of the latest round, or null. */
+  private @Nullable ChangeRange copiedRange;
+
+  /** False once the writes have outrun a round. All that remains to copy was written since. */
+  private boolean paced = true;
 
   Learner(ReplicationContext context, Replica replica) {
     this.context = context;
@@ -194,6 +202,10 @@ final class Learner implements ReplicaRole {
         return;
       }
       if (snapshot.position().sequence() > storage.getCommitSequence()) {
+        paced &=
+            copiedRange == null
+                || TransferSource.computeLag(copiedRange, snapshot.position().sequence())
+                    < TransferSource.MAX_PACED_LAG;
         storage.beginTransfer(snapshot);
       }
       fetchNextPage(source);
@@ -206,10 +218,15 @@ final class Learner implements ReplicaRole {
       } else if (!context.detector().getFullDisks().hasRoomToCopy(replica.getConfiguration())) {
         finish(false);
       } else {
+        copiedRange = transfer.remaining();
         context
             .transfers()
             .fetchChanges(
-                source, replica.getShard(), transfer.remaining(), page -> onPage(source, page));
+                source,
+                replica.getShard(),
+                transfer.remaining(),
+                paced,
+                page -> onPage(source, page));
       }
     }
 

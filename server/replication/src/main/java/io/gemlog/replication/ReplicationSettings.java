@@ -125,7 +125,7 @@ public record ReplicationSettings(
       Setting.ofPositiveBytes(
           "transfer-rate",
           "512MiB",
-          "Most bytes per second that a server copies and supplies together. It yields to writes.");
+          "Most bytes per second that a server copies and supplies together, unless writes outrun it.");
   public static final Setting<Long> TRANSFER_PAGE_SIZE =
       Setting.ofPositiveBytes(
           "transfer-page-size",

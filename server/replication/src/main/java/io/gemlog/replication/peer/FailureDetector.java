@@ -72,6 +72,10 @@ public final class FailureDetector {
       LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));
     }
     boolean heartbeatDue = ++tickCount % TICKS_PER_HEARTBEAT == 0;
+    boolean comparesLoss =
+        peers.getWatchedPeers().stream()
+            .anyMatch(
+                peer -> peer.packetLoss.needsComparison() && peer.getStatus() != PeerStatus.FAILED);
     for (Peer peer : peers.getWatchedPeers()) {
       PeerHealth health = peer.getHealth();
       peer.discountPause(pauseNanos, nowNanos);
@@ -80,9 +84,15 @@ public final class FailureDetector {
       if (overdue) {
         node.network().refreshAddress(peer.getAddress());
       }
-      boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
+      // A pause would delay the probe too.
+      if (overdue && peer.getLatency().getWaitNanos(nowNanos) < tickNanos) {
+        peer.packetLoss.recordMissedHeartbeat();
+      }
+      boolean probing =
+          (overdue || comparesLoss || peer.packetLoss.needsSamples())
+              && peer.getStatus() != PeerStatus.FAILED;
       if (heartbeatDue || probing || pauseNanos > 0 || diskMonitor.isStalled()) {
-        sendHeartbeat(peer, overdue || peers.isSpare(peer));
+        sendHeartbeat(peer, health.getReceivedCounter(), overdue || probing || peers.isSpare(peer));
       }
       if (heartbeatDue) {
         peer.announceView();
@@ -101,22 +111,27 @@ public final class FailureDetector {
     if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
       peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
       if (heartbeat.replyRequested()) {
-        sendHeartbeat(peer, false);
+        sendHeartbeat(peer, heartbeat.counter(), false);
+      } else {
+        peer.packetLoss.recordReply(heartbeat.echoedCounter());
       }
     }
   }
 
-  private void sendHeartbeat(Peer peer, boolean replyRequested) {
+  private void sendHeartbeat(Peer peer, long echoedCounter, boolean replyRequested) {
     Heartbeat heartbeat =
         new Heartbeat(
             clusterIdHash,
             self,
             ++heartbeatCounter,
-            peer.getHealth().getReceivedCounter(),
+            echoedCounter,
             replyRequested,
             TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
             TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
             diskMonitor.isQuarantined());
+    if (replyRequested) {
+      peer.packetLoss.recordRequest(heartbeatCounter);
+    }
     node.network().sendDatagram(peer.getAddress(), heartbeat);
   }
 }

@@ -4,6 +4,7 @@ import io.gemlog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -20,6 +21,7 @@ public final class Throttle {
   static final int MAX_ACTIVE_STEPS = 8;
 
   private static final int MAX_CONTINUATIONS = 1024;
+  private static final long MAX_EXEMPT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final double GROWTH_FACTOR = 1.2;
   private static final double SHRINK_FACTOR = 0.7;
 
@@ -90,6 +92,25 @@ public final class Throttle {
       case START -> starts.addLast(step);
     }
     scheduleStep();
+  }
+
+  /** Submits a {@code step} that leaves a long wait and starts as soon as it is {@code exempt}. */
+  void submitContinuation(Step step, BooleanSupplier exempt) {
+    submitStep(Priority.CONTINUATION, step);
+    startOnceExempt(step, exempt);
+  }
+
+  private void startOnceExempt(Step step, BooleanSupplier exempt) {
+    if (nextStepNanos - loop.getNanoTime() <= MAX_EXEMPT_WAIT_NANOS
+        || !continuations.contains(step)) {
+      return;
+    }
+    if (exempt.getAsBoolean()) {
+      continuations.remove(step);
+      step.start(/* onFinished= */ _ -> {});
+    } else {
+      loop.schedule(MAX_EXEMPT_WAIT_NANOS, () -> startOnceExempt(step, exempt));
+    }
   }
 
   /** Returns whether to refuse the requests of other servers, which repeat them. */

@@ -90,6 +90,16 @@ public final class TransferClient {
   /** Passes the first page of {@code range}, or null after any failure, to {@code callback}. */
   public void fetchChanges(
       Peer source, int shard, ChangeRange range, Consumer<@Nullable ChangePage> callback) {
+    fetchChanges(source, shard, range, /* paced= */ true, callback);
+  }
+
+  /** The page counts against this server's rate only if it is {@code paced}. */
+  public void fetchChanges(
+      Peer source,
+      int shard,
+      ChangeRange range,
+      boolean paced,
+      Consumer<@Nullable ChangePage> callback) {
     throttle.submitStep(
         Throttle.Priority.CONTINUATION,
         onFinished ->
@@ -101,7 +111,7 @@ public final class TransferClient {
                   long sizeBytes = page == null ? 0 : page.estimateBytes();
                   receivedBytes += sizeBytes;
                   // The source decides how far a page must grow.
-                  onFinished.accept(Math.min(sizeBytes, pageBytes));
+                  onFinished.accept(paced ? Math.min(sizeBytes, pageBytes) : 0);
                   callback.accept(page);
                 }));
   }

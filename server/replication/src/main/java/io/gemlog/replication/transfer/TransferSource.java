@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A source remembers nothing of a transfer, so any other can continue it.
  */
 public final class TransferSource {
+  /** From this {@linkplain #computeLag lag}, pages do not count, so that the rounds shrink. */
+  public static final double MAX_PACED_LAG = 0.5;
+
   /** A page doubles each time that the shard has gained this part of the range being copied. */
   private static final int LAG_DIVISOR = 8;
 
@@ -91,9 +94,15 @@ public final class TransferSource {
     if (throttle.isQueueFull()) {
       refuseFetch(sender, request);
     } else {
-      throttle.submitStep(
-          Throttle.Priority.CONTINUATION, onFinished -> readPage(sender, request, onFinished));
+      throttle.submitContinuation(
+          onFinished -> readPage(sender, request, onFinished), () -> isOutrun(request));
     }
+  }
+
+  private boolean isOutrun(FetchChanges request) {
+    ShardStorage storage = sources.findSource(request.shard(), request.range().throughSequence());
+    return storage != null
+        && computeLag(request.range(), storage.getCommitSequence()) >= MAX_PACED_LAG;
   }
 
   private List<ShardRecord> getUncommittedRecords(FetchRecords request) {
@@ -122,7 +131,8 @@ public final class TransferSource {
       refusal.run();
       return;
     }
-    int maxBytes = selectPageBytes(request.range(), storage.getCommitSequence());
+    double lag = computeLag(request.range(), storage.getCommitSequence());
+    int maxBytes = selectPageBytes(lag);
     storage.readChanges(
         request.range(),
         maxBytes,
@@ -130,7 +140,8 @@ public final class TransferSource {
           @Override
           public void onResult(ChangePage page) {
             sender.send(new ChangesResult(request.shard(), request.requestId(), page));
-            onFinished.accept(page.estimateBytes() * pageBytes / maxBytes);
+            onFinished.accept(
+                lag >= MAX_PACED_LAG ? 0 : page.estimateBytes() * pageBytes / maxBytes);
           }
 
           @Override
@@ -140,13 +151,17 @@ public final class TransferSource {
         });
   }
 
-  /** Enlarges the pages of a copy that the writes might outrun. Each still counts as one page. */
-  private int selectPageBytes(ChangeRange range, long commitSequence) {
-    double lag =
-        (double) (commitSequence - range.throughSequence())
+  /** Returns the records committed after {@code range}, as a fraction of it, or 0 for a repair. */
+  public static double computeLag(ChangeRange range, long commitSequence) {
+    return range.throughKey() != null
+        ? 0
+        : (double) (commitSequence - range.throughSequence())
             / Math.max(1, range.throughSequence() - range.afterSequence());
-    int doublings =
-        range.throughKey() == null ? (int) Math.min(LAG_DIVISOR * lag, MAX_PAGE_DOUBLINGS) : 0;
+  }
+
+  /** Enlarges the pages of a copy that the writes might outrun. Each still counts as one page. */
+  private int selectPageBytes(double lag) {
+    int doublings = (int) Math.min(LAG_DIVISOR * lag, MAX_PAGE_DOUBLINGS);
     return Math.max(
         pageBytes, (int) Math.min((long) pageBytes << doublings, Limits.MAX_FRAME_BYTES / 8));
   }

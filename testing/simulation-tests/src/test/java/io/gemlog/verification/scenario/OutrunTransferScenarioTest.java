@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.replication.ReplicationSettings;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The transfer rate allows a page every 4 s, and the writes exceed the largest page by half. */
 final class OutrunTransferScenarioTest extends ShardScenario {
@@ -15,9 +14,6 @@ final class OutrunTransferScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a page grows only to 2 MiB, and writers never wait for a transfer",
-      withExceptions = AssertionError.class)
   void learnerJoinsWhileWritesContinue() {
     powerOff(backup2);
     appendRepeatedly();

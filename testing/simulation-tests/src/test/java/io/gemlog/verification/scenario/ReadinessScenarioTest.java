@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.server.DataServer;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -110,6 +111,33 @@ final class ReadinessScenarioTest extends ShardScenario {
     runFor(ofSeconds(10));
 
     assertReadyServersRemain(List.of(backup1));
+  }
+
+  @Test
+  void firstServerOfAStoppedClusterIsUnreadyWhileTheSecondMustNotStop() {
+    powerOff(backup1, backup2, spare);
+    waitForMembers(primary);
+    append("b");
+    runFor(ofSeconds(2));
+    powerOff(primary);
+    restart(backup1);
+    runFor(ofSeconds(10));
+    assertThat(listReadyServers()).containsExactly(backup1);
+
+    var pages = messages.select(ChangesResult.class).drop();
+    restart(primary);
+    append("c");
+    assertThat(listReadyServers()).containsExactly(primary);
+    powerOff(primary);
+    assertUnavailable();
+
+    pages.stopDropping();
+    restart(primary);
+    waitForMembers(primary, backup1);
+    runFor(ofSeconds(1));
+    assertThat(listReadyServers()).containsExactlyInAnyOrder(primary, backup1);
+    powerOff(primary);
+    assertEntries("a", "b", "c");
   }
 
   @Test

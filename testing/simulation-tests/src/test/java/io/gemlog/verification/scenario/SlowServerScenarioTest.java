@@ -10,16 +10,17 @@ import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.SlowServer.Cause;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of six servers with default settings dies silently or becomes slow. Times are simulated. */
 class SlowServerScenarioTest extends TimedLoadScenario {
@@ -104,13 +105,47 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the server is overdue for less than a sixth of the time",
-      withExceptions = AssertionError.class)
   void removesServerThatLosesFewPackets() {
-    forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, 0.005));
+    losePacketsWithFastRetransmit(0.05);
 
     assertExcludedFor(Cause.NETWORK);
+    assertThat(measureAppends(ofSeconds(30)).getMinCopyCount()).isEqualTo(3);
+    assertThat(cluster.getMonitor().getShards())
+        .allMatch(shard -> shard.findMember(FAULTY_ID) == null);
+
+    network.healAllLinks();
+    messages.stopDropping();
+    waitUntil(
+        () ->
+            cluster.getMonitor().getShards().stream()
+                .anyMatch(shard -> shard.findMember(FAULTY_ID) != null));
+  }
+
+  @Test
+  void keepsServerThatLosesOnePercentOfItsPackets() {
+    losePacketsWithFastRetransmit(0.01);
+
+    runFor(ofSeconds(60));
+
+    assertThat(removedServerIds).isEmpty();
+  }
+
+  @Test
+  void removesNobodyWhenAllServersLoseHeartbeats() {
+    network.setDatagramFaults(/* newLossProbability= */ 0.05, /* newDuplicationProbability= */ 0);
+
+    runFor(ofSeconds(60));
+
+    assertThat(removedServerIds).isEmpty();
+  }
+
+  /** TCP repairs most losses at once, so only a tenth cost a retransmission timeout. */
+  private void losePacketsWithFastRetransmit(double probability) {
+    forEachLink(
+        faulty, (source, target) -> network.setPacketLoss(source, target, probability / 10));
+    Predicate<Heartbeat> lost = _ -> simulation.getRandom().nextDouble() < 0.9 * probability;
+    messages.select(Heartbeat.class).from(cluster.getServer(FAULTY_ID)).where(lost).drop();
+    messages.select(Heartbeat.class).to(cluster.getServer(FAULTY_ID)).where(lost).drop();
   }
 
   /**
