@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
@@ -11,6 +12,10 @@ abstract class DiskExchangeScenario extends ShardScenario {
 
   DiskExchangeScenario(int serverCount) {
     super(serverCount, SERVER_SETTINGS);
+  }
+
+  DiskExchangeScenario(int serverCount, Settings serverSettings) {
+    super(serverCount, serverSettings);
   }
 
   /** Stops {@code nodes} cleanly, and returns a copy of each disk. */

@@ -3,45 +3,111 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk but the primary's returns to a snapshot, and the cluster continues without it. */
 final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   PartialRollbackScenarioTest() {
-    network.removeObserver(cluster.getMonitor());
+    super(/* serverCount= */ 3, SERVER_SETTINGS.with(ReplicationSettings.HANDOFF_DELAY, "1s"));
   }
 
   @Test
   void diskWithReusedEpochsStaysOutAndKeepsItsEntries() {
+    rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
+    passViewIndexOfPrimary();
+
+    var process = startPrimary();
+
+    assertPrimaryStaysOut();
+    assertThat(process.getFailure()).hasMessageContaining("rolled back");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "branches are compared only within a generation",
+      withExceptions = AssertionError.class)
+  void diskWithReusedEpochsStaysOutAfterAForcedRecovery() {
+    rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
+    startPrimary();
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    runFor(ofSeconds(10));
+
+    startPrimary();
+
+    assertPrimaryStaysOut();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a starting server compares branches",
+      withExceptions = AssertionError.class)
+  void pausedServerWithReusedEpochsStaysOut() {
+    rollBackWithoutPrimary(
+        List.of(),
+        () -> {
+          // Two handoffs raise the epoch as far as the recovery after the rollback does.
+          for (int count = 0; count < 2; count++) {
+            ClusterNode previous = getMembers().getFirst();
+            awaitResult(cluster.getAdmin().drain(previous.getId()));
+            waitUntil(() -> !getMembers().getFirst().equals(previous));
+            awaitResult(cluster.getAdmin().undrain(previous.getId()));
+          }
+          runFor(ofSeconds(5));
+          primary.getMachine().getProcess().pause();
+        });
+    passViewIndexOfPrimary();
+    for (int count = 0; count < 10; count++) {
+      awaitResult(client.append("other", encode("x")));
+    }
+
+    primary.endSupervision();
+    primary.getMachine().getProcess().resume();
+    runFor(ofSeconds(30));
+
+    assertPrimaryStaysOut();
+  }
+
+  /** The lost history restarts {@code restarted}, appends "old", and ends with {@code lastStep}. */
+  private void rollBackWithoutPrimary(List<ClusterNode> restarted, Runnable lastStep) {
     List<ClusterNode> others =
         cluster.getNodes().stream().filter(node -> !node.equals(primary)).toList();
     List<Snapshot> oldDisks = others.stream().map(node -> node.getDisk().takeSnapshot()).toList();
-    cluster.getNodes().forEach(this::powerOff);
+    restarted.forEach(this::powerOff);
     recoverCluster();
     append("old");
     runFor(ofSeconds(2));
-    powerOff(primary);
+    lastStep.run();
+    network.removeObserver(cluster.getMonitor());
     restartOnDisks(others, oldDisks);
     client = createCaller(cluster.getServerAddresses()).client();
     append("new");
-    // The view's index passes the one that the primary has stored.
+  }
+
+  private void passViewIndexOfPrimary() {
     for (int count = 0; count < 20; count++) {
       awaitResult(cluster.getAdmin().drain(backup2.getId()));
       awaitResult(cluster.getAdmin().undrain(backup2.getId()));
     }
+  }
 
+  private SimulatedProcess startPrimary() {
     primary.endSupervision();
     var process = primary.getMachine().startNode(DataServer::start, primary.getSettings());
     runFor(ofSeconds(10));
+    return process;
+  }
 
-    assertThat(readDisk(primary)).containsExactly("a", "old");
+  private void assertPrimaryStaysOut() {
     assertThat(awaitResult(cluster.getAdmin().getView()).getShard(0).findMember(primary.getId()))
         .isNull();
-    assertThat(process.getFailure()).hasMessageContaining("rolled back");
+    assertThat(readDisk(primary)).containsExactly("a", "old");
     assertEntries("a", "new");
   }
 }
