@@ -14,7 +14,7 @@
 | Omit only unproven trims and deletes | Leaves two entries at one number |
 | Record the tail in the takeover's proposal | The backup keeps acknowledging until the decision. A limit would stop the shard while the controllers are down |
 
-**Undone (FR4).** At first, commits waited for that record. An independent tester of the fix (a model) showed that a healthy shard then served nothing if the controllers failed just after its failover. The record is now concurrent with the commits. Without a boundary, a salvage omits the unproven trims and deletes of earlier epochs, and keeps their appends.
+**Undone (FR4).** At first, commits waited for that record. An independent tester of the fix (a model) showed that a healthy shard then served nothing if the controllers failed just after its failover. The record is now concurrent with the commits. Without a boundary, a salvage omits the unproven trims and deletes of earlier epochs, unless an append follows them ([GH1](GH1-salvage-undoes-delete.md)), and keeps their appends.
 
 **Cost.** One more compare-and-set after a failover, and two on a sole member. Without a boundary, a salvage can undo an acknowledged trim or delete whose commit no surviving disk stored.
 

@@ -10,14 +10,13 @@ import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
-import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
-import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.recovery.CompletenessProof;
 import io.gemlog.replication.recovery.SalvageMerge;
+import io.gemlog.replication.recovery.SalvageMerge.RecordStatus;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.storage.ShardStorage;
 import java.util.Collections;
@@ -253,21 +252,20 @@ final class Recovering implements ReplicaRole {
         tail,
         sources.size());
     mergeSegments(
-        new SalvageMerge(storage, seal, record -> isReplaced(record, proof.getRequiredTail())),
+        new SalvageMerge(storage, seal, record -> classifyRecord(record, proof.getRequiredTail())),
         sources,
         () -> finishSalvage(createPoint(tail, seal), proof));
   }
 
-  /**
-   * Decides an uncommitted {@code record}. If a later epoch may have replaced it, and no boundary
-   * tells, it keeps an append and omits a trim or delete, which loses no acknowledged entry.
-   */
-  private boolean isReplaced(ShardRecord record, Position highestTail) {
+  private RecordStatus classifyRecord(Position record, Position highestTail) {
     EpochBoundaries boundaries = configuration.recoveries().boundaries();
-    return boundaries.coversRecord(record.getPosition(), highestTail)
-        ? !boundaries.isInherited(record.getPosition())
-        : record.epoch() < configuration.epoch() - 1
-            && !(record.change() instanceof LogChange.Append);
+    if (boundaries.coversRecord(record, highestTail)) {
+      return boundaries.isInherited(record) ? RecordStatus.CURRENT : RecordStatus.REPLACED;
+    }
+    // One of them is the fence's.
+    long laterEpochCount =
+        (configuration.epoch() - record.epoch()) % ShardConfiguration.LOST_VERSION_LIMIT;
+    return laterEpochCount > 1 ? RecordStatus.POSSIBLY_REPLACED : RecordStatus.CURRENT;
   }
 
   /**

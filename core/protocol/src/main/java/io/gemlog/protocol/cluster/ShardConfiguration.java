@@ -29,6 +29,9 @@ public record ShardConfiguration(
     List<Witness> witnesses,
     List<List<Member>> formerCopySets,
     @Nullable Fence fence) {
+  /** A forced recovery skips this many versions and epochs, which exceeds those that it loses. */
+  public static final long LOST_VERSION_LIMIT = 1 << 16;
+
   /** Creates a configuration that relies on its members alone. */
   public ShardConfiguration(
       int shard,

@@ -9,8 +9,6 @@ import java.util.Set;
 
 /** The rules for the shards of a view that a forced recovery has adopted. */
 public final class AdoptionRules {
-  /** Exceeds the number of versions and epochs of a shard that the adopted view may lack. */
-  private static final long LOST_VERSION_LIMIT = 1 << 16;
 
   private AdoptionRules() {}
 
@@ -39,14 +37,15 @@ public final class AdoptionRules {
           state.publishShard(
               tails
                   .distrustOutdatedMembers(adopted, state)
-                  .withFenceAfter(LOST_VERSION_LIMIT, null));
+                  .withFenceAfter(ShardConfiguration.LOST_VERSION_LIMIT, null));
         }
       } else if (runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact = adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
         Fence.State fenceState = fence == null ? Fence.State.RECOVERING : fence.state();
         state.publishChange(
-            adopted.withFenceAfter(LOST_VERSION_LIMIT, details.createFence(fenceState)),
+            adopted.withFenceAfter(
+                ShardConfiguration.LOST_VERSION_LIMIT, details.createFence(fenceState)),
             "fenced by a forced recovery");
       }
     }

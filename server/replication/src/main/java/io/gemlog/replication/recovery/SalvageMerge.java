@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Stores every surviving change of a shard in one replica, across gaps, and moves that replica to a
@@ -29,10 +29,17 @@ import java.util.function.Predicate;
  * the chance to contradict it.
  */
 public final class SalvageMerge {
+  /** What the configuration shows about an uncommitted record. */
+  public enum RecordStatus {
+    CURRENT,
+    /** Its epoch has a successor, whose start is not recorded. */
+    POSSIBLY_REPLACED,
+    REPLACED
+  }
 
   private final ShardStorage storage;
   private final Position seal;
-  private final Predicate<ShardRecord> isReplaced;
+  private final Function<Position, RecordStatus> classifier;
   private final Map<LogName, List<ShardRecord>> uncommitted = new LinkedHashMap<>();
 
   /** Above the creation time of every merged write, since their receipts are not kept. */
@@ -40,12 +47,13 @@ public final class SalvageMerge {
 
   /** Creates a merge that knows of no replaced record. */
   public SalvageMerge(ShardStorage storage, Position seal) {
-    this(storage, seal, _ -> false);
+    this(storage, seal, _ -> RecordStatus.CURRENT);
   }
 
   /** The sequence of {@code seal} must be above that of every change to be merged. */
-  public SalvageMerge(ShardStorage storage, Position seal, Predicate<ShardRecord> isReplaced) {
-    this.isReplaced = isReplaced;
+  public SalvageMerge(
+      ShardStorage storage, Position seal, Function<Position, RecordStatus> classifier) {
+    this.classifier = classifier;
     this.storage = storage;
     this.seal = seal;
     beginTransfer();
@@ -70,7 +78,7 @@ public final class SalvageMerge {
       horizonMillis = Math.max(horizonMillis, receipt.createdMillis() + 1);
     }
     if (record.change() instanceof LogChange change
-        && (committed || !isReplaced.test(record))
+        && (committed || classifier.apply(record.getPosition()) != RecordStatus.REPLACED)
         && record.sequence() > storage.getLogSequence(change.name())) {
       List<ShardRecord> records =
           uncommitted.computeIfAbsent(change.name(), _ -> new ArrayList<>());
@@ -86,7 +94,17 @@ public final class SalvageMerge {
     }
   }
 
+  /** A possibly replaced trim or delete applies only if a kept append depends on it. */
+  private void omitTrailingRemovals(List<ShardRecord> records) {
+    while (!records.isEmpty()
+        && !(records.getLast().change() instanceof LogChange.Append)
+        && classifier.apply(records.getLast().getPosition()) == RecordStatus.POSSIBLY_REPLACED) {
+      records.removeLast();
+    }
+  }
+
   public void finish() {
+    uncommitted.values().forEach(this::omitTrailingRemovals);
     uncommitted.values().forEach(records -> records.forEach(this::storeRecord));
     beginTransfer();
     storage.addTransferPage(new ChangePage(List.of(), /* last= */ true));

@@ -115,15 +115,8 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     failOver(backup1);
     append("lost");
     runFor(ofSeconds(2));
-    cluster.getControllers().forEach(this::powerOff);
-    wipe(backup1, backup2, cluster.getControllers().get(0), cluster.getControllers().get(1));
-    messages.stopDropping();
-    restart(cluster.getNodes().toArray(ClusterNode[]::new));
-    runFor(ofSeconds(5));
-    awaitResult(cluster.getAdmin().forceRecovery(List.of(backup1.getId(), backup2.getId())));
-    runFor(ofSeconds(10));
 
-    salvageAsAdvised();
+    salvageAfterForcedRecovery(backup1, backup2);
 
     assertEveryReplicaIsSealedWith("a");
   }
@@ -141,10 +134,47 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     assertThat(append).isCompleted();
   }
 
-  private void storeUncommittedDelete() {
+  @Test
+  void forcedRecoveryWithoutAFailoverKeepsAnUnprovenDelete() {
+    awaitResult(client.delete(LOG));
+    powerOff(backup2);
+    awaitResult(client.append("other", encode("lost")));
+    runFor(ofSeconds(2));
+
+    salvageAfterForcedRecovery(primary, backup1);
+
+    assertEveryReplicaIsSealedWith();
+  }
+
+  @Test
+  void salvageWithoutBoundariesKeepsADeleteBeforeAKeptAppend() {
+    storeUncommittedDelete("new");
+    dropEpochStarts();
+    failOver(backup1);
+    append("lost");
+
+    assertSalvageOfFormerPrimaryYields("new");
+  }
+
+  private void salvageAfterForcedRecovery(ClusterNode firstLost, ClusterNode secondLost) {
+    cluster.getControllers().forEach(this::powerOff);
+    wipe(firstLost, secondLost, cluster.getControllers().get(0), cluster.getControllers().get(1));
+    messages.stopDropping();
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+    runFor(ofSeconds(5));
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(firstLost.getId(), secondLost.getId())));
+    runFor(ofSeconds(10));
+
+    salvageAsAdvised();
+  }
+
+  private void storeUncommittedDelete(String... laterEntries) {
     Caller writer = connectToPrimary();
     messages.select(Replicate.class).from(primary).drop();
     var delete = writer.client().delete(LOG);
+    for (String entry : laterEntries) {
+      var _ = writer.client().append(LOG, encode(entry));
+    }
     runFor(ofMillis(50));
     assertThat(delete).isNotDone();
     writer.machine().crash();
