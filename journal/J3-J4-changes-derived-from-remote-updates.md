@@ -10,7 +10,7 @@
 
 **Rejected.** Never sending the cleanup would let editors diverge. Only comparing the documents again fails when no editor has stored the same cleanup.
 
-**Subdocuments.** Edits in one were not stored either, while its parent showed `saved`: a parent's updates have only the subdocument's id. A sentence in the manual left that state wrong. `DocumentTracker` now gives a provider the state of its subdocuments' providers, and an error for a changed one without a provider. Creating providers automatically was rejected: it would choose log names that a token may not cover.
+**Subdocuments.** Edits in one were not stored either, while its parent showed `saved`: a parent's updates have only the subdocument's id. A sentence in the manual left that state wrong. `DocumentTracker` now gives a provider the state of its subdocuments' providers, and an error for a changed one without a provider. A tester of that fix (a model) found that reading the root's state within a transaction at depth 2 made it forget that subdocument (GC3); an ancestor of a running transaction now stays tracked. Creating providers automatically was rejected: it would choose log names that a token may not cover.
 
 **Cost.** A viewer makes one refused request for each cleanup. A parent stays `offline` if only another kind of provider stores a subdocument.
 

@@ -61,6 +61,17 @@ test("earlier content of a nested subdocument is unsaved until its deletion", as
   expect(provider.saveState).toBe("saved");
 });
 
+test("a nested transaction that reads the root's state first is unsaved", async () => {
+  const { provider, subdocument } = await loadParent("polled");
+  await loadEditor(provider.client, "polled/page", {}, subdocument);
+  const inner = addSubdocument(subdocument, "polled/inner");
+  await provider.flush();
+
+  inner.transact(() => inner.getText().insert(0, provider.saveState));
+
+  expect(provider.saveState).toBe("offline");
+});
+
 test("a parent waits for the provider of a subdocument", async () => {
   const { provider, subdocument, states } = await loadParent("outage");
   const { client, proxy } = await openProxiedClient(url);

@@ -24,7 +24,7 @@ export class DocumentTracker {
   private parent?: DocumentTracker;
   /** Each provider, with its listener for changes of the subdocuments' state. */
   private readonly providers = new Map<TrackedProvider, () => void>();
-  /** Includes every subdocument with unsaved changes. */
+  /** Includes every subdocument with unsaved changes or a running transaction, at any depth. */
   private readonly dirtyChildren = new Set<DocumentTracker>();
   /** Whether the document has a change that no former provider has saved. */
   private changed: boolean;
@@ -101,9 +101,11 @@ export class DocumentTracker {
 
   private *iterateUnsavedChildren(): Generator<DocumentTracker> {
     for (const child of this.dirtyChildren) {
-      if (this.doc.subdocs.has(child.doc) && child.hasUnsavedChanges()) {
+      if (!this.doc.subdocs.has(child.doc)) {
+        this.dirtyChildren.delete(child);
+      } else if (child.hasUnsavedChanges()) {
         yield child;
-      } else if (!child.transaction) {
+      } else if (!child.transaction && child.dirtyChildren.size === 0) {
         this.dirtyChildren.delete(child);
       }
     }
