@@ -14,8 +14,8 @@
 
 **Its cost.** Live HTTP reads have such conditions too. With 3,000 subscriptions of one client and 20,000 appends a second, on four cores of an overloaded machine, the longest delivery after a server's crash took 123 ms before and 864 ms after, in one run each. It took 1,081 ms until `ShardView` stopped sorting the memtable's changes beyond the searched log.
 
-**Third fix.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stores the same bytes as after a trim alone. Keeping the changes would defeat erasure, so no server can tell the two apart. It used to continue, and now ends the subscription with a conflict whose message says that the condition may have been violated. That needs a missed trim, and a checkpoint or transfer after the latest delivery. A trim that a subscription sees live sends it an empty delivery, or each later failover would end it.
+**Still open.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stores the same bytes as after a trim alone. Ending every subscription that has missed a trim would report false conflicts, and keeping the changes would defeat erasure.
 
-**Its cost.** A subscription that missed only such a trim ends too, as does one whose trim preceded the upgrade of its primary. Live HTTP reads read the log's state and continue. `TrimmedException` was rejected: resuming at its first entry number would repeat entries.
+**Failed attempt.** Commit `54e0bc8` ended a subscription with a conflict if it had missed a trim and a checkpoint or transfer had followed. A trim that it saw live sent an empty delivery, so that it did not count as missed. That ended the bug on real processes, but reported conflicts for conditions that had always held. A tester of the fix (a model) saw up to 31 of 100 subscriptions end, because a congested connection dropped that delivery (GC1). With the delivery postponed instead, `RandomReaderScenarioTest` still found a conflict at a state that satisfied the condition. That needs only a trim during an interruption, which the bug needs too, so the commit was reverted. A separate error for an unknown outcome would be true, but would end the same healthy subscriptions; it was not built.
 
 **Tests.** `SubscriptionConditionScenarioTest`.

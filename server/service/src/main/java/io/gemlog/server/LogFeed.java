@@ -116,8 +116,6 @@ final class LogFeed extends FairTask {
       if (subscription != null && subscription.isConditionViolatedBy(change, state)) {
         offerEntries(index, index + 1);
         subscription.endWithConflict();
-      } else if (subscription != null && change instanceof LogChange.Reset) {
-        subscription.confirmTrim(state);
       }
     }
   }

@@ -26,9 +26,6 @@ final class MissedViolationSearch {
   private final LogName name;
   private final long observedEntryNumber;
 
-  /** The first sequence after the mark of the latest delivery. */
-  private final long firstMissedSequence;
-
   /** Whether only a delete can violate the condition temporarily. */
   private final boolean deletesOnly;
 
@@ -39,7 +36,6 @@ final class MissedViolationSearch {
   private long endSequence = Long.MAX_VALUE;
 
   private boolean finished;
-  private boolean inconclusive;
 
   MissedViolationSearch(
       ShardStorage storage, LogName name, WriteCondition condition, Observation observation) {
@@ -49,7 +45,6 @@ final class MissedViolationSearch {
         condition.existence() == Existence.PRESENT && condition.expectedProperties().isEmpty();
     this.observedEntryNumber = observation.lastEntryNumber();
     this.searchedSequence = observation.sequence();
-    this.firstMissedSequence = observation.sequence() + 2;
   }
 
   /** Returns whether {@code condition} can become false and then true again. */
@@ -65,11 +60,6 @@ final class MissedViolationSearch {
     return !finished
         && storage.getLogSequence(name) - 1 > searchedSequence
         && (!deletesOnly || storage.getLogState(name).firstEntryNumber() > observedEntryNumber);
-  }
-
-  /** Returns whether a missed trim or delete may have removed a violation from the storage. */
-  boolean isInconclusive() {
-    return inconclusive;
   }
 
   /**
@@ -103,10 +93,6 @@ final class MissedViolationSearch {
       if (isViolation.test(stored.change(), state)) {
         return Optional.of(state);
       }
-      inconclusive |=
-          stored.change() instanceof LogChange.Reset
-              && stored.sequence() > firstMissedSequence
-              && storage.getMaxCompactedSequence() >= firstMissedSequence;
       // No delete follows an entry that the log retains.
       finished |=
           deletesOnly

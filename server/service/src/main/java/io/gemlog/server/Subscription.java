@@ -114,31 +114,11 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       startDeliveries();
     } else if (violationSearch != null && violationSearch.isNeeded()) {
       startRead(this::searchForViolation);
-    } else if (violationSearch != null && violationSearch.isInconclusive()) {
-      endWithRefusal(
-          RefusalCode.CONDITION_FAILED,
-          state.lastEntryNumber(),
-          "log=%s may have violated the condition of the subscription: it was trimmed during an interruption"
-              .formatted(name));
     } else {
-      sendObservation(state);
+      if (session.getProtocolVersion() >= 2) {
+        sendDelivery(List.of(requestId), List.of(), state.lastEntryNumber());
+      }
       startDeliveries();
-    }
-  }
-
-  /** Tells the client that the condition has held so far. */
-  private void sendObservation(LogState state) {
-    if (session.getProtocolVersion() >= 2) {
-      sendDelivery(List.of(requestId), List.of(), state.lastEntryNumber());
-    }
-  }
-
-  /** Keeps a trim that satisfied the condition from counting as missed after an interruption. */
-  void confirmTrim(LogState state) {
-    if (phase == Phase.DELIVERING
-        && MissedViolationSearch.isRestorable(condition)
-        && session.getQueries().isWritable(0)) {
-      sendObservation(state);
     }
   }
 

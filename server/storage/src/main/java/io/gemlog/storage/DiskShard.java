@@ -190,11 +190,6 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
-  public long getMaxCompactedSequence() {
-    return state.getMaxCompactedSequence();
-  }
-
-  @Override
   public void readIntactChanges(
       ChangeRange range,
       Set<ChunkId> abandonedChunks,

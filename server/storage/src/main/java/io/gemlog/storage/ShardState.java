@@ -30,9 +30,6 @@ final class ShardState {
   /** The latest checkpoint references the records through this sequence, until the next one. */
   private long checkpointedSequence;
 
-  /** See {@link ShardStorage#getMaxCompactedSequence}. */
-  private long maxCompactedSequence;
-
   private ShardStorage.@Nullable Transfer transfer;
 
   ShardState(ShardImage image, ShardLogs logs, Memtables memtables) {
@@ -43,7 +40,6 @@ final class ShardState {
     suffix = new RecordQueue(memory.writes());
     commitEpoch = image.committed().position().epoch();
     commitSequence = image.committed().position().sequence();
-    maxCompactedSequence = commitSequence;
     sessions = ClientSessions.decode(image.committed().sessions());
     transfer = image.transfer();
     image.suffix().forEach(suffix::addLast);
@@ -71,10 +67,6 @@ final class ShardState {
 
   long getCommitSequence() {
     return commitSequence;
-  }
-
-  long getMaxCompactedSequence() {
-    return maxCompactedSequence;
   }
 
   long getLastSequence() {
@@ -175,7 +167,6 @@ final class ShardState {
 
   ShardImage takeImageWithoutSessions() {
     checkpointedSequence = getLastSequence();
-    maxCompactedSequence = commitSequence;
     ShardSnapshot committed = new ShardSnapshot(getPosition(commitSequence), new byte[0]);
     return new ShardImage(shard, logs.replicaId, committed, transfer, suffix.copyRecords());
   }
@@ -192,7 +183,6 @@ final class ShardState {
     }
     commitEpoch = position.epoch();
     commitSequence = position.sequence();
-    maxCompactedSequence = commitSequence;
     sessions = ClientSessions.decode(snapshot.sessions());
     chargeSessions();
     transfer = null;

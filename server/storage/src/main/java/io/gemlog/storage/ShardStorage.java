@@ -118,9 +118,6 @@ public interface ShardStorage extends RecordLog {
    */
   void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback);
 
-  /** Returns a sequence above which no compaction or transfer has omitted an obsolete change. */
-  long getMaxCompactedSequence();
-
   /** Reads like {@link #readChanges}, but omits the damaged blocks of {@code abandonedChunks}. */
   void readIntactChanges(
       ChangeRange range, Set<ChunkId> abandonedChunks, int maxBytes, Callback<ChangePage> callback);
