@@ -6,8 +6,6 @@
 
 **Cause.** The recovery caught only corrupt and missing data.
 
-**Fix.** A failed read of an open file counts too, once three recoveries in a row have had one. Errors in opening or writing still stop the start. The identity is now kept with the other `damaged-` files, so removing the prefixes restores the directory.
+**Undone (GS3).** We gave up the disk after three failed attempts. An independent tester of that change (a model) failed reads for 100 ms, and a shard's only intact disks started as new ones. A start cannot tell how long an error will last, and a clear failure loses nothing, so that stays the behavior. The message now names the file.
 
-**Cost.** A read error that outlasts the three attempts and then ends costs a new copy of the disk.
-
-**Test.** `RecoveryTest.unreadableMetadataIsQuarantined`, `UnreadableSegmentTest.temporaryReadErrorInTheCheckpointKeepsTheDisk`.
+**Test.** `RecoveryTest.unreadableMetadataFailsTheStartAndKeepsTheDisk`.

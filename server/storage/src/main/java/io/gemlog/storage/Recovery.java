@@ -28,14 +28,18 @@ record Recovery(
     List<WalSegments.Segment> segments) {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-  /** A read error may be temporary, so only a repeated one gives up the disk. */
-  private static final int MAX_ATTEMPTS = 3;
-
   static Recovery recoverOrFormat(
       DataDirectory directory, Settings settings, RandomGenerator random) throws IOException {
     try {
-      return recoverExisting(directory, settings, random);
-    } catch (CorruptFileException | UnreadableFileException | MalformedDataException e) {
+      Identity identity = Identity.load(directory, settings);
+      // A killed process may have left the rename of its last checkpoint unsynced.
+      directory.syncDirectory();
+      Checkpoint checkpoint = Checkpoint.load(directory);
+      if (checkpoint.image().disk().diskId() != identity.diskId()) {
+        throw new CorruptFileException("the checkpoint is not of diskId=" + identity.diskId());
+      }
+      return recoverFrom(checkpoint, identity, directory, settings, random);
+    } catch (CorruptFileException | MalformedDataException e) {
       Identity identity = Identity.create(settings, random);
       String prefix = DataDirectory.QUARANTINE_PREFIX + Long.toHexString(identity.diskId()) + "-";
       boolean damaged = directory.quarantineFiles(prefix);
@@ -51,28 +55,6 @@ record Recovery(
           directory,
           settings,
           random);
-    }
-  }
-
-  private static Recovery recoverExisting(
-      DataDirectory directory, Settings settings, RandomGenerator random) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        Identity identity = Identity.load(directory, settings);
-        // A killed process may have left the rename of its last checkpoint unsynced.
-        directory.syncDirectory();
-        Checkpoint checkpoint = Checkpoint.load(directory);
-        if (checkpoint.image().disk().diskId() != identity.diskId()) {
-          throw new CorruptFileException("the checkpoint is not of diskId=" + identity.diskId());
-        }
-        return recoverFrom(checkpoint, identity, directory, settings, random);
-      } catch (UnreadableFileException e) {
-        if (attempt == MAX_ATTEMPTS) {
-          throw e;
-        }
-        LOG.warn("Repeating the recovery: {}", e.getMessage());
-        directory.closeFiles();
-      }
     }
   }
 

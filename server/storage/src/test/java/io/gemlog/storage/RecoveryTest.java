@@ -11,7 +11,6 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
@@ -104,17 +103,17 @@ class RecoveryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"server-identity", "checkpoint", "index-", "run-"})
-  void unreadableMetadataIsQuarantined(String prefix) {
+  void unreadableMetadataFailsTheStartAndKeepsTheDisk(String prefix) {
     writeBatches(3);
-    long diskId = fixture.restartAfterPowerLoss().diskId();
-    List<String> names = fixture.listFiles("");
+    fixture.restartAfterPowerLoss();
     fixture.disk.failReads(fixture.listFiles(prefix).getFirst());
 
-    DiskState state = fixture.restartAfterPowerLoss();
+    fixture.machine.losePower();
+    fixture.start();
 
-    assertThat(state.diskId()).isNotEqualTo(diskId);
-    assertThat(state.damaged()).isTrue();
-    assertThat(fixture.listFiles("damaged-")).hasSameSizeAs(names);
+    assertThat(fixture.machine.getProcess().getFailure())
+        .hasStackTraceContaining("cannot read file=" + prefix);
+    assertThat(fixture.listFiles("damaged-")).isEmpty();
   }
 
   @Test

@@ -10,12 +10,10 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A page of the write-ahead log that holds no batch, or the checkpoint, cannot be read. */
+/** A page of the write-ahead log that holds no batch cannot be read. */
 class UnreadableSegmentTest {
   private static final LogName NAME = LogName.of("doc/1");
 
@@ -41,29 +39,6 @@ class UnreadableSegmentTest {
         .containsExactly(DataDirectory.QUARANTINE_PREFIX + segment);
     fixture.appendEntries(0, NAME, 10);
     fixture.assertEntries(0, NAME, 1, 20);
-  }
-
-  @Test
-  void temporaryReadErrorInTheCheckpointKeepsTheDisk() {
-    StorageFixture fixture = new StorageFixture();
-    fixture.appendEntries(0, NAME, 10);
-    AtomicBoolean failed = new AtomicBoolean();
-    fixture.diskWrapper =
-        disk ->
-            createProxy(
-                Disk.class,
-                (_, method, arguments) -> {
-                  Object result = method.invoke(disk, arguments);
-                  return result instanceof DiskFile file
-                          && arguments[0].equals(DataDirectory.CHECKPOINT)
-                          && !failed.getAndSet(true)
-                      ? failReads(file, /* failingOffset= */ 0)
-                      : result;
-                });
-
-    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
-    assertThat(failed).isTrue();
-    fixture.assertEntries(0, NAME, 1, 10);
   }
 
   private static Disk failReads(Disk disk, String name, long failingOffset) {
