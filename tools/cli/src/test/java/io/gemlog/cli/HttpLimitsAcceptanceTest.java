@@ -119,6 +119,22 @@ final class HttpLimitsAcceptanceTest {
   }
 
   @Test
+  void steadyHttp2DownloadIsNotHiddenByTheSendBuffer() throws Exception {
+    assertThat(sendAppend("x".repeat(7 << 20)).statusCode()).isEqualTo(204);
+    try (var connection = new RawHttp2Connection(api.baseUrl())) {
+      int streamId = connection.sendHeaders("GET", path, true);
+      connection.extendWindow(streamId, 1 << 30);
+
+      for (int index = 0; index < 60; index++) {
+        connection.readFrame();
+        Thread.sleep(100);
+      }
+
+      assertThat(connection.readResponse(streamId).complete).isTrue();
+    }
+  }
+
+  @Test
   void steadyUploadMayOutlastTheTransferTimeout() throws IOException, InterruptedException {
     byte[] part = new byte[64 << 10];
     Socket socket = sendText(formatPostHeaders(12L * part.length));

@@ -301,9 +301,14 @@ final class Http2Exchange extends Exchange {
   boolean isOverdue(long nowNanos, long transferCutoffNanos) {
     return switch (state) {
       case RECEIVING -> isRequestOverdue(transferCutoffNanos >= deadlineNanos);
-      case RESPONDING -> transferCutoffNanos >= deadlineNanos;
+      case RESPONDING -> transferCutoffNanos >= deadlineNanos && !isWaitingForSendBuffer();
       case REFUSED, RESETTING, CLOSED -> nowNanos >= deadlineNanos;
     };
+  }
+
+  private boolean isWaitingForSendBuffer() {
+    return connection.codec.encoder().flowController().windowSize(stream) > 0
+        && worker.permitsSendBufferToDrain(channel);
   }
 
   void handleTimeout() {

@@ -163,7 +163,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void enforceDeadlines(long nowNanos, long transferCutoffNanos, long idleCutoffNanos) {
-    if (transferCutoffNanos >= output.getDeadlineNanos()) {
+    if (transferCutoffNanos >= output.getDeadlineNanos()
+        && !worker.permitsSendBufferToDrain(channel)) {
       channel.close();
     } else if (exchanges.isEmpty() && idleCutoffNanos >= idleDeadlineNanos) {
       closeWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
