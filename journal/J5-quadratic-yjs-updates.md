@@ -23,4 +23,4 @@ One run each in Node.js against a real server, on a busy machine:
 
 **Limits.** Yjs itself needs 13 s to make those 60,000 pushes. Updates whose predecessor the log lacks, as after a delete or a loss by the stock provider, still take quadratic time until the next compaction.
 
-**Tests.** `yjs-backlog.test.ts` has one for each cause.
+**Tests.** `yjs-backlog.test.ts` has one for each cause, and one for the missing predecessor that is expected to fail.

@@ -28,4 +28,6 @@ The third row is a real queue: a shard's [credit](flow-control.md) is at most ha
 
 **Cost.** Each time that a server's rate halves in an overload, the latency can double, up to half the timeout. A round trip that grows gradually by over 750 ms within seconds still looks like a queue.
 
-**Tests.** `DistantClientScenarioTest` and `LoadShedderRoundTripTest`.
+**Still open.** Besides that credit, an overload with a timeout of 1 s or less ends mostly as unknown, because requests time out before shedding begins.
+
+**Tests.** `DistantClientScenarioTest` and `LoadShedderRoundTripTest`. Two of the former show the open cases, and are expected to fail.

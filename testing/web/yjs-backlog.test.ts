@@ -207,3 +207,21 @@ test("the echo of its own updates splits no item of a document", async () => {
   await pollValue(getText).toBe("later");
   expect(splice).not.toHaveBeenCalled();
 });
+
+// Yjs encodes all waiting updates again for each further one.
+test.fails("updates without their predecessor take linear work", async () => {
+  const client = openClient(url);
+  const updates = pushElements(new Y.Doc(), 500, "x").slice(1);
+  await client.append("orphaned", encodeEntry(updates));
+  const write = vi.spyOn(Y.ContentAny.prototype, "write");
+  onTestFinished(() => write.mockRestore());
+
+  await loadEditor(client, "orphaned");
+
+  const contents = write.mock.contexts as Y.ContentAny[];
+  const elementCount = contents.reduce(
+    (sum, content) => sum + content.getLength(),
+    0,
+  );
+  expect(elementCount).toBeLessThan(50 * updates.length);
+});

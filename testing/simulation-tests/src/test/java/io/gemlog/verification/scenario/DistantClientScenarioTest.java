@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.OutcomeUnknownException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The requests in flight on a long link say nothing about the capacity of a server. */
 final class DistantClientScenarioTest extends ShardScenario {
+  private static final int LOAD_MILLIS = 6000;
+
   private final Caller distant = createCaller(cluster.getServerAddresses());
 
   @ParameterizedTest
@@ -41,6 +46,44 @@ final class DistantClientScenarioTest extends ShardScenario {
     }
 
     assertRisingRateIsAccepted(350, distant.client().withTimeout(ofSeconds(10)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the credit does not grow with the round trip",
+      withExceptions = AssertionError.class)
+  void idleClusterAcceptsFourMegabytesPerRoundTrip() {
+    setRoundTrip(400);
+
+    assertThat(collectFailures(ofSeconds(10), 10_000, 1).size()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "requests time out before shedding begins",
+      withExceptions = AssertionError.class)
+  void overloadWithAShortTimeoutLeavesFewOutcomesUnknown() {
+    setRoundTrip(100);
+
+    List<Throwable> failures = collectFailures(ofMillis(500), 4000, 4);
+
+    assertThat(failures.stream().filter(OutcomeUnknownException.class::isInstance).count())
+        .isLessThan(LOAD_MILLIS);
+  }
+
+  private List<Throwable> collectFailures(Duration timeout, int entryBytes, int appendsPerMilli) {
+    awaitResult(distant.client().append(LOG, encode("b")));
+    GemlogClient writer = distant.client().withTimeout(timeout);
+    List<CompletableFuture<Acknowledgment>> appends = new ArrayList<>();
+    while (appends.size() < LOAD_MILLIS * appendsPerMilli) {
+      appends.add(writer.append(LOG, new byte[entryBytes]));
+      runFor(ofMillis(1).dividedBy(appendsPerMilli));
+    }
+    runFor(timeout.plusSeconds(1));
+    return appends.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(CompletableFuture::exceptionNow)
+        .toList();
   }
 
   private void setRoundTrip(int roundTripMillis) {
