@@ -9,15 +9,15 @@
   - Counting a request as lost at the first later reply took reordering for loss, and removed healthy servers on links with jitter.
   - Sampling only the suspect peer removed a server when all links lost 5%, since the other rates lagged.
   - Sampling every late peer adds load to one that lacks CPU time.
+  - Sampling only after a missed heartbeat left the server in 5 of 10 real runs: its own frequent heartbeats hid the gaps. A server now also samples when its peer does.
 - **Cost:** Up to 40 heartbeats a second and their replies for each peer, while one misses heartbeats.
-- **Limit:** A loss below about 2.5% in each direction is tolerated, and some appends then wait for retransmissions.
+- **Limit:** A loss below about 2.5% in each direction, or 5% in only one, is tolerated or noticed late, and some appends then wait for retransmissions.
 - **Tests:** `SlowServerScenarioTest`: `removesServerThatLosesFewPackets`, `keepsServerThatLosesOnePercentOfItsPackets`, `removesNobodyWhenAllServersLoseHeartbeats`. The first used to drop 0.5% of everything to imitate TCP at 5%. It now also drops 5% of the datagrams, as the real fault does.
 
-Four clusters of four servers ran at once on four cores, with the kernel dropping packets:
+Clusters of four servers shared four busy cores, and the kernel dropped packets:
 
 | Loss | Result |
 |---|---|
-| 5% of one server's, two runs | Removed after 7.2 and 10.8 s, and no other server |
-| 5% of one server's, inbound only | Removed after 35 s, and no other server |
-| 1% of one server's | No removal in 80 s |
-| 5% between all servers | No removal in 80 s |
+| 5% of one server's, eight runs | Removed after 7.5 to 11.4 s |
+| 1% of one server's | No removal in 60 s |
+| 5% between all servers | No removal in 60 s |

@@ -292,7 +292,10 @@ final class ReplicaSet implements FloorRecorder.Client {
 
   void onTick() {
     long expectedSequence = replica.getStorage().getDurableSequence();
-    long intervalNanos = ReplicationSettings.TICK_NANOS;
+    // A stall that this server's disk shares is no evidence against a follower.
+    boolean diskStalled =
+        context.detector().getDiskStallNanos() >= context.settings().stallTimeoutNanos();
+    long intervalNanos = diskStalled ? 0 : ReplicationSettings.TICK_NANOS;
     copies.forEach(stream -> stream.onTick(intervalNanos, expectedSequence));
     learners.forEach(stream -> stream.onTick(intervalNanos, expectedSequence));
   }

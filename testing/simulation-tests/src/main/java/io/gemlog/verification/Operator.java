@@ -41,6 +41,9 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   /** How long the servers get to repair damage before the operator gives up a disk. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
 
+  /** After the last fault, servers reconnect and an alert about their network ends by then. */
+  private static final Duration NETWORK_ALERT_TIMEOUT = Duration.ofSeconds(5);
+
   /** Runs until every shard has three running members and every controller votes. */
   void waitForConvergence() {
     waitForStatus(this::isConverged);
@@ -54,11 +57,17 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
   private void waitForStatus(Predicate<ClusterStatus> condition) {
     long deadlineNanos = simulation.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
     long repairDeadlineNanos = simulation.getNowNanos() + REPAIR_TIMEOUT.toNanos();
+    long alertDeadlineNanos = simulation.getNowNanos() + NETWORK_ALERT_TIMEOUT.toNanos();
     String waitReason = "";
     while (simulation.getNowNanos() < deadlineNanos) {
       simulation.runFor(POLL_INTERVAL);
       try {
         ClusterStatus status = awaitResult(cluster.getAdmin().getStatus());
+        SELF_RECOVERY.check(
+            simulation.getNowNanos() < alertDeadlineNanos
+                || status.blockedShards().stream().noneMatch(Operator::awaitsNetwork),
+            "the network works, but blockedShards=%s",
+            status.blockedShards());
         if (condition.test(status)) {
           return;
         }
@@ -132,7 +141,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     }
   }
 
-  /** Such an alert needs no command, and must end before the cluster counts as converged. */
+  /** Such an alert needs no command, and must end within {@link #NETWORK_ALERT_TIMEOUT}. */
   private static boolean awaitsNetwork(BlockedShard blocked) {
     return blocked.reason().contains("restore the network");
   }

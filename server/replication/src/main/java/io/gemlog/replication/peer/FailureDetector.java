@@ -111,6 +111,7 @@ public final class FailureDetector {
     if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
       peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
       if (heartbeat.replyRequested()) {
+        peer.packetLoss.recordPeerRequest(node.loop().getNanoTime(), tickNanos);
         sendHeartbeat(peer, heartbeat.counter(), false);
       } else {
         peer.packetLoss.recordReply(heartbeat.echoedCounter());

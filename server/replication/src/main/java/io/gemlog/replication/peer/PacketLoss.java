@@ -2,6 +2,7 @@ package io.gemlog.replication.peer;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The fraction of round trips to one peer that lose a datagram. A heartbeat that requests a reply
@@ -15,6 +16,9 @@ final class PacketLoss {
   private static final int MAX_REORDERED_REPLIES = 16;
   private static final int REQUESTS_AFTER_MISSED_HEARTBEAT = 40;
 
+  /** Outlasts the requests of both ends, which would otherwise renew each other for ever. */
+  private static final long MIN_JOIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Lies between the rates that a loss of 1% and of 5% in each direction cause. */
   private static final double MAX_RATE = 0.045;
 
@@ -26,6 +30,17 @@ final class PacketLoss {
   private boolean previousLost;
   private double rate;
   private int remainingRequestCount;
+  private long peerRequestNanos = Long.MIN_VALUE;
+  private long nextJoinNanos = Long.MIN_VALUE;
+
+  /** Samples along with a peer that does, since its frequent heartbeats hide a missed one. */
+  void recordPeerRequest(long nowNanos, long tickNanos) {
+    if (peerRequestNanos > nowNanos - 2 * tickNanos && nowNanos >= nextJoinNanos) {
+      nextJoinNanos = nowNanos + MIN_JOIN_INTERVAL_NANOS;
+      recordMissedHeartbeat();
+    }
+    peerRequestNanos = nowNanos;
+  }
 
   void recordMissedHeartbeat() {
     remainingRequestCount = REQUESTS_AFTER_MISSED_HEARTBEAT;

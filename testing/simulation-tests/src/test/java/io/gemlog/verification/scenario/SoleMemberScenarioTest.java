@@ -90,6 +90,11 @@ final class SoleMemberScenarioTest {
           .filteredOn(shard -> shard.findMember(isolated.getId()) != null)
           .isNotEmpty()
           .allMatch(shard -> shard.getCopyCount() == 1);
+      assertThat(IntStream.range(0, 200).mapToObj(index -> "log/" + index))
+          .filteredOn(
+              log -> cluster.getMonitor().getShardOf(log).findMember(isolated.getId()) != null)
+          .isNotEmpty()
+          .allMatch(log -> awaitResult(client.append(log, encode("c"))).copyCount() == 1);
     }
 
     @Test
@@ -187,6 +192,26 @@ final class SoleMemberScenarioTest {
       runFor(ofSeconds(5));
 
       assertThat(getMembers()).containsExactlyInAnyOrder(backup1, backup2);
+    }
+  }
+
+  @Nested
+  final class WithUnfinishedDrains extends ShardScenario {
+    WithUnfinishedDrains() {
+      super(/* serverCount= */ 5, SERVER_SETTINGS);
+    }
+
+    @Test
+    void shardRecoversBesideDrainingServersThatAreNoLongerTargets() {
+      messages.select(RequestStream.class).drop();
+      for (ClusterNode backup : List.of(backup1, backup2)) {
+        awaitResult(cluster.getAdmin().drain(backup.getId()));
+        waitUntil(() -> !getConfiguration().targets().contains(backup.getId()));
+      }
+      cluster.getServers().forEach(this::powerOff);
+      restart(primary, backup1, backup2);
+
+      assertEntryNumber(client.withTimeout(ofSeconds(8)).append(LOG, encode("b")), 2);
     }
   }
 
