@@ -10,9 +10,8 @@
 
 **Cost.** That server joins only with an empty directory, even if its history added no entry. A history that reuses epochs without any recovery has no branch, and stays a case of K11.
 
-**What remains.** An independent tester of this fix (a model) found two more paths to the same loss.
+**GS1.** An independent tester of this fix (a model) got the same loss after a forced recovery, which the status advises if the disk's view index is still the higher one. The comparison was limited to one generation, although a forced recovery skips only future epochs. It now always applies. Such a recovery needs `--lost` for the halted server.
 
-- GS1: the comparison is skipped after a forced recovery, which the status advises if the disk's view index is still the higher one.
-- GS2: a server that was paused through the rollback never compares. No fix has been tried; it would compare each changed shard with the running view.
+**What remains.** GS2, from the same tester: a server that was paused through the rollback never compares. No fix has been tried; it would compare each changed shard with the running view.
 
 **Tests.** `PartialRollbackScenarioTest`; what remains is expected to fail.

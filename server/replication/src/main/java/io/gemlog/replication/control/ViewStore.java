@@ -86,15 +86,13 @@ public final class ViewStore {
 
   /**
    * Stops a starting server if the cluster has reused epochs that it has seen. Its records would
-   * then pass for those of the current history. A forced recovery skips such epochs instead.
+   * then pass for those of the current history.
    */
   private void checkHistory(ClusterDelta delta) {
     ClusterView stored = unconfirmedView;
     if (stored == null
         || stored.getShardCount() == 0
-        || stored.getMetadata().bootstrapId() != delta.metadata().bootstrapId()
-        || stored.getIndex() / ClusterView.GENERATION_STEP
-            != delta.index() / ClusterView.GENERATION_STEP) {
+        || stored.getMetadata().bootstrapId() != delta.metadata().bootstrapId()) {
       return;
     }
     for (ShardConfiguration current : delta.shards()) {

@@ -30,9 +30,6 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "branches are compared only within a generation",
-      withExceptions = AssertionError.class)
   void diskWithReusedEpochsStaysOutAfterAForcedRecovery() {
     rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
     startPrimary();
