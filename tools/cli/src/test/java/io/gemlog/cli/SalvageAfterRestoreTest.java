@@ -11,10 +11,12 @@ import io.gemlog.cluster.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored cluster loses a log whose numbers come from a salvage of the exported cluster. */
 @Timeout(180)
@@ -45,6 +47,49 @@ final class SalvageAfterRestoreTest {
     assertThat(CLUSTER.runCommand("append", "doc", "new", "--timeout=60").assertSuccess())
         .isEqualTo("2000000000001\n");
     assertLostNamesSurviveARestore();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sealed shard reports no entry number for its lost names",
+      withExceptions = AssertionError.class)
+  void restoreOfASealedShardReusesNoNumber() throws IOException, InterruptedException {
+    String backup = directory.resolve("backup").toString();
+    try (TemporaryCluster source = startCluster()) {
+      runCommand(source, "append", "lost", "old");
+      LocalNode server = source.getCluster().getServer(1);
+      server.kill();
+      Directories.deleteTree(server.getDataDirectory());
+      source.getCluster().startNode(server.getId());
+      while (!runCommand(source, "admin", "status", "--json").contains("\"sealedShardCount\":1")) {
+        CommandResult.runCommand(
+            "admin",
+            "salvage",
+            "--all",
+            "--yes",
+            "--directory=" + source.getCluster().getDirectory());
+      }
+      runCommand(source, "backup", "export", backup);
+    }
+
+    try (TemporaryCluster target = startCluster()) {
+      runCommand(target, "backup", "restore", backup);
+
+      assertThat(runCommand(target, "append", "lost", "new")).isNotEqualTo("1\n");
+    }
+  }
+
+  private TemporaryCluster startCluster() throws IOException {
+    return TemporaryCluster.start(
+        directory, ClusterLayout.onFreePorts(1, 1).withShardCount(1), new LaunchOptions());
+  }
+
+  private static String runCommand(TemporaryCluster cluster, String... arguments) {
+    Stream<String> options =
+        Stream.of("--timeout=60", "--directory=" + cluster.getCluster().getDirectory());
+    return CommandResult.runCommand(
+            Stream.concat(Stream.of(arguments), options).toArray(String[]::new))
+        .assertSuccess();
   }
 
   /** Restores a backup of {@link #CLUSTER}, whose lost names count as deleted. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk returns with commits that lie in a gap below the last record of a salvage. */
 final class DiskAfterSalvageScenarioTest extends ShardScenario {
@@ -34,6 +35,29 @@ final class DiskAfterSalvageScenarioTest extends ShardScenario {
     salvageWithout(witness);
 
     assertReportedUntilAccepted(witness);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only memory records that the salvage had this disk",
+      withExceptions = AssertionError.class)
+  void witnessThatRestartsAfterTheSalvageIsNotReported() {
+    removeBackup2();
+    append("witnessed");
+    runFor(ofSeconds(1));
+    ClusterNode witness =
+        cluster.getServer(getConfiguration().witnesses().getFirst().member().serverId());
+    wipe(primary, backup1, backup2);
+    restart(primary, backup1, backup2);
+    salvageAsAdvised();
+    waitUntil(() -> getConfiguration().isSealed());
+
+    powerOff(witness);
+    restart(witness);
+    runFor(ofSeconds(30));
+
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("witnessed");
+    assertThat(getBlockedShards()).isEmpty();
   }
 
   /** Loses both members after a witnessed append, salvages, and then starts {@code absent}. */
