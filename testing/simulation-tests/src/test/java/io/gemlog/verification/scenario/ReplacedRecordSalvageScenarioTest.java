@@ -148,12 +148,26 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
 
   @Test
   void salvageWithoutBoundariesKeepsADeleteBeforeAKeptAppend() {
-    storeUncommittedDelete("new");
+    var _ = client.delete(LOG);
+    awaitResult(client.append(LOG, encode("new")));
     dropEpochStarts();
     failOver(backup1);
     append("lost");
 
     assertSalvageOfFormerPrimaryYields("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the surviving disks equal those after an acknowledgment of both records",
+      withExceptions = AssertionError.class)
+  void salvageWithoutBoundariesOmitsAReplacedDeleteBeforeAnAppend() {
+    storeUncommittedDelete("new");
+    dropEpochStarts();
+    failOver(backup1);
+    append("lost");
+
+    assertSalvageOfFormerPrimaryYields("a");
   }
 
   private void salvageAfterForcedRecovery(ClusterNode firstLost, ClusterNode secondLost) {
