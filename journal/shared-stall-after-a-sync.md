@@ -4,4 +4,4 @@
 - **Symptom:** After all disks had stalled for 5 s, a primary removed its backups.
 - **Cause:** It had synced a record just before the stall, and they had not, so their streams counted as stalled.
 - **Fix:** A stream's stall does not grow while the primary's own disk has stalled for `stall-timeout`.
-- **Test:** `NoisyClusterScenarioTest.removesNobodyWhenOneDiskResumesFirstAfterALongStall`.
+- **Test:** `NoisyClusterScenarioTest.removesNobodyWhenOneDiskResumesFirstAfterALongStall` showed it with that timing only.

@@ -72,10 +72,6 @@ public final class FailureDetector {
       LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));
     }
     boolean heartbeatDue = ++tickCount % TICKS_PER_HEARTBEAT == 0;
-    boolean comparesLoss =
-        peers.getWatchedPeers().stream()
-            .anyMatch(
-                peer -> peer.packetLoss.needsComparison() && peer.getStatus() != PeerStatus.FAILED);
     for (Peer peer : peers.getWatchedPeers()) {
       PeerHealth health = peer.getHealth();
       peer.discountPause(pauseNanos, nowNanos);
@@ -84,15 +80,9 @@ public final class FailureDetector {
       if (overdue) {
         node.network().refreshAddress(peer.getAddress());
       }
-      // A pause would delay the probe too.
-      if (overdue && peer.getLatency().getWaitNanos(nowNanos) < tickNanos) {
-        peer.packetLoss.recordMissedHeartbeat();
-      }
-      boolean probing =
-          (overdue || comparesLoss || peer.packetLoss.needsSamples())
-              && peer.getStatus() != PeerStatus.FAILED;
+      boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
       if (heartbeatDue || probing || pauseNanos > 0 || diskMonitor.isStalled()) {
-        sendHeartbeat(peer, health.getReceivedCounter(), overdue || probing || peers.isSpare(peer));
+        sendHeartbeat(peer, overdue || peers.isSpare(peer));
       }
       if (heartbeatDue) {
         peer.announceView();
@@ -111,28 +101,22 @@ public final class FailureDetector {
     if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
       peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
       if (heartbeat.replyRequested()) {
-        peer.packetLoss.recordPeerRequest(node.loop().getNanoTime(), tickNanos);
-        sendHeartbeat(peer, heartbeat.counter(), false);
-      } else {
-        peer.packetLoss.recordReply(heartbeat.echoedCounter());
+        sendHeartbeat(peer, false);
       }
     }
   }
 
-  private void sendHeartbeat(Peer peer, long echoedCounter, boolean replyRequested) {
+  private void sendHeartbeat(Peer peer, boolean replyRequested) {
     Heartbeat heartbeat =
         new Heartbeat(
             clusterIdHash,
             self,
             ++heartbeatCounter,
-            echoedCounter,
+            peer.getHealth().getReceivedCounter(),
             replyRequested,
             TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
             TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
             diskMonitor.isQuarantined());
-    if (replyRequested) {
-      peer.packetLoss.recordRequest(heartbeatCounter);
-    }
     node.network().sendDatagram(peer.getAddress(), heartbeat);
   }
 }

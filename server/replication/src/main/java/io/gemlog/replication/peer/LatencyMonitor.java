@@ -5,7 +5,6 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -138,8 +137,7 @@ final class LatencyMonitor {
       }
       latency.setDistanceNanos(getDistanceNanos(peer));
       long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
-      latency.evaluateDelay(
-          nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos, isLossy(peer));
+      latency.evaluateDelay(nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
       if (nowNanos - peer.probing.receivedNanos > REPORT_LIFETIME_NANOS) {
         peer.probing.lastReceived = null;
       }
@@ -157,22 +155,6 @@ final class LatencyMonitor {
     if (verdicts.update(peers.getWatchedPeers(), nowNanos)) {
       peers.getWatchedPeers().forEach(peer -> sendReply(peer, /* id= */ 0));
     }
-  }
-
-  /** Returns whether {@code measured} loses far more packets than at least half of the others. */
-  private boolean isLossy(Peer measured) {
-    if (!measured.packetLoss.isExcessive(/* otherRate= */ 0)) {
-      return false;
-    }
-    List<Peer> others =
-        peers.getWatchedPeers().stream()
-            .filter(peer -> !peer.equals(measured) && peer.getStatus() != PeerStatus.FAILED)
-            .toList();
-    long betterCount =
-        others.stream()
-            .filter(peer -> measured.packetLoss.isExcessive(peer.packetLoss.getRate()))
-            .count();
-    return betterCount > 0 && 2 * betterCount >= others.size();
   }
 
   private long[] getSortedMeans() {

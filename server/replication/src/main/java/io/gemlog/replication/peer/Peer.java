@@ -33,7 +33,6 @@ public final class Peer {
   private static final long PASSIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   final LatencyMonitor.ProbingState probing = new LatencyMonitor.ProbingState();
-  final PacketLoss packetLoss = new PacketLoss();
 
   private final Peers peers;
   private final Member member;

@@ -115,16 +115,13 @@ final class PeerLatency {
     return meanNanos;
   }
 
-  /**
-   * Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}, or if
-   * the peer is {@code lossy}.
-   */
-  void evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos, boolean lossy) {
+  /** Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}. */
+  void evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos) {
     long waitNanos = getWaitNanos(nowNanos) - distanceNanos;
     long delayNanos = Math.max(waitNanos, getLastDelayNanos());
     meanNanos +=
         (Math.min(delayNanos, settings.failureTimeoutNanos()) - meanNanos) / MEAN_SAMPLE_COUNT;
-    boolean overdue = lossy || delayNanos >= limitNanos;
+    boolean overdue = delayNanos >= limitNanos;
     long maxHarmNanos = settings.slowPeerTimeoutNanos();
     harmNanos =
         Math.clamp(
@@ -134,8 +131,6 @@ final class PeerLatency {
     harmful = harmNanos == maxHarmNanos || (harmful && harmNanos > 0);
     if (waitNanos >= settings.soleFailureTimeoutNanos()) {
       cause = Cause.SILENCE;
-    } else if (lossy) {
-      cause = Cause.NETWORK;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -42,20 +43,7 @@ class NoisyClusterScenarioTest {
 
   @Test
   void keepsAZoneThatBecomesDistant() {
-    TimedLoadScenario scenario =
-        new TimedLoadScenario(6, 24, Settings.DEFAULTS) {
-          @Override
-          void prepareMachines() {
-            cluster
-                .getServers()
-                .forEach(
-                    server ->
-                        server.setSettings(
-                            server
-                                .getSettings()
-                                .with(ReplicationSettings.ZONE, "zone-" + (server.getId() % 3))));
-          }
-        };
+    TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 6);
     for (int serverId : List.of(3, 6)) {
       scenario.forEachLink(
           scenario.cluster.getServer(serverId).getMachine(),
@@ -67,6 +55,61 @@ class NoisyClusterScenarioTest {
 
     assertThat(scenario.cluster.getUnconvergedShards()).isEmpty();
     assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the only server of a zone is compared with its shortest round trip",
+      withExceptions = AssertionError.class)
+  void keepsTheOnlyServerOfAZoneWhenAllZonesBecomeDistant() {
+    TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 5);
+    for (ClusterNode source : scenario.cluster.getServers()) {
+      for (ClusterNode target : scenario.cluster.getServers()) {
+        if (source.getId() % 3 != target.getId() % 3) {
+          scenario.network.setExtraDelay(source.getMachine(), target.getMachine(), ofMillis(30));
+        }
+      }
+    }
+
+    scenario.runFor(ofSeconds(40));
+
+    assertThat(scenario.cluster.getMonitor().getShards())
+        .anyMatch(shard -> shard.findMember(/* serverId= */ 3) != null);
+  }
+
+  private static TimedLoadScenario createScenarioWithThreeZones(int serverCount) {
+    return new TimedLoadScenario(serverCount, 24, Settings.DEFAULTS) {
+      @Override
+      void prepareMachines() {
+        cluster
+            .getServers()
+            .forEach(
+                server ->
+                    server.setSettings(
+                        server
+                            .getSettings()
+                            .with(ReplicationSettings.ZONE, "zone-" + (server.getId() % 3))));
+      }
+    };
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "placement keeps the isolated servers as targets",
+      withExceptions = AssertionError.class)
+  void twoConnectedServersOfFiveBecomeMembersOfEveryShard() {
+    TimedLoadScenario scenario = new TimedLoadScenario(5, 12, Settings.DEFAULTS);
+    List<ClusterNode> servers = scenario.cluster.getServers();
+    for (int index = 0; index < 2; index++) {
+      scenario.cutLinks(servers.get(index), servers.subList(index + 1, servers.size()));
+      scenario.runFor(ofSeconds(5));
+    }
+    scenario.powerOff(servers.get(2));
+
+    scenario.runFor(ofSeconds(100));
+
+    assertThat(scenario.cluster.getMonitor().getShards())
+        .allMatch(shard -> shard.isFenced() || shard.members().size() == 2);
   }
 
   @Test

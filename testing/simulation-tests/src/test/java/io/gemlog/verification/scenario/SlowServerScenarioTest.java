@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of six servers with default settings dies silently or becomes slow. Times are simulated. */
 class SlowServerScenarioTest extends TimedLoadScenario {
@@ -105,6 +106,9 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the server is overdue for less than a sixth of the time",
+      withExceptions = AssertionError.class)
   void removesServerThatLosesFewPackets() {
     losePacketsWithFastRetransmit(0.05);
 
@@ -119,6 +123,23 @@ class SlowServerScenarioTest extends TimedLoadScenario {
         () ->
             cluster.getMonitor().getShards().stream()
                 .anyMatch(shard -> shard.findMember(FAULTY_ID) != null));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the server is overdue for less than a sixth of the time",
+      withExceptions = AssertionError.class)
+  void removesServerThatLosesFewInboundPackets() {
+    simulation.getMachines().forEach(source -> network.setPacketLoss(source, faulty, 0.005));
+    messages
+        .select(Heartbeat.class)
+        .to(cluster.getServer(FAULTY_ID))
+        .where(_ -> simulation.getRandom().nextDouble() < 0.045)
+        .drop();
+
+    runFor(MAX_REMOVAL_TIME);
+
+    assertThat(removedServerIds).contains(FAULTY_ID);
   }
 
   @Test
