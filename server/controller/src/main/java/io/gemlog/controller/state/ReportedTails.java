@@ -48,12 +48,9 @@ public final class ReportedTails {
     if (highest.equals(Position.ZERO)) {
       return adopted;
     }
-    // A member drops its replica only at full strength, so that many must respond or be lost.
+    // A member drops its replica only at full strength, so that many must respond.
     long accountedCount =
-        tails.values().stream().filter(tail -> !tail.equals(Position.ZERO)).count()
-            + state.getView().getServers().stream()
-                .filter(server -> !server.hasDiskOf(server.toMember()))
-                .count();
+        tails.values().stream().filter(tail -> !tail.equals(Position.ZERO)).count();
     boolean destinationMissing =
         accountedCount < adopted.targets().size()
             && highestIds.stream().allMatch(adopted::hasCopyOn)

@@ -123,6 +123,19 @@ final class Level1DiskScenarioTest extends ShardScenario {
   }
 
   @Test
+  void droppedReplicaShowsAMoveToServersThatAreDeclaredLost() {
+    moveShardAndLoseControllers(backup2);
+    holders.forEach(this::wipe);
+    List<Integer> lostIds = holders.stream().map(ClusterNode::getId).toList();
+
+    awaitResult(cluster.getAdmin().forceRecovery(lostIds, /* serverCount= */ 3));
+    runFor(ofSeconds(10));
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).contains("salvage");
+  }
+
+  @Test
   void diskThatWasReplacedAfterTheLogEndsJoins() {
     ClusterNode staleController = cluster.getControllers().getLast();
     powerOff(staleController);
