@@ -10,8 +10,6 @@
 
 **Undone (F11).** Keeping free the size of all property runs let every pass end. But an independent tester of that fix (a model) showed that it exhausted the disks of an upgraded cluster, and that deletes no longer restored appends.
 
-**Second fix.** Property runs are derived data, so a pass without room deletes them, and they are rebuilt. Their former size stays reserved until then, so the state of the disk does not change. It waits while a chunk is damaged, since a property run may then hold a last copy.
+**Undone (GS5).** Property runs are derived data, so a pass without room deleted them and reserved their size for a rebuild. A further tester (a model) restarted the server meanwhile. It forgot the reservation, overfilled its disk in 4 of 9 runs, and halted in one. A stored reservation has not been tried.
 
-**Cost.** On such a disk, each pass scans all runs, and until then a read of uncached properties scans the log's entries. A restart forgets the reservation.
-
-**Tests.** In `FullDiskTest`: `erasureCompletesOnADiskThatPropertiesHaveFilled`, `erasureOfPropertiesNeitherFreesNorExhaustsAFullDisk` and `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`.
+**Tests.** In `FullDiskTest`: `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`. `erasureCompletesOnADiskThatPropertiesHaveFilled` is expected to fail.

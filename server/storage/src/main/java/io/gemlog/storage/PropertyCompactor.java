@@ -81,40 +81,11 @@ final class PropertyCompactor {
             () -> writeOutput(checkpoint, inputs, start),
             Runnable::run);
       }
-    } else if (store.damage.isEmpty() && hasRoomToRebuild()) {
+    } else if (store.damage.isEmpty() && !space.getSpace().isFull()) {
       merging = true;
       compactor.searchRuns(
           checkpoint -> writeOutput(checkpoint, checkpoint.runs(), 0), Runnable::run);
     }
-    // With a damaged chunk, the property runs may hold the last copy of some properties.
-    if (!merging
-        && hasObsoleteRun(store.getCheckpoint().propertyRuns().runs())
-        && store.damage.isEmpty()
-        && space.hasRoomFor(0)) {
-      deleteRuns(runs == null ? space.rebuildBytes : sumSizes(runs));
-    }
-  }
-
-  private boolean hasRoomToRebuild() {
-    return space.rebuildBytes > 0
-        ? space.hasRoomFor(space.rebuildBytes)
-        : !space.getSpace().isFull();
-  }
-
-  /** Erases the runs when there is no room to merge them. Their rebuild reuses the space. */
-  private void deleteRuns(long rebuildBytes) {
-    LOG.info("Rebuilding the property runs, since the disk has no room to merge them");
-    merging = true;
-    store.updateCheckpoint(
-        latest -> latest.withPropertyRuns(new PropertyRuns(List.of(), /* complete= */ false)),
-        () -> {
-          merging = false;
-          space.rebuildBytes = rebuildBytes;
-        });
-  }
-
-  private boolean hasObsoleteRun(List<Run> runs) {
-    return runs.stream().anyMatch(run -> obsoleteNames.contains(run.name()));
   }
 
   private static long sumSizes(List<Run> runs) {
@@ -123,7 +94,7 @@ final class PropertyCompactor {
 
   /** Returns the index of the oldest run that the later ones outgrow, if enough follow it. */
   private int findMergeStart(List<Run> runs) {
-    if (hasObsoleteRun(runs)) {
+    if (runs.stream().anyMatch(run -> obsoleteNames.contains(run.name()))) {
       return 0;
     }
     for (int start = 0; start + MIN_MERGED_RUNS <= runs.size(); start++) {
@@ -176,7 +147,6 @@ final class PropertyCompactor {
         () -> {
           merging = false;
           damaged &= start > 0;
-          space.rebuildBytes = 0;
           startDueMerge();
         });
   }

@@ -40,9 +40,6 @@ final class SpaceMonitor {
   private long unmeasuredLogBytes;
   private boolean measuring;
 
-  /** The space of deleted property runs, which stays reserved for their rebuild. */
-  long rebuildBytes;
-
   SpaceMonitor(Store store, Memtables memtables, Settings settings) throws IOException {
     this.store = store;
     this.memtables = memtables;
@@ -100,8 +97,7 @@ final class SpaceMonitor {
                 directory.sumUnreferencedBytes(checkpoint.getFileNames())),
         measurement -> {
           measuring = false;
-          if (checkpoint.runs().equals(store.getCheckpoint().runs())
-              && checkpoint.propertyRuns().equals(store.getCheckpoint().propertyRuns())) {
+          if (checkpoint.runs().equals(store.getCheckpoint().runs())) {
             applyMeasurement(measurement);
           } else {
             startMeasurement();
@@ -115,7 +111,6 @@ final class SpaceMonitor {
         freeBytes
             + measurement.transientBytes()
             - memtables.memory.writes().getUsedBytes()
-            - rebuildBytes
             - getLargestRunBytes();
     headroomBytes = spareBytes - reserveBytes;
     boolean wasFull = space.isFull();
