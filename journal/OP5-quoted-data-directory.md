@@ -4,5 +4,6 @@
 - **Symptom:** Typographic quotes, `~` or `$HOME` in the file, and quotes or a comment in a variable, became part of the path.
 - **Cause:** The check knew only ASCII quotes, and only the file.
 - **Fix:** One check covers both sources and these characters.
-- **Cost:** A value that really starts with one of them needs a flag, or `./` in front of a path.
+- **GS7:** A tester of that fix (a model) added `${NAME}`, a space before quotes, and `~` in a flag.
+- **Cost:** A path that really starts with one of them needs `./` in front.
 - **Test:** `SettingsLoaderTest.shellSyntaxIsRefusedInTheFileAndTheEnvironment`.

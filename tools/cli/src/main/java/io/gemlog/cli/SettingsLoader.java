@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class SettingsLoader {
   private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
 
-  private static final Pattern SHELL_SYNTAX = Pattern.compile("^[\"'„\\p{Pi}\\p{Pf}#~$]|\\s[#;]");
+  private static final Pattern SHELL_SYNTAX =
+      Pattern.compile("^\\s*[\"'„\\p{Pi}\\p{Pf}#~$]|\\s[#;]|\\$\\{");
 
   private final List<Setting<?>> settings;
 
@@ -52,6 +53,10 @@ final class SettingsLoader {
         values.put(setting.name(), value);
       }
     }
+    // A shell does not expand the ~ of --name=~/path.
+    flags.entrySet().stream()
+        .filter(flag -> flag.getValue().startsWith("~"))
+        .forEach(flag -> checkLiteralValue("the command", flag.getKey(), flag.getValue()));
     values.putAll(flags);
     return validateValues(new Settings(values));
   }

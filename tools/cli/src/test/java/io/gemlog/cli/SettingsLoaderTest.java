@@ -73,6 +73,16 @@ final class SettingsLoaderTest {
   }
 
   @Test
+  void unexpandedTextIsRefusedInFlagsAndWithinVariables() {
+    assertThatThrownBy(() -> LOADER.loadSettings(Map.of("zone", "~/a"), Map.of(), null))
+        .hasMessageContaining("not expanded");
+    for (String value : List.of("a/${HOSTNAME}", " \"a\"")) {
+      assertThatThrownBy(() -> LOADER.loadSettings(Map.of(), Map.of("GEMLOG_ZONE", value), null))
+          .hasMessageContaining("not expanded");
+    }
+  }
+
+  @Test
   void directoryIsRefusedWithItsPath() {
     assertThatThrownBy(() -> LOADER.loadSettings(Map.of(), Map.of(), directory))
         .hasMessageContaining(directory + " is a directory");
