@@ -2,11 +2,11 @@ import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
+import { encodeRequest } from "../../client/browser/src/connection.js";
 import { dialServers } from "../../client/browser/src/dial.js";
 import {
   decodeMessage,
   encodeMessage,
-  MAX_PART_BYTES,
   MessageKind,
 } from "../../client/browser/src/messages.js";
 import { Cluster } from "./cluster.js";
@@ -15,9 +15,11 @@ const ENTRY_BYTES = 10 << 20;
 const TIMEOUT_MILLIS = 120_000;
 
 let cluster: Cluster;
+let httpUrl: string;
 
 beforeAll(async () => {
   cluster = await Cluster.start({ GEMLOG_JAVA_OPTIONS: "-XX:MaxRAM=512m" });
+  [{ httpUrl }] = await cluster.getServers();
 });
 
 afterAll(() => cluster?.remove());
@@ -25,7 +27,6 @@ afterAll(() => cluster?.remove());
 test(
   "bodies beyond http-buffer-size wait, and need no retry",
   async () => {
-    const [{ httpUrl }] = await cluster.getServers();
     const { signal } = new AbortController();
     const statuses = Array.from({ length: 6 }, async (_, index) => {
       const connection = await dialServers([httpUrl], {
@@ -47,40 +48,55 @@ test(
   TIMEOUT_MILLIS,
 );
 
-/** Returns the status of an upload of 750 KB that pauses for half of the transfer timeout. */
-async function uploadWithPause(httpUrl: string, index: number) {
+/** Returns the status of a request whose last message follows the others after `pauseMillis`. */
+async function sendMessages(messages: Uint8Array[], pauseMillis = 0) {
   const socket = new WebSocket(`${httpUrl}/v1/socket`);
   onTestFinished(() => socket.terminate());
   socket.binaryType = "arraybuffer";
   await once(socket, "message");
   const response = once(socket, "message");
-  const head = { ":method": "PUT", ":path": `/v1/stream/paused-${index}` };
-  socket.send(encodeMessage(MessageKind.Part, 1, head));
-  for (let bytes = 0; bytes < 750_000; bytes += MAX_PART_BYTES) {
-    socket.send(
-      encodeMessage(
-        MessageKind.Part,
-        1,
-        undefined,
-        new Uint8Array(MAX_PART_BYTES),
-      ),
-    );
-  }
-  await Promise.race([response, sleep(10_000)]);
-  socket.send(encodeMessage(MessageKind.End, 1));
+  messages.slice(0, -1).forEach((message) => socket.send(message));
+  await Promise.race([response, sleep(pauseMillis)]);
+  messages.slice(-1).forEach((message) => socket.send(message));
   const [data] = (await response) as [ArrayBuffer];
   return decodeMessage(data).head?.[":status"];
 }
 
-// Each body reserves 10 MiB, and the resulting shortage lowers every transfer's timeout to 2 s.
-test.fails(
+// A shortage of memory would lower the transfer timeout from 20 s to 2 s.
+test(
   "uploads of 6 MB in total keep the transfer timeout",
   async () => {
-    const [{ httpUrl }] = await cluster.getServers();
     const statuses = Array.from({ length: 8 }, (_, index) =>
-      uploadWithPause(httpUrl, index),
+      sendMessages(
+        encodeRequest(1, {
+          method: "POST",
+          target: `/v1/stream/paused-${index}?absent=empty`,
+          headers: { "content-type": "application/octet-stream" },
+          body: new Uint8Array(750_000),
+        }),
+        10_000,
+      ),
     );
-    expect(await Promise.all(statuses)).toEqual(Array(8).fill("201"));
+    expect(await Promise.all(statuses)).toEqual(Array(8).fill("204"));
   },
   TIMEOUT_MILLIS,
+);
+
+test.each([
+  { length: "3", status: "201" },
+  { length: "2", status: "400" },
+  { length: "4", status: "400" },
+  { length: "-1", status: "400" },
+  { length: "99999999999", status: "413" },
+])(
+  "3 bytes with content-length=$length get $status",
+  async ({ length, status }) => {
+    const head = {
+      ":method": "PUT",
+      ":path": `/v1/stream/length-${length}`,
+      "content-length": length,
+    };
+    const message = encodeMessage(MessageKind.End, 1, head, new Uint8Array(3));
+    expect(await sendMessages([message])).toBe(status);
+  },
 );

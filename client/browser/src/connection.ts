@@ -226,12 +226,17 @@ export class Connection implements MonitoredConnection {
   }
 }
 
-function encodeRequest(
+export function encodeRequest(
   requestId: number,
   { method, target, headers, body = new Uint8Array() }: HttpRequest,
 ): Uint8Array[] {
-  const head = { ":method": method, ":path": target, ...headers };
   const partCount = Math.max(1, Math.ceil(body.length / MAX_PART_BYTES));
+  const head = {
+    ":method": method,
+    ":path": target,
+    "content-length": partCount > 1 ? String(body.length) : undefined,
+    ...headers,
+  };
   return Array.from({ length: partCount }, (_, index) =>
     encodeMessage(
       index < partCount - 1 ? MessageKind.Part : MessageKind.End,

@@ -3,6 +3,7 @@ package io.gemlog.http.transport;
 import io.gemlog.http.transport.SocketMessage.Kind;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.Map;
@@ -15,6 +16,7 @@ final class SocketExchange extends Exchange {
   private final int requestId;
   private final Map<String, String> requestHeaders;
   private long receiveDeadlineNanos;
+  private long remainingBodyBytes = UNKNOWN_LENGTH;
   private boolean headCharged;
   private boolean routed;
   private boolean open = true;
@@ -59,7 +61,9 @@ final class SocketExchange extends Exchange {
       if (!headCharged) {
         headCharged = true;
         chargeHead(requestHeaders.entrySet().iterator());
+        declareLength();
       }
+      checkDeclaredLength(content.readableBytes(), endOfBody);
       if (content.isReadable() || !endOfBody) {
         getAuthorization(); // A client without a valid token gets no buffer.
         body.addContent(content, endOfBody);
@@ -74,6 +78,28 @@ final class SocketExchange extends Exchange {
       runGuarded(() -> worker.routeRequest(this));
     } else {
       connection.admitBody(this);
+    }
+  }
+
+  /** A large body without a declared length reserves the largest legal one. */
+  private void declareLength() {
+    String header = findHeader(HttpHeaderNames.CONTENT_LENGTH);
+    if (header != null) {
+      if (!header.matches("[0-9]{1,18}")) {
+        throw HttpError.ofInvalid("content-length=\"" + header + "\" is not a decimal integer");
+      }
+      remainingBodyBytes = Long.parseLong(header);
+      body.expectLength(remainingBodyBytes);
+    }
+  }
+
+  private void checkDeclaredLength(int partBytes, boolean endOfBody) {
+    if (remainingBodyBytes != UNKNOWN_LENGTH) {
+      remainingBodyBytes -= partBytes;
+      if (remainingBodyBytes < 0 || (endOfBody && remainingBodyBytes > 0)) {
+        throw HttpError.ofInvalid(
+            "the body does not have content-length=" + findHeader(HttpHeaderNames.CONTENT_LENGTH));
+      }
     }
   }
 
