@@ -208,15 +208,14 @@ test("the echo of its own updates splits no item of a document", async () => {
   expect(splice).not.toHaveBeenCalled();
 });
 
-// Yjs encodes all waiting updates again for each further one.
-test.fails("updates without their predecessor take linear work", async () => {
+test("updates without their predecessor are merged once per transaction", async () => {
   const client = openClient(url);
-  const updates = pushElements(new Y.Doc(), 500, "x").slice(1);
+  const [predecessor, ...updates] = pushElements(new Y.Doc(), 500, "x");
   await client.append("orphaned", encodeEntry(updates));
   const write = vi.spyOn(Y.ContentAny.prototype, "write");
   onTestFinished(() => write.mockRestore());
 
-  await loadEditor(client, "orphaned");
+  const { doc } = await loadEditor(client, "orphaned");
 
   const contents = write.mock.contexts as Y.ContentAny[];
   const elementCount = contents.reduce(
@@ -224,4 +223,6 @@ test.fails("updates without their predecessor take linear work", async () => {
     0,
   );
   expect(elementCount).toBeLessThan(50 * updates.length);
+  await client.append("orphaned", encodeEntry([predecessor]));
+  await pollValue(() => doc.getArray("elements").length).toBe(500);
 });

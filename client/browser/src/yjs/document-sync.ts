@@ -7,7 +7,7 @@ import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { followLog } from "./follow-log.js";
 import { StoredDocument } from "./stored-document.js";
-import { applyUpdate, groupUpdates } from "./update-application.js";
+import { applyUpdates, groupUpdates } from "./update-application.js";
 import { UpdateQueue } from "./update-queue.js";
 import { UpdateSender } from "./update-sender.js";
 
@@ -105,7 +105,11 @@ export class DocumentSync {
     try {
       Y.transact(
         doc,
-        () => updates.forEach((update) => applyUpdate(doc, update)),
+        () =>
+          applyUpdates(
+            doc,
+            updates.map((update) => ({ update })),
+          ),
         origin,
         /* local= */ false,
       );

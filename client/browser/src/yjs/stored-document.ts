@@ -8,7 +8,12 @@ import {
   encodeSnapshotEntry,
   isSnapshotEntry,
 } from "./entry-format.js";
-import { applyUpdate, groupUpdates } from "./update-application.js";
+import {
+  applyUpdates,
+  groupUpdates,
+  type StepRunner,
+  type UpdateItem,
+} from "./update-application.js";
 
 /** The content of a log's entries below `nextEntryNumber`, without any local edit. */
 export class StoredDocument {
@@ -53,9 +58,7 @@ export class StoredDocument {
           decodeEntry(entry.data).map((update) => ({ entry, update })),
         ) ?? [],
     );
-    this.applyInGroups(updates, ({ entry, update }) =>
-      runIfValid(entry, () => applyUpdate(this.doc, update)),
-    );
+    this.applyInGroups(updates, ({ entry }, step) => runIfValid(entry, step));
     for (const entry of entries.filter(({ data }) => isSnapshotEntry(data))) {
       runIfValid(entry, () => {
         this.baseEntryNumber &&= advanceBase(this.baseEntryNumber, entry.data);
@@ -67,10 +70,13 @@ export class StoredDocument {
   }
 
   /** Yjs deletes redundant format marks after a remote transaction, and `applyUpdate` makes it one. */
-  private applyInGroups<T>(updates: T[], apply: (update: T) => void): void {
+  private applyInGroups<T extends UpdateItem>(
+    updates: T[],
+    runStep?: StepRunner<T>,
+  ): void {
     for (const group of groupUpdates(updates)) {
       this.doc.transact((transaction) => {
-        group.forEach(apply);
+        applyUpdates(this.doc, group, runStep);
         transaction.local = true;
       });
     }
@@ -115,8 +121,9 @@ export class StoredDocument {
   isCompletedBy(updates: Uint8Array[], local: Y.Doc): boolean {
     const copy = new StoredDocument(this.doc);
     copy.applyInGroups(
-      [Y.encodeStateAsUpdate(this.doc), ...updates],
-      (update) => applyUpdate(copy.doc, update),
+      [Y.encodeStateAsUpdate(this.doc), ...updates].map((update) => ({
+        update,
+      })),
     );
     return copy.hasDocument(local);
   }

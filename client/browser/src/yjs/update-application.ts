@@ -11,8 +11,67 @@ export function groupUpdates<T>(updates: T[]): T[][] {
   );
 }
 
+export interface UpdateItem {
+  update: Uint8Array;
+}
+
+/** Runs the `step` that applies the update of `item`. */
+export type StepRunner<T> = (item: T, step: () => void) => void;
+
+/**
+ * Yjs encodes all updates that lack a predecessor again for each further one, so those are merged and
+ * applied last. The caller must have started a transaction.
+ */
+export function applyUpdates<T extends UpdateItem>(
+  doc: Y.Doc,
+  items: T[],
+  runStep: StepRunner<T> = (_, step) => step(),
+): void {
+  const deferredItems: T[] = [];
+  for (const item of items) {
+    runStep(item, () => {
+      if (mayLackPredecessor(doc, item.update)) {
+        Y.decodeUpdate(item.update); // An invalid update must throw in its own step.
+        deferredItems.push(item);
+      } else {
+        applyUpdate(doc, item.update);
+      }
+    });
+  }
+  const lastItem = deferredItems.at(-1);
+  if (lastItem) {
+    runStep(lastItem, () =>
+      applyUpdate(
+        doc,
+        mergePairwise(deferredItems.map(({ update }) => update)),
+      ),
+    );
+  }
+}
+
+function mayLackPredecessor({ store }: Y.Doc, update: Uint8Array): boolean {
+  if (!store.pendingStructs && !store.pendingDs) {
+    return false;
+  }
+  const { from } = Y.parseUpdateMeta(update);
+  return (
+    from.size === 0 ||
+    [...from].some(([client, clock]) => clock > Y.getState(store, client))
+  );
+}
+
+/** `Y.mergeUpdates` sorts all of its inputs again for each one that it consumes. */
+function mergePairwise(updates: Uint8Array[]): Uint8Array {
+  const middle = updates.length >> 1;
+  return Y.mergeUpdates(
+    updates.length <= 2
+      ? updates
+      : [updates.slice(0, middle), updates.slice(middle)].map(mergePairwise),
+  );
+}
+
 /** Skips known insertions, for each of which Yjs would split and copy the item that contains it. */
-export function applyUpdate(doc: Y.Doc, update: Uint8Array): void {
+function applyUpdate(doc: Y.Doc, update: Uint8Array): void {
   const { to } = Y.parseUpdateMeta(update);
   const known = [...to].every(
     ([client, clock]) => clock <= Y.getState(doc.store, client),
