@@ -3,6 +3,7 @@
 - **Found by:** an independent tester of HTTP and access control (a model).
 - **Symptom:** By repeating a producer's request with chosen bodies and `If-Match` values, such a token learned 30 of 30 votes of other subjects.
 - **Cause:** The fixes of [K18](K18-duplicate-offset.md) and [N8](N8-late-yjs-disconnect.md) compare a duplicate with stored entries, and the response showed the result.
-- **Fix:** Only a token with `read` gets a comparison. For others, a conditional duplicate counts as an unchanged retry, as in 2684925, and a Yjs update is stored again.
-- **Cost:** A writer without `read` that sends a different request under a used sequence number gets the position that its request implies. It can read no entries, so it skips none. Storing each producer's position would avoid that, but changes a property format that older servers parse.
-- **Test:** `HttpSecurityAcceptanceTest.duplicateRevealsNoEntryToATokenWithoutRead`.
+- **Fix:** Only a token with `read` gets a comparison of content. For others, a Yjs update is stored again.
+- **Regression:** Their conditional duplicates at first counted as unchanged retries, so an altered one got a rival's entry numbers, as in K18. The log now stores the `AppendRange` of such a producer's latest conditional append, and the server compares that.
+- **Cost:** One more property for each such producer. Its appends from before this fix have no range, and count as unchanged.
+- **Tests:** `HttpSecurityAcceptanceTest`: `duplicateRevealsNoEntryToATokenWithoutRead`, `alteredDuplicateOfATokenWithoutReadClaimsNoEntry`.

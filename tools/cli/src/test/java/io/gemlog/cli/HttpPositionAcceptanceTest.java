@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What HTTP responses claim about the end of a log and the position of a producer. */
 @Timeout(120)
@@ -196,6 +197,20 @@ final class HttpPositionAcceptanceTest {
         .allMatch(response -> getHeader(response, "Gemlog-Last-Entry").isEmpty());
     assertThat(getHeader(otherCondition, "Stream-Next-Offset")).endsWith("00001");
     assertThat(getHeader(otherBody, "Stream-Next-Offset")).endsWith("00000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a log does not store the entry numbers of an unconditional append's producer",
+      withExceptions = AssertionError.class)
+  void unconditionalDuplicateGetsTheOffsetAfterItsOwnEntry() {
+    var original = appendAsProducer("1", 0);
+    api.send("POST", path, "1", JSON);
+
+    var duplicate = appendAsProducer("1", 0);
+
+    assertThat(getHeader(duplicate, "Stream-Next-Offset"))
+        .isEqualTo(getHeader(original, "Stream-Next-Offset"));
   }
 
   @Test

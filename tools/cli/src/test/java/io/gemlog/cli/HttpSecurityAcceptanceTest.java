@@ -153,6 +153,26 @@ final class HttpSecurityAcceptanceTest {
     assertThat(HttpApi.getHeader(yjsUpdate, "Gemlog-First-Entry")).isEqualTo("3");
   }
 
+  @Test
+  void alteredDuplicateOfATokenWithoutReadClaimsNoEntry() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    String token = issueToken(Duration.ofHours(1), Operation.APPEND);
+    api.send("PUT", path, "", "Authorization", token);
+    sendFirstSequence(path, "own", "Authorization", token, "If-Match", "0");
+    api.send(
+        "POST", path, "rival", "Authorization", token, "Content-Type", "application/octet-stream");
+
+    var unchanged = sendFirstSequence(path, "own", "Authorization", token, "If-Match", "0");
+    var altered = sendFirstSequence(path, "own", "Authorization", token, "If-Match", "1");
+    api.send(
+        "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+
+    assertThat(HttpApi.getHeader(unchanged, "Gemlog-Last-Entry")).isEqualTo("1");
+    assertThat(altered.statusCode()).isEqualTo(204);
+    assertThat(HttpApi.getHeader(altered, "Gemlog-Last-Entry")).isEmpty();
+    assertThat(HttpApi.getHeader(altered, "Stream-Next-Offset")).endsWith("00001");
+  }
+
   private HttpResponse<String> sendFirstSequence(String path, String body, String... headers) {
     Stream<String> producerHeaders =
         Stream.of(

@@ -117,6 +117,9 @@ final class AppendRequest extends WriteRequest {
     }
     if (producer != null) {
       keys.addAll(getProducerProperties().getKeys());
+      if (needsStoredRange()) {
+        keys.add(getProducerProperties().getRangeKey());
+      }
     }
     return keys;
   }
@@ -205,6 +208,9 @@ final class AppendRequest extends WriteRequest {
   private void submitWrite(Map<String, String> expected, Map<String, String> updates) {
     if (producer != null) {
       getProducerProperties().addUpdates(updates);
+      if (needsStoredRange() && !entries.isEmpty() && !getProducerProperties().hasOldServers()) {
+        updates.put(getProducerProperties().getRangeKey(), getRange().formatProperty());
+      }
     } else if (forgetsProducer) {
       updates.put(getProducerProperties().getUpdatedKey(), "");
     }
@@ -282,6 +288,22 @@ final class AppendRequest extends WriteRequest {
     return exchange.getAuthorization().permitsLog(Operation.READ, log);
   }
 
+  private boolean needsStoredRange() {
+    return expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER && !permitsRead();
+  }
+
+  private AppendRange getRange() {
+    return new AppendRange(
+        requireNonNull(producer),
+        expectedLastEntryNumber,
+        expectedLastEntryNumber + entries.size());
+  }
+
+  private boolean matchesStoredRange(LogState state) {
+    String property = state.properties().getValue(getProducerProperties().getRangeKey());
+    return !getRange().contradictsProperty(property);
+  }
+
   private void restartWithoutProducer() {
     producer = null;
     start();
@@ -290,14 +312,16 @@ final class AppendRequest extends WriteRequest {
   /**
    * A conditional writer gets the position after its own entries. With the log's current end, its
    * next append would pass over a rival's entries unseen. If the entries after If-Match are not
-   * those of the request, it differs from the stored one, and the writer's position stays. A token
-   * without read access gets no such comparison, which would reveal entries.
+   * those of the request, it differs from the stored one, and the writer's position stays. That
+   * comparison would reveal entries to a token without read access, so only its range is compared.
    */
   private void handleConditionalDuplicate(LogState state, ResponseHeaders headers) {
     long first = expectedLastEntryNumber + 1;
     long last = expectedLastEntryNumber + entries.size();
     exchange.await(
-        permitsRead() ? matchesStoredEntries(first) : CompletableFuture.completedFuture(true),
+        permitsRead()
+            ? matchesStoredEntries(first)
+            : CompletableFuture.completedFuture(matchesStoredRange(state)),
         matches -> {
           if (matches && last <= state.lastEntryNumber()) {
             StreamHeaders.addEntryRange(headers, first, last);

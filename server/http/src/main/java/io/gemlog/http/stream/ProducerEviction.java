@@ -51,7 +51,12 @@ final class ProducerEviction {
       }
       expected.put(key, registration.getValue());
       removals.put(key, "");
-      removals.put(key.substring(PREFIX.length()), "");
+      String producerKey = key.substring(PREFIX.length());
+      removals.put(producerKey, "");
+      String rangeKey = ProducerProperties.RANGE_PREFIX + producerKey;
+      if (!state.properties().getValue(rangeKey).isEmpty()) {
+        removals.put(rangeKey, "");
+      }
     }
     if (!removals.isEmpty()) {
       var condition =

@@ -26,6 +26,9 @@ final class ProducerProperties {
   /** A server of version 1 evicts a producer by the time under this key. */
   private static final String EVICTION_PREFIX = "producer-minute/";
 
+  /** Precedes a producer's key. The value is an {@link AppendRange}. */
+  static final String RANGE_PREFIX = "range/";
+
   private static final int DIGEST_BYTES = 16;
 
   private final Producer producer;
@@ -57,6 +60,10 @@ final class ProducerProperties {
   @Nullable Producer findAccepted(LogState state) {
     String key = hasFirstKey(state) ? keys.getFirst() : keys.getLast();
     return producer.parsePosition(state.properties().getValue(key));
+  }
+
+  String getRangeKey() {
+    return RANGE_PREFIX + keys.getFirst();
   }
 
   boolean isCurrentEpoch(LogState state) {
