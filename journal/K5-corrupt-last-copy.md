@@ -16,7 +16,9 @@ A block can mix entries that had one copy with entries that had three. A repair 
 
 **A corrupt segment too.** A salvage failed for ever if a segment was unreadable within the block's sequences. It now skips those records.
 
-**What remains.** The history lacks the epochs that ended under an earlier version, or over 63 epochs ago.
+**After 64 epochs.** The history dropped its oldest epoch by count, even while a removed member still held that epoch's last records. Now only a member shortens it, and only in a configuration whose holders and targets are all members. A shard that lacks a member gains about 40 bytes of heap and 10 of checkpoint per replica with each failover.
+
+**What remains, and why.** Version 0.1.0 stored no epoch of a committed record. Take a former member whose uncommitted record R has sequence s, in an epoch that ended under that version. In history A, the next primary inherited R and committed it. In history B, it never received R, and committed another client's append of the same size to the same log at s. Once both receipts have expired, the survivor's files differ only in the block with s and in its checksum. That block is corrupt, and it also holds entries with no other copy, so any checksum fits either record. A needs R at s, and B forbids it. A reported gap is the only answer that is wrong in neither.
 
 **Cost.** Disk space for a second copy of the shard, which is fenced meanwhile. An inventory carries the commit position. The history takes up to about 2.5 KiB of heap per replica. The Spin models have no corrupt blocks, so only the simulator checks this.
 

@@ -13,6 +13,8 @@
 | Replace the witness | The new segment starts at the current commit, so the damaged records gain no copy |
 | Rebuild the records from a member's changes | Members keep neither their epochs nor their receipts, so a retry could be applied twice after a recovery |
 
-**Cost.** One copy of the shard on the witness, until the shard is at full strength. It waits while that disk is low, or the log index is full. Damage to that copy is not repaired, like damage on a removed member.
+**A corrupt block in that copy** stayed unrepaired at first, like one of a replaced member. A source omits the changes that its trims and deletes have made obsolete, so a replica that never receives those would have a hole. The holder now restores the block's changes from one member, then copies a later snapshot from the same member, and only then retires the chunk. Dropping the copy and starting again was rejected: the members could fail meanwhile.
 
-**Test.** `CorruptWitnessScenarioTest`; the case of a damaged copy is expected to fail.
+**Cost.** One copy of the shard on the witness, until the shard is at full strength. A replaced member with a corrupt block catches up once. Both wait while that disk is low, or the log index is full.
+
+**Test.** `CorruptWitnessScenarioTest`.

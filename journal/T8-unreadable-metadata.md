@@ -8,4 +8,4 @@
 
 **Undone (GS3).** We gave up the disk after three failed attempts. An independent tester of that change (a model) failed reads for 100 ms, and a shard's only intact disks started as new ones. A start cannot tell how long an error will last, and a clear failure loses nothing, so that stays the behavior. The message now names the file.
 
-**Test.** `RecoveryTest.unreadableMetadataFailsTheStartAndKeepsTheDisk`.
+**Test.** `RecoveryTest.unreadableMetadataFailsTheStartAndKeepsTheDisk`. A developer who had not written it (a model) found that it no longer checked the disk after the error had ended, and added that.

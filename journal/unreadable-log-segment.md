@@ -6,6 +6,6 @@
 
 **Cause.** The replay scans all segments for batch headers, and passed the error on.
 
-**Fix.** The scan repeats a failed read page by page, and skips the pages that fail again. Such a page could hide the last batch, so the disk counts as damaged unless the log ends with a clean shutdown. The segment is renamed and not reused.
+**Fix.** The scan repeats a failed read page by page, and skips the pages that fail again. The segment is renamed and not reused. A page that could hide a batch [fails the start](T11-read-error-cut-the-log.md).
 
 **Test.** `UnreadableSegmentTest`.

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * changes up to its own next damaged block, so one intact copy of each block suffices. Failing
  * that, it combines shorter replicas and segments.
  *
- * <p>Only a running member repairs its replica. A source omits the changes that a committed trim or
- * delete has made obsolete, and another replica might never receive that trim or delete.
+ * <p>Only a running member does this. A source omits the changes that a committed trim or delete
+ * has made obsolete, so another replica must also catch up: see {@link SegmentRepair}.
  */
 final class DamageRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepair.class);
@@ -50,6 +50,7 @@ final class DamageRepair {
 
   private @Nullable Search search;
   private long nextSearchNanos;
+  private long checkedVersion;
 
   /** When the replica last had no damage, or repaired a range. */
   private long progressNanos;
@@ -67,6 +68,7 @@ final class DamageRepair {
       progressNanos = nowNanos;
       return;
     }
+    dropUnneededEpochs();
     if (search != null) {
       search.onTick(nowNanos);
       return;
@@ -80,6 +82,17 @@ final class DamageRepair {
       // A random range, so that one that no server can supply does not block the others.
       search = new Search(ranges.get(context.loop().getRandom().nextInt(ranges.size())));
       search.startPass();
+    }
+  }
+
+  /** A repair needs an old epoch only for the uncommitted records of a server that is no member. */
+  private void dropUnneededEpochs() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    if (configuration.version() != checkedVersion) {
+      checkedVersion = configuration.version();
+      if (configuration.getServerIds().size() == configuration.members().size()) {
+        replica.getStorage().getSessions().dropOldEpochs();
+      }
     }
   }
 

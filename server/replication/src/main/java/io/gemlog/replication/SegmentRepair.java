@@ -5,10 +5,14 @@ import io.gemlog.protocol.cluster.IndexSpace;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.storage.ShardStorage;
+import io.gemlog.storage.ShardStorage.DamagedRange;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * Replaces the damaged records of this server's segments by a replica that has committed them.
  * Members keep no committed records, so it copies the shard from one, as a {@link Learner} would. A
  * recovery then starts at that replica, and needs only the later records. Owned by the loop.
+ *
+ * <p>It also repairs that replica. The source omits what its trims and deletes have made obsolete,
+ * so a chunk is retired only after a later snapshot of the same source has been copied.
  */
 final class SegmentRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
@@ -45,7 +52,7 @@ final class SegmentRepair {
         context.peers().findPeer(members.get(context.loop().getRandom().nextInt(members.size())));
     if (source != null) {
       attempt = new Attempt(source);
-      attempt.fetchNext();
+      attempt.restoreNextRange();
     }
   }
 
@@ -69,12 +76,18 @@ final class SegmentRepair {
   }
 
   private boolean hasUncopiedDamage() {
-    return context.segments().hasDamageAfter(replica.getConfiguration(), replica.getStorage());
+    return !replica.getStorage().getDamagedRanges().isEmpty()
+        || context.segments().hasDamageAfter(replica.getConfiguration(), replica.getStorage());
   }
 
-  /** One transfer, or the rest of an interrupted one. */
-  private final class Attempt {
+  /** The changes of the damaged chunks and one transfer, or the rest of an interrupted transfer. */
+  private final class Attempt implements PartialRepair.Listener {
     private final ShardStorage storage = replica.getStorage();
+    private final PartialRepair partialRepair =
+        new PartialRepair(context, replica, /* salvaging= */ false, this);
+    private final List<DamagedRange> ranges =
+        storage.getTransfer() == null ? storage.getDamagedRanges() : List.of();
+    private final Iterator<DamagedRange> unrestoredRanges = ranges.iterator();
     private final Peer source;
     private boolean finished;
 
@@ -82,7 +95,30 @@ final class SegmentRepair {
       this.source = source;
     }
 
-    void fetchNext() {
+    void restoreNextRange() {
+      if (isCancelled()) {
+        finish();
+      } else if (unrestoredRanges.hasNext()) {
+        ChangeRange range = unrestoredRanges.next().range();
+        StoredInterval interval =
+            new StoredInterval(source.getMember().serverId(), null, 0, range.throughSequence());
+        partialRepair.restoreRange(range, List.of(interval));
+      } else {
+        fetchNext();
+      }
+    }
+
+    @Override
+    public void onComplete() {
+      restoreNextRange();
+    }
+
+    @Override
+    public void onFailure(String reason) {
+      finish();
+    }
+
+    private void fetchNext() {
       ShardStorage.Transfer transfer = storage.getTransfer();
       int shard = replica.getShard();
       if (transfer == null) {
@@ -93,10 +129,10 @@ final class SegmentRepair {
     }
 
     private void onSnapshot(@Nullable ShardSnapshot snapshot) {
-      if (isCancelled()
-          || snapshot == null
-          || snapshot.position().sequence() <= storage.getCommitSequence()) {
+      if (isCancelled() || snapshot == null) {
         finish();
+      } else if (snapshot.position().sequence() <= storage.getCommitSequence()) {
+        retireChunks();
       } else {
         storage.beginTransfer(snapshot);
         fetchNext();
@@ -111,13 +147,21 @@ final class SegmentRepair {
       storage.addTransferPage(page);
       if (page.last()) {
         LOGGER.info(
-            "Copied shard={} through {} to replace the damaged records of a segment",
+            "Copied shard={} through {} to replace damaged records",
             replica.getShard(),
             storage.getCommitPosition());
-        finish();
+        retireChunks();
       } else {
         fetchNext();
       }
+    }
+
+    private void retireChunks() {
+      if (!ranges.isEmpty()) {
+        LOGGER.info("Repairing chunkCount={} of shard={}", ranges.size(), replica.getShard());
+      }
+      ranges.forEach(range -> storage.repairRange(range, List.of()));
+      finish();
     }
 
     private boolean isCancelled() {
@@ -127,6 +171,7 @@ final class SegmentRepair {
     private void finish() {
       if (!finished) {
         finished = true;
+        partialRepair.close();
         attempt = null;
         nextAttemptNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
       }

@@ -100,6 +100,11 @@ public final class ClientSessions {
     return epochHistory.getCommits();
   }
 
+  /** Shortens {@link #getEpochCommits}. No former member or witness may hold needed records. */
+  public void dropOldEpochs() {
+    epochHistory.dropOldEpochs();
+  }
+
   public void applyRecord(ShardRecord record) {
     epochHistory.addCommit(record.epoch(), record.sequence());
     Receipt receipt = record.receipt();

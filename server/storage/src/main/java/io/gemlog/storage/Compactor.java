@@ -125,15 +125,24 @@ final class Compactor {
    */
   private Optional<Run> selectRewrite(Checkpoint checkpoint) {
     rewritesByName.keySet().retainAll(checkpoint.getFileNames());
-    Stream<Rewrite> candidates =
-        rewritesByName.values().stream()
-            .filter(rewrite -> !store.damage.isDamaged(rewrite.run()))
-            .filter(rewrite -> space.hasRoomFor(rewrite.liveBytes()));
+    Stream<Rewrite> candidates = rewritesByName.values().stream().filter(this::canStart);
     Optional<Rewrite> selected =
         oldestIsNext
             ? candidates.findFirst()
             : candidates.min(Comparator.comparingDouble(Rewrite::getLiveFraction));
     return selected.map(Rewrite::run);
+  }
+
+  private boolean canStart(Rewrite rewrite) {
+    return !store.damage.isDamaged(rewrite.run()) && space.hasRoomFor(rewrite.liveBytes());
+  }
+
+  /** Returns whether the rewrite of a run waits for a repair or for disk space. */
+  boolean isRewriteBlocked(String runName) {
+    Rewrite rewrite = rewritesByName.get(runName);
+    // A compaction in progress takes space, and may be this rewrite.
+    return rewrite != null
+        && (compacting ? store.damage.isDamaged(rewrite.run()) : !canStart(rewrite));
   }
 
   private void compactRuns(Checkpoint checkpoint, MergePolicy.Merge selected) {

@@ -24,6 +24,10 @@ import java.util.regex.Pattern;
 final class DataDirectory {
   static final String IDENTITY = "server-identity";
   static final String CHECKPOINT = "checkpoint";
+
+  /** An operator creates this file to let one start cut the log at an unreadable page. */
+  static final String SKIP_UNREADABLE_PAGES = "skip-unreadable-pages";
+
   static final String QUARANTINE_PREFIX = "damaged-";
   static final String WAL_PREFIX = "wal-";
   static final String RUN_PREFIX = "run-";

@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The last committed position of each of a shard's latest epochs. It proves which uncommitted
- * records of a former member were committed. Owned by the loop.
+ * The last committed position of each of a shard's epochs since {@link #dropOldEpochs}. It proves
+ * which uncommitted records of a former member were committed. Owned by the loop.
  */
 final class EpochHistory {
-  static final int MAX_EPOCH_COUNT = 64;
+  static final int RETAINED_EPOCH_COUNT = 64;
 
   /** Oldest first. */
-  private final List<Position> earlierCommits = new ArrayList<>();
+  private final ArrayList<Position> earlierCommits = new ArrayList<>();
 
   private long lastEpoch;
   private long lastSequence;
@@ -20,12 +20,18 @@ final class EpochHistory {
   void addCommit(long epoch, long sequence) {
     if (epoch != lastEpoch && lastSequence > 0) {
       earlierCommits.add(new Position(lastEpoch, lastSequence));
-      if (earlierCommits.size() == MAX_EPOCH_COUNT) {
-        earlierCommits.removeFirst();
-      }
     }
     lastEpoch = epoch;
     lastSequence = sequence;
+  }
+
+  /** Keeps the latest {@link #RETAINED_EPOCH_COUNT} epochs. */
+  void dropOldEpochs() {
+    int excessCount = earlierCommits.size() + 1 - RETAINED_EPOCH_COUNT;
+    if (excessCount > 0) {
+      earlierCommits.subList(0, excessCount).clear();
+      earlierCommits.trimToSize();
+    }
   }
 
   /** Returns one position for each epoch, oldest first. */

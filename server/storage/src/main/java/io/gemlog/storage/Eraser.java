@@ -101,18 +101,46 @@ final class Eraser {
           for (Run run : search.getRunsByName().values()) {
             compactor.addRewrite(Compactor.Rewrite.ofUnknownSize(run));
           }
-          waitForDeletion(
+          waitForRewrites(
               search.getRunsByName().keySet(),
+              /* mergeRequested= */ false,
               () -> {
                 if (search.isComplete() && store.damage.getRepairCount() == checkpointRepairCount) {
-                  Set<String> inputNames = new HashSet<>(compactor.indexes.requestMerge());
-                  inputNames.addAll(compactor.properties.requestFullMerge());
-                  waitForPropertyMerge(inputNames);
+                  waitForPropertyMerge(requestPropertyMerge());
                 } else {
                   eraseSegments();
                 }
               });
         });
+  }
+
+  /**
+   * While only blocked rewrites remain, the properties are erased from the other files, and a
+   * requested pass supersedes this one.
+   */
+  private void waitForRewrites(Set<String> runNames, boolean mergeRequested, Runnable onDeleted) {
+    Set<String> remainingNames = store.getCheckpoint().getFileNames();
+    remainingNames.retainAll(runNames);
+    boolean blocked = remainingNames.stream().allMatch(compactor::isRewriteBlocked);
+    if (remainingNames.isEmpty()) {
+      waitForDeletion(runNames, onDeleted);
+    } else if (blocked && mergeRequested && requestedPass > startedPass) {
+      startPass();
+    } else if (!store.workers.isStopping()) {
+      if (blocked && !mergeRequested) {
+        requestPropertyMerge();
+      }
+      loop.schedule(
+          POLL_INTERVAL_NANOS,
+          () -> waitForRewrites(runNames, mergeRequested || blocked, onDeleted));
+    }
+  }
+
+  /** Returns the names of the files that the merges replace. */
+  private Set<String> requestPropertyMerge() {
+    Set<String> inputNames = new HashSet<>(compactor.indexes.requestMerge());
+    inputNames.addAll(compactor.properties.requestFullMerge());
+    return inputNames;
   }
 
   /**

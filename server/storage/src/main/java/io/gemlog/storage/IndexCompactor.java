@@ -59,15 +59,20 @@ final class IndexCompactor {
     }
   }
 
+  /** Returns whether a damaged index waits only for the next checkpoint. */
+  boolean isRepairDue() {
+    return !merging
+        && !damagedReplicaIds.isEmpty()
+        && space.hasRoomFor(sumSizes(store.getCheckpoint().indexFiles()));
+  }
+
   /**
    * Copies the damaged indexes from {@code state}, which is being frozen.
    *
    * @return the task to run as soon as the checkpoint of that state is the durable one
    */
   Runnable captureDamagedIndexes(ServerState state) {
-    if (merging
-        || damagedReplicaIds.isEmpty()
-        || !space.hasRoomFor(sumSizes(store.getCheckpoint().indexFiles()))) {
+    if (!isRepairDue()) {
       return () -> {};
     }
     merging = true;

@@ -52,6 +52,9 @@ final class Reclaimer {
   private void checkSpace() {
     space.startMeasurement();
     groupCommit.resumeCheckpoint();
+    if (compactor.indexes.isRepairDue() && groupCommit.hasRoomForFlush()) {
+      groupCommit.requestCheckpoint();
+    }
     if (isSpaceLow()) {
       reclaimSpace();
     } else {

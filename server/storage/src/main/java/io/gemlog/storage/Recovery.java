@@ -79,8 +79,10 @@ record Recovery(
     }
     RunWriter.Options options = new RunWriter.Options(settings.get(StorageSettings.BLOCK_SIZE));
     ReplayFlusher flusher = new ReplayFlusher(directory, options, state, memtables, previous);
+    boolean skipUnreadablePages = directory.hasFile(DataDirectory.SKIP_UNREADABLE_PAGES);
     WalReplay.Result replay =
-        WalReplay.replayBatches(segments, previous.image(), state, flusher::flushIfFull);
+        WalReplay.replayBatches(
+            segments, previous.image(), state, skipUnreadablePages, flusher::flushIfFull);
 
     // The nonce is never 0, which a segment's initial contents would match.
     long nonce = random.nextLong() | 1;
@@ -89,6 +91,10 @@ record Recovery(
     for (WalSegments.Segment segment : replay.unreadableSegments()) {
       segments.remove(segment);
       directory.quarantineFile(segment.name());
+    }
+    if (skipUnreadablePages) {
+      directory.deleteFile(DataDirectory.SKIP_UNREADABLE_PAGES);
+      directory.syncDirectory();
     }
     if (segments.isEmpty()) {
       segments.add(WalSegments.createFirstSegment(directory, settings));

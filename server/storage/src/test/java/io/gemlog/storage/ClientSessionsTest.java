@@ -55,8 +55,10 @@ final class ClientSessionsTest {
       sessions = ClientSessions.decode(sessions.encode());
     }
 
+    assertThat(sessions.getEpochCommits()).hasSize(100);
+    sessions.dropOldEpochs();
     assertThat(sessions.getEpochCommits())
-        .hasSize(EpochHistory.MAX_EPOCH_COUNT)
+        .hasSize(EpochHistory.RETAINED_EPOCH_COUNT)
         .allMatch(commit -> commit.sequence() == 2 * commit.epoch())
         .endsWith(new Position(99, 198), new Position(100, 200));
     assertThat(sessions.findOutcome(0, 100)).isEqualTo(new Outcome(true, 7));

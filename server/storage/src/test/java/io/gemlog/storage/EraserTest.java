@@ -64,6 +64,40 @@ class EraserTest {
   }
 
   @Test
+  void passCompletesIfItsMergeFindsACorruptIndexOnAnIdleServer() {
+    appendAmongOtherEntries(0);
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+    eraseData();
+    fixture.disk.flipBit(fixture.listFiles(DataDirectory.INDEX_PREFIX).getFirst(), 24);
+
+    eraseData();
+
+    assertErased();
+  }
+
+  @Test
+  void unrepairedRunDoesNotKeepLaterPassesFromErasingOtherFiles() {
+    fixture.appendEntries(0, LogName.of("damaged"), 100);
+    eraseData();
+    fixture.disk.flipBit(fixture.listFiles(DataDirectory.RUN_PREFIX).getFirst(), 24);
+    fixture.commitOperation(LogName.of("damaged"), new WriteOperation.Trim(2));
+    long completedPass = fixture.storage.requestErasure() - 1;
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.damageEvents).containsExactly(0);
+
+    LogProperties properties = LogProperties.of(Map.of("media-type", "text/secret"));
+    fixture.commitOperation(REMOVED, new WriteOperation.Append(EntryBatch.EMPTY, properties));
+    appendAmongOtherEntries(0);
+    fixture.commitOperation(REMOVED, new WriteOperation.Delete());
+    fixture.storage.requestErasure();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(findFilesWith("text/secret")).isEmpty();
+    assertThat(fixture.storage.getErasureStatus().completedPass()).isEqualTo(completedPass);
+    assertErased();
+  }
+
+  @Test
   void droppedReplicaIsErasedOnRequest() {
     appendAmongOtherEntries(1);
     fixture.storage.dropShard(1);

@@ -105,7 +105,7 @@ class RecoveryTest {
   @ValueSource(strings = {"server-identity", "checkpoint", "index-", "run-"})
   void unreadableMetadataFailsTheStartAndKeepsTheDisk(String prefix) {
     writeBatches(3);
-    fixture.restartAfterPowerLoss();
+    DiskState expected = fixture.restartAfterPowerLoss();
     fixture.disk.failReads(fixture.listFiles(prefix).getFirst());
 
     fixture.machine.losePower();
@@ -114,6 +114,12 @@ class RecoveryTest {
     assertThat(fixture.machine.getProcess().getFailure())
         .hasStackTraceContaining("cannot read file=" + prefix);
     assertThat(fixture.listFiles("damaged-")).isEmpty();
+
+    // The copies of the files are readable.
+    fixture.disk.restoreSnapshot(fixture.disk.takeSnapshot());
+    assertThat(fixture.restartAfterPowerLoss()).isEqualTo(expected);
+    assertThat(fixture.storage.openShard(0).getLastSequence()).isEqualTo(3);
+    fixture.assertEntries(0, NAME, 1, 2);
   }
 
   @Test

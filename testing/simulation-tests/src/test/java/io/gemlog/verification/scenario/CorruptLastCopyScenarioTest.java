@@ -12,6 +12,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.storage.ShardStorage;
@@ -28,7 +29,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
@@ -167,9 +167,6 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica keeps the last commits of only 64 epochs",
-      withExceptions = AssertionError.class)
   void salvageKeepsTheLastEntryBeforeAFailoverAfterManyRestarts() {
     appendEntries(LOG, 1);
     continueAloneOn(backup1);
@@ -183,6 +180,35 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     salvageFirstBlockOf(backup1);
 
     assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  @Test
+  void epochHistoryShrinksOnceTheShardIsAtFullStrength() {
+    continueAlone();
+    for (int count = 0; count < 70; count++) {
+      powerOff(primary);
+      restart(primary);
+      appendEntries(LOG, 1);
+    }
+    assertThat(readEpochCommits(primary)).hasSizeGreaterThan(70);
+
+    restart(backup1, backup2);
+    runFor(ofSeconds(30));
+    appendEntries(LOG, 80);
+    runFor(ofSeconds(1));
+
+    assertThat(getMembers())
+        .hasSize(3)
+        .allSatisfy(member -> assertThat(readEpochCommits(member)).hasSizeBetween(64, 65));
+  }
+
+  private static List<Position> readEpochCommits(ClusterNode server) {
+    return DiskImage.open(server)
+        .orElseThrow()
+        .storage()
+        .openShard(0)
+        .getSessions()
+        .getEpochCommits();
   }
 
   @Test

@@ -4,16 +4,18 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.durability.DiskImage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scrub of a witness finds a corrupt block, while the members are intact. */
 final class CorruptWitnessScenarioTest extends ShardScenario {
@@ -85,19 +87,54 @@ final class CorruptWitnessScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a running member repairs its replica",
-      withExceptions = AssertionError.class)
   void corruptBlockOfTheWitnessCopyIsRepairedToo() {
-    List<String> segmentRuns = listRuns(witness);
-    corruptSegment();
-    runFor(ofSeconds(10));
-    listRuns(witness).stream()
-        .filter(run -> !segmentRuns.contains(run))
-        .forEach(run -> witness.getDisk().flipBit(run, /* bitIndex= */ 4_000));
+    corruptRuns(copyShardToWitness());
     runFor(ofSeconds(10));
 
     assertEntriesSurviveWithoutMembers();
+  }
+
+  @Test
+  void witnessCopyIsRepairedWhileAppendsContinue() {
+    corruptRuns(copyShardToWitness());
+    for (int count = 0; count < 200; count++) {
+      appendEntries(1);
+      runFor(ofMillis(50));
+    }
+
+    assertEntriesSurviveWithoutMembers();
+  }
+
+  /** The members may omit the block's entries, because of a delete that the copy lacks. */
+  @Test
+  void corruptBlockOfTheWitnessCopyStaysUntilTheCopyHasCaughtUp() {
+    List<String> runs = copyShardToWitness();
+    awaitResult(client.delete(LOG));
+    var snapshots = messages.select(FetchSnapshot.class).drop();
+    corruptRuns(runs);
+    runFor(ofSeconds(20));
+    assertThat(snapshots.wasSent()).isTrue();
+    assertThat(wasLogged("Repairing chunkCount=")).isFalse();
+
+    snapshots.stopDropping();
+    runFor(ofSeconds(20));
+
+    assertThat(wasLogged("Repairing chunkCount=")).isTrue();
+    ShardStorage copy = DiskImage.open(witness).orElseThrow().openReplica(0);
+    assertThat(copy.getLogState(LogName.of(LOG)).exists()).isFalse();
+  }
+
+  /** Returns the runs of the copy. */
+  private List<String> copyShardToWitness() {
+    List<String> segmentRuns = listRuns(witness);
+    corruptSegment();
+    runFor(ofSeconds(10));
+    return listRuns(witness).stream().filter(run -> !segmentRuns.contains(run)).toList();
+  }
+
+  private void corruptRuns(List<String> runs) {
+    assertThat(runs).isNotEmpty();
+    runs.forEach(run -> witness.getDisk().flipBit(run, /* bitIndex= */ 4_000));
   }
 
   private void corruptSegment() {
