@@ -17,6 +17,7 @@ import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -276,6 +277,7 @@ final class Replica {
       suppliedSealEpoch = next.epoch();
     }
     configuration = next;
+    checkCommitIsInherited();
     predecessor = next.version() == previous.version() + 1 ? previous : null;
     installedViewIndex = context.view().getIndex();
     installedNanos = context.loop().getNanoTime();
@@ -294,6 +296,18 @@ final class Replica {
       role.onReconfigured();
     } else {
       transitionToRole(nextType);
+    }
+  }
+
+  /** A recovery records no point if it heard every holder that the rolled back controllers knew. */
+  private void checkCommitIsInherited() {
+    ShardStorage.Transfer transfer = storage.getTransfer();
+    Position commit =
+        transfer == null ? storage.getCommitPosition() : transfer.snapshot().position();
+    if (configuration.recoveries().lineage().omitsCommit(commit) && isUsable()) {
+      throw new NodeFailureException(
+          "the cluster was rolled back without this disk, and has recovered shard=%d without its commit=%s: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
+              .formatted(getShard(), commit));
     }
   }
 

@@ -71,6 +71,20 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
     return otherBranch.isPresent() && !otherBranch.equals(branch);
   }
 
+  /** Returns whether a branch after the epoch of {@code commit} began without that record. */
+  public boolean omitsCommit(Position commit) {
+    long firstEpoch = getFirstEpoch();
+    for (int index = ancestors.size() - 1; index >= 0 && commit.epoch() < firstEpoch; index--) {
+      Ancestor ancestor = ancestors.get(index);
+      if (new RecoveryPoint(firstEpoch, ancestor.tail(), null, /* accepted= */ false)
+          .excludesPosition(commit)) {
+        return true;
+      }
+      firstEpoch = ancestor.branchId() >>> Integer.SIZE;
+    }
+    return false;
+  }
+
   /** Returns the id of the branch that contains {@code epoch}, unless it is forgotten. */
   private OptionalLong findBranchAt(long epoch) {
     return LongStream.concat(

@@ -87,6 +87,9 @@ public final class ControllerLink {
 
   private boolean outageLogged;
 
+  /** The cluster may have been rolled back during an outage, which no later delta need show. */
+  private boolean needsWholeView;
+
   public ControllerLink(NodeContext node, ViewTracker views) {
     this.node = node;
     this.views = views;
@@ -176,6 +179,7 @@ public final class ControllerLink {
     }
     // Spares the leader a large push that a peer has supplied first.
     if (leader != null
+        && !needsWholeView
         && delta.index() > pushedIndex
         && delta.shards().size() >= LARGE_DELTA_SHARDS) {
       leader.connection.send(new FetchView(delta.index(), true));
@@ -186,6 +190,7 @@ public final class ControllerLink {
     long nowNanos = node.loop().getNanoTime();
     if (nowNanos - lastContactNanos > LEADER_TIMEOUT_NANOS) {
       logOutage();
+      needsWholeView = views.getView().getFeatureLevel() >= 2;
       lastContactNanos = nowNanos;
       reopenChannels();
     }
@@ -275,6 +280,7 @@ public final class ControllerLink {
     private final Connection connection;
     private final @Nullable Address relay;
     private boolean established;
+    private boolean wholeViewRequested;
     private long lastMessageNanos;
 
     Channel(Address address, @Nullable Address relay) {
@@ -323,10 +329,7 @@ public final class ControllerLink {
                 && Collections.disjoint(delta.controllers(), views.getView().getControllers()) ->
             // Only the whole view shows whether this server registered with a copy of the cluster.
             connection.send(new FetchView(0, equals(leader)));
-        case ViewUpdate update -> {
-          pushedIndex = update.delta().index();
-          views.applyDelta(update.delta());
-        }
+        case ViewUpdate update -> onViewUpdate(update.delta());
         case FetchView fetch -> views.respondToNode(connection, fetch);
         case FloorsRaised raised -> floorHandler.accept(raised);
         case RequestVote request -> arbiter.handleVoteRequest(request, connection::send);
@@ -335,6 +338,21 @@ public final class ControllerLink {
         default ->
             onRefusal(
                 "it is not a controller, since it sent " + message.getClass().getSimpleName());
+      }
+    }
+
+    private void onViewUpdate(ClusterDelta delta) {
+      RollbackCheck.checkHistory(views.getView(), delta);
+      pushedIndex = delta.index();
+      if (delta.afterIndex() == 0) {
+        needsWholeView &= !equals(leader);
+        views.applyWholeView(delta);
+        return;
+      }
+      views.applyDelta(delta);
+      if (needsWholeView && equals(leader) && !wholeViewRequested) {
+        wholeViewRequested = true;
+        connection.send(new FetchView(0, true));
       }
     }
 

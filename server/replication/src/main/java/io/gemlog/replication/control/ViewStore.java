@@ -3,7 +3,6 @@ package io.gemlog.replication.control;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
@@ -15,7 +14,6 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
-import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
@@ -84,24 +82,9 @@ public final class ViewStore {
     writeChanges();
   }
 
-  /**
-   * Stops a starting server if the cluster has reused epochs that it has seen. Its records would
-   * then pass for those of the current history.
-   */
   private void checkHistory(ClusterDelta delta) {
-    ClusterView stored = unconfirmedView;
-    if (stored == null
-        || stored.getShardCount() == 0
-        || stored.getMetadata().bootstrapId() != delta.metadata().bootstrapId()) {
-      return;
-    }
-    for (ShardConfiguration current : delta.shards()) {
-      ShardConfiguration seen = stored.getShard(current.shard());
-      if (current.recoveries().lineage().divergesFrom(seen.recoveries().lineage(), seen.epoch())) {
-        throw new NodeFailureException(
-            "the cluster was rolled back without this disk, and has recovered shard=%d within epochs that the disk has seen, up to epoch=%d: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
-                .formatted(current.shard(), seen.epoch()));
-      }
+    if (unconfirmedView != null) {
+      RollbackCheck.checkHistory(unconfirmedView, delta);
     }
   }
 

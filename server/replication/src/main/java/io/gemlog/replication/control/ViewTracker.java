@@ -60,6 +60,23 @@ public final class ViewTracker {
     }
   }
 
+  /** Applies only the changed shards of {@code whole}, so that followers receive no others. */
+  void applyWholeView(ClusterDelta whole) {
+    applyDelta(
+        whole.shardCount() != view.getShardCount()
+            ? whole
+            : new ClusterDelta(
+                view.getIndex(),
+                whole.index(),
+                whole.metadata(),
+                whole.shardCount(),
+                whole.controllers(),
+                whole.servers(),
+                whole.shards().stream()
+                    .filter(next -> !next.equals(view.getShard(next.shard())))
+                    .toList()));
+  }
+
   /**
    * Returns whether {@code delta} changes where clients may send requests. The other changes are
    * far more frequent while replicas move, and clients fetch them after their next ping.
@@ -105,6 +122,11 @@ public final class ViewTracker {
         && delta.servers().stream()
             .filter(server -> server.id() == senderId)
             .anyMatch(sender -> known == null || known.processId() != sender.processId());
+  }
+
+  /** Returns whether {@code delta} and this view are from different sides of a rollback. */
+  public boolean hasDivergentHistory(ClusterDelta delta) {
+    return RollbackCheck.hasDivergentHistory(view, delta);
   }
 
   /** Answers a server or a controller, which must never act on a view that lacks fields. */

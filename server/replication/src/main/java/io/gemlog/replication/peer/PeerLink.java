@@ -195,6 +195,8 @@ final class PeerLink implements ConnectionHandler {
               && remoteMember != null
               && views.isFromOtherControllers(remoteMember.serverId(), delta) ->
           onClose(false, remoteMember + " follows the unknown controllers=" + delta.controllers());
+      case ViewUpdate(ClusterDelta delta) when !established && views.hasDivergentHistory(delta) ->
+          onClose(false, remoteMember + " or this server has missed a rollback of the cluster");
       case ViewUpdate update -> {
         peers.onViewFetched(this);
         views.applyDelta(update.delta());

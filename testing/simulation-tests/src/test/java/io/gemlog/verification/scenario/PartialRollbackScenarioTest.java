@@ -10,7 +10,8 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every disk but the primary's returns to a snapshot, and the cluster continues without it. */
 final class PartialRollbackScenarioTest extends DiskExchangeScenario {
@@ -42,33 +43,94 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a starting server compares branches",
-      withExceptions = AssertionError.class)
   void pausedServerWithReusedEpochsStaysOut() {
     rollBackWithoutPrimary(
         List.of(),
         () -> {
-          // Two handoffs raise the epoch as far as the recovery after the rollback does.
-          for (int count = 0; count < 2; count++) {
-            ClusterNode previous = getMembers().getFirst();
-            awaitResult(cluster.getAdmin().drain(previous.getId()));
-            waitUntil(() -> !getMembers().getFirst().equals(previous));
-            awaitResult(cluster.getAdmin().undrain(previous.getId()));
-          }
-          runFor(ofSeconds(5));
+          handOffTwice();
           primary.getMachine().getProcess().pause();
         });
     passViewIndexOfPrimary();
-    for (int count = 0; count < 10; count++) {
-      awaitResult(client.append("other", encode("x")));
-    }
+    passSequenceOfPrimary();
 
     primary.endSupervision();
     primary.getMachine().getProcess().resume();
     runFor(ofSeconds(30));
 
     assertPrimaryStaysOut();
+  }
+
+  @Test
+  void disconnectedServerWithReusedEpochsStaysOutAfterARestartToo() {
+    rollBackWithoutPrimary(
+        List.of(),
+        () -> {
+          handOffTwice();
+          disconnectPrimary();
+        });
+    passViewIndexOfPrimary();
+    passSequenceOfPrimary();
+
+    assertReconnectedPrimaryHalts();
+
+    assertThat(startPrimary().getFailure()).hasMessageContaining("rolled back");
+    assertPrimaryStaysOut();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverWithTheHigherViewIndexStopsNoPeer(boolean reusesEpochs) {
+    rollBackWithoutPrimary(
+        List.of(),
+        () -> {
+          if (reusesEpochs) {
+            handOffTwice();
+          }
+          passViewIndexOfPrimary();
+          disconnectPrimary();
+        });
+    passSequenceOfPrimary();
+    var peers = List.of(backup1.getMachine().getProcess(), backup2.getMachine().getProcess());
+    network.healAllLinks();
+    cutLinks(primary, cluster.getControllers());
+    runFor(ofSeconds(10));
+
+    assertThat(peers).allMatch(peer -> peer.getFailure() == null);
+    assertReconnectedPrimaryHalts();
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    runFor(ofSeconds(10));
+    startPrimary();
+    assertPrimaryStaysOut();
+  }
+
+  /** Two handoffs raise the epoch as far as the recovery after the rollback does. */
+  private void handOffTwice() {
+    for (int count = 0; count < 2; count++) {
+      ClusterNode previous = getMembers().getFirst();
+      awaitResult(cluster.getAdmin().drain(previous.getId()));
+      waitUntil(() -> !getMembers().getFirst().equals(previous));
+      awaitResult(cluster.getAdmin().undrain(previous.getId()));
+    }
+    runFor(ofSeconds(5));
+  }
+
+  private void disconnectPrimary() {
+    runFor(ofSeconds(1));
+    cutLinks(primary, cluster.getNodes().stream().filter(node -> !node.equals(primary)).toList());
+  }
+
+  private void passSequenceOfPrimary() {
+    for (int count = 0; count < 10; count++) {
+      awaitResult(client.append("other", encode("x")));
+    }
+  }
+
+  private void assertReconnectedPrimaryHalts() {
+    var process = primary.getMachine().getProcess();
+    primary.endSupervision();
+    network.healAllLinks();
+    runFor(ofSeconds(30));
+    assertThat(process.getFailure()).hasMessageContaining("rolled back");
   }
 
   /** The lost history restarts {@code restarted}, appends "old", and ends with {@code lastStep}. */
@@ -83,7 +145,7 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     lastStep.run();
     network.removeObserver(cluster.getMonitor());
     restartOnDisks(others, oldDisks);
-    client = createCaller(cluster.getServerAddresses()).client();
+    client = createCaller(List.of(backup1.getAddress(), backup2.getAddress())).client();
     append("new");
   }
 

@@ -1,0 +1,64 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.runtime.NodeFailureException;
+
+/**
+ * Compares views, to keep a server that missed a rollback apart from the cluster that continued.
+ */
+final class RollbackCheck {
+  private RollbackCheck() {}
+
+  /**
+   * Stops the server if the controllers' {@code delta} has a recovery that {@code seenView} has
+   * passed without it. The server's records would then pass for those of the current history.
+   */
+  static void checkHistory(ClusterView seenView, ClusterDelta delta) {
+    if (!isSameCluster(seenView, delta)) {
+      return;
+    }
+    // A forced recovery may have lost a decision of an earlier generation that no server acted on.
+    boolean coversDelta =
+        delta.index() <= seenView.getIndex()
+            && delta.index() / ClusterView.GENERATION_STEP
+                == seenView.getIndex() / ClusterView.GENERATION_STEP;
+    for (ShardConfiguration current : delta.shards()) {
+      ShardLineage lineage = current.recoveries().lineage();
+      if (lineage.getFirstEpoch() == 0) {
+        continue;
+      }
+      ShardConfiguration seen = seenView.getShard(current.shard());
+      if (lineage.divergesFrom(
+          seen.recoveries().lineage(), coversDelta ? Long.MAX_VALUE : seen.epoch())) {
+        throw new NodeFailureException(
+            "the cluster was rolled back without this disk, and has recovered shard=%d within the history that the disk has seen, up to epoch=%d and viewIndex=%d: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
+                .formatted(current.shard(), seen.epoch(), seenView.getIndex()));
+      }
+    }
+  }
+
+  /** Returns whether {@code delta} has a higher index than {@code view}, but other recoveries. */
+  static boolean hasDivergentHistory(ClusterView view, ClusterDelta delta) {
+    if (delta.index() <= view.getIndex() || !isSameCluster(view, delta)) {
+      return false;
+    }
+    for (ShardConfiguration next : delta.shards()) {
+      ShardConfiguration seen = view.getShard(next.shard());
+      ShardLineage nextLineage = next.recoveries().lineage();
+      ShardLineage seenLineage = seen.recoveries().lineage();
+      if (nextLineage.divergesFrom(seenLineage, seen.epoch())
+          || seenLineage.divergesFrom(nextLineage, Long.MAX_VALUE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isSameCluster(ClusterView view, ClusterDelta delta) {
+    return view.getShardCount() == delta.shardCount()
+        && view.getMetadata().bootstrapId() == delta.metadata().bootstrapId();
+  }
+}
