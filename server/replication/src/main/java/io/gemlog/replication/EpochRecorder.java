@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.storage.ShardStorage;
@@ -8,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the epoch of a new primary to the configuration's {@code EpochBoundaries} if a former holder
- * may have records that the epoch replaces. No commit waits for that. Owned by the loop.
+ * may have records that the epoch replaces. Writes wait for that, since a salvage would otherwise
+ * take those records for acknowledged ones. Owned by the loop.
  */
 final class EpochRecorder {
   /** During a rolling upgrade, the leader may decide the proposal without recording the epoch. */
-  private static final int MAX_PROPOSAL_COUNT = 3;
+  private static final int MAX_IGNORED_COUNT = 3;
 
   private final Member self;
   private final Replica replica;
@@ -20,7 +22,8 @@ final class EpochRecorder {
   /** The current epoch and its inherited tail, or null if this server is not its primary. */
   private @Nullable RecoveryPoint epochStart;
 
-  private int proposalCount;
+  private @Nullable Proposal sentProposal;
+  private int ignoredCount;
   private boolean pending;
 
   EpochRecorder(Member self, Replica replica) {
@@ -32,8 +35,10 @@ final class EpochRecorder {
   void onReconfigured(boolean beginsEpoch) {
     ShardConfiguration configuration = replica.getConfiguration();
     ShardStorage storage = replica.getStorage();
+    ignoredCount += wasProposalAccepted() ? 1 : 0;
+    sentProposal = null;
     if (beginsEpoch) {
-      proposalCount = 0;
+      ignoredCount = 0;
       pending = false;
       epochStart =
           !configuration.isFenced() && configuration.getPrimary().equals(self)
@@ -47,14 +52,31 @@ final class EpochRecorder {
             && (pending || storage.getCommitPosition().epoch() < configuration.epoch())
             && !configuration.formerCopySets().isEmpty()
             && !configuration.getLearners().isEmpty()
-            && configuration.recoveries().boundaries().getLastEpoch() < configuration.epoch()
-            && proposalCount < MAX_PROPOSAL_COUNT;
+            && !configuration
+                .recoveries()
+                .boundaries()
+                .endsWithEpoch(epochStart.epoch(), epochStart.tail())
+            && ignoredCount < MAX_IGNORED_COUNT;
+  }
+
+  /** Returns false if the proposal was invalid, or another change has taken its version. */
+  private boolean wasProposalAccepted() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    ShardConfiguration predecessor = replica.getPredecessor();
+    return sentProposal != null
+        && predecessor != null
+        && predecessor.targets().equals(configuration.targets())
+        && sentProposal.getCopySet().equals(configuration.getCopySet());
+  }
+
+  boolean isPending() {
+    return pending;
   }
 
   void proposeIfPending() {
     if (pending && epochStart != null && replica.getUndecidedProposal() == null) {
       replica.proposeEpochStart(epochStart);
-      proposalCount += replica.getUndecidedProposal() == null ? 0 : 1;
+      sentProposal = replica.getUndecidedProposal();
     }
   }
 }

@@ -136,6 +136,11 @@ public final class Primary implements ReplicaRole {
     return state;
   }
 
+  /** Returns whether the takeover has steps left, for which writes should wait at this server. */
+  public boolean isTakingOver() {
+    return state == State.STARTING || (state == State.SERVING && replica.isRecordingEpoch());
+  }
+
   private void changeState(State next) {
     state = next;
     listener.onStateChanged(next);
@@ -186,6 +191,10 @@ public final class Primary implements ReplicaRole {
       return "shard=%d has copyCount=%d, and commits nothing until min-replicas=%d have caught up"
           .formatted(replica.getShard(), replica.getCopyCount(), context.settings().minReplicas());
     }
+    if (replica.isRecordingEpoch()) {
+      return "shard=%d is waiting for the controllers to record epoch=%d"
+          .formatted(replica.getShard(), epoch);
+    }
     return replica.getCopyCount() == 1 && context.loop().getNanoTime() < soleWritesAllowedNanos
         ? "shard=" + replica.getShard() + " is waiting for restarted replicas"
         : null;
@@ -206,6 +215,7 @@ public final class Primary implements ReplicaRole {
     return stalledTickCount * ReplicationSettings.TICK_NANOS >= STALL_NANOS
         || reads.getWaitNanos() >= STALL_NANOS
         || !replica.hasMinReplicas()
+        || (replica.isRecordingEpoch() && nowNanos - replica.getInstalledNanos() >= STALL_NANOS)
         || (replica.getCopyCount() == 1 && !context.controllers().hasResponsiveLeader());
   }
 

@@ -2,7 +2,6 @@ package io.gemlog.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gemlog.protocol.cluster.EpochBoundaries;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
@@ -15,8 +14,8 @@ import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.recovery.CompletenessProof;
+import io.gemlog.replication.recovery.RecordClassifier;
 import io.gemlog.replication.recovery.SalvageMerge;
-import io.gemlog.replication.recovery.SalvageMerge.RecordStatus;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.storage.ShardStorage;
 import java.util.Collections;
@@ -252,20 +251,10 @@ final class Recovering implements ReplicaRole {
         tail,
         sources.size());
     mergeSegments(
-        new SalvageMerge(storage, seal, record -> classifyRecord(record, proof.getRequiredTail())),
+        new SalvageMerge(
+            storage, seal, new RecordClassifier(proof, storage.getLastPosition())::classifyRecord),
         sources,
         () -> finishSalvage(createPoint(tail, seal), proof));
-  }
-
-  private RecordStatus classifyRecord(Position record, Position highestTail) {
-    EpochBoundaries boundaries = configuration.recoveries().boundaries();
-    if (boundaries.coversRecord(record, highestTail)) {
-      return boundaries.isInherited(record) ? RecordStatus.CURRENT : RecordStatus.REPLACED;
-    }
-    // One of them is the fence's.
-    long laterEpochCount =
-        (configuration.epoch() - record.epoch()) % ShardConfiguration.LOST_VERSION_LIMIT;
-    return laterEpochCount > 1 ? RecordStatus.POSSIBLY_REPLACED : RecordStatus.CURRENT;
   }
 
   /**

@@ -122,6 +122,11 @@ final class Replica {
     return copyCount >= context.settings().minReplicas();
   }
 
+  /** Returns whether this primary must still record what it inherited. */
+  boolean isRecordingEpoch() {
+    return epochRecorder.isPending();
+  }
+
   SealCheck getSealCheck() {
     return sealCheck;
   }
@@ -362,7 +367,22 @@ final class Replica {
     members.removeAll(failed);
     members.remove(context.self());
     members.addFirst(context.self());
-    proposeChange(Proposal.Kind.MEMBERS, members, failed, null, reason);
+    proposeChange(Proposal.Kind.MEMBERS, members, failed, findTakeoverStart(), reason);
+  }
+
+  /**
+   * Returns what this backup inherits if the primary has certainly stopped, so that one decision
+   * records it too. A silent primary may resume, and then needs further acknowledgments.
+   */
+  private @Nullable RecoveryPoint findTakeoverStart() {
+    Peer primary = context.peers().findPeer(configuration.getPrimary());
+    return roleType == ReplicaRole.Type.BACKUP
+            && context.view().getFeatureLevel() >= 2
+            && (primary == null
+                || (primary.isStopped() && context.controllers().hasResponsiveLeader()))
+        ? new RecoveryPoint(
+            configuration.epoch() + 1, storage.getLastPosition(), null, /* accepted= */ true)
+        : null;
   }
 
   /** Prepares a removal and discards it, so that a real one runs linked and compiled code. */
@@ -430,7 +450,12 @@ final class Replica {
           getShard(),
           reason);
       undecidedProposal = proposal;
-      proposedFloor = alone ? proposal.durablePosition() : null;
+      if (alone) {
+        proposedFloor = proposal.durablePosition();
+      } else if (recovery != null && roleType == ReplicaRole.Type.BACKUP) {
+        // A salvage omits the records after the tail that this takeover records.
+        proposedFloor = recovery.tail();
+      }
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
       context.proposals().sendUntilDecided(proposal);
     }

@@ -9,7 +9,7 @@ import java.util.List;
  * former holder's replaced records from acknowledged ones, after all later disks are lost.
  *
  * @param positions the last inherited record of each epoch, oldest first, and then the first record
- *     of that primary
+ *     of that primary. A single position names only an epoch
  */
 public record EpochBoundaries(List<Position> positions) {
   public static final EpochBoundaries EMPTY = new EpochBoundaries(List.of());
@@ -19,6 +19,21 @@ public record EpochBoundaries(List<Position> positions) {
   /** Returns the epoch of the latest primary that is recorded, or 0. */
   public long getLastEpoch() {
     return positions.isEmpty() ? 0 : positions.get(positions.size() - 1).epoch();
+  }
+
+  /** Returns whether the latest recorded primary is that of {@code epoch}, with {@code tail}. */
+  public boolean endsWithEpoch(long epoch, Position tail) {
+    return getLastEpoch() == epoch
+        && positions.size() > 1
+        && positions.get(positions.size() - 2).equals(tail);
+  }
+
+  /**
+   * Returns whether no epoch after that of {@code record} has begun to accept writes, since none is
+   * recorded.
+   */
+  public boolean isInLastWritingEpoch(Position record) {
+    return !positions.isEmpty() && record.epoch() >= getLastEpoch();
   }
 
   /** Adds {@code epoch}, whose primary inherited the records through {@code tail}. */

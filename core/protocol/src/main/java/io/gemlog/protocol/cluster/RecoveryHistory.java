@@ -137,7 +137,30 @@ public record RecoveryHistory(
     int boundaryCount =
         Math.max(2, Math.min(EpochBoundaries.MAX_LENGTH, maxLength - points.size()));
     return new RecoveryHistory(
-        points, lineage, importedGapCount, boundaries.withEpoch(epoch, tail, boundaryCount));
+        points,
+        lineage,
+        importedGapCount,
+        getValidBoundaries().withEpoch(epoch, tail, boundaryCount));
+  }
+
+  /**
+   * Starts the boundaries at {@code epoch}, if there are none. Its successor is not yet recorded.
+   */
+  public RecoveryHistory withEndedEpoch(long epoch) {
+    return getValidBoundaries().equals(EpochBoundaries.EMPTY)
+        ? new RecoveryHistory(
+            points, lineage, importedGapCount, new EpochBoundaries(List.of(new Position(epoch, 0))))
+        : this;
+  }
+
+  /**
+   * Returns no boundaries if a point was added without one. The leader that did so took them for
+   * points, and may have merged them.
+   */
+  public EpochBoundaries getValidBoundaries() {
+    return getLatestPoint().epoch() > boundaries.getLastEpoch()
+        ? EpochBoundaries.EMPTY
+        : boundaries;
   }
 
   public RecoveryHistory withoutBoundaries() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EpochBoundariesTest {
@@ -49,6 +50,19 @@ class EpochBoundariesTest {
     reader.setVersion(2);
 
     assertThat(RecoveryHistory.readFrom(reader)).isEqualTo(history);
+  }
+
+  @Test
+  void boundariesThatAnEarlierLeaderMayHaveMergedProveNothing() {
+    Position tail = new Position(3, 30);
+    var merged = new EpochBoundaries(List.of(new Position(1, 10), new Position(3, 21)));
+    RecoveryHistory history =
+        new RecoveryHistory(
+            List.of(new RecoveryPoint(5, tail, null, false)), ShardLineage.INITIAL, 0, merged);
+
+    RecoveryHistory next = history.withEpoch(6, tail, /* maxLength= */ 8);
+
+    assertThat(isReplaced(next.boundaries(), new Position(2, 15), 6)).isFalse();
   }
 
   private static boolean isReplaced(

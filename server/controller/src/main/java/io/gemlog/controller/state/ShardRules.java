@@ -104,7 +104,7 @@ final class ShardRules {
     RecoveryHistory recoveries =
         current.isFenced()
             ? recordRecovery(state, current, proposal)
-            : recordEpochStart(state, current.recoveries(), epoch, proposal.recovery());
+            : recordEpochStart(state, current, epoch, proposal.recovery());
     return new ShardConfiguration(
         current.shard(),
         version,
@@ -123,11 +123,13 @@ final class ShardRules {
   }
 
   private static RecoveryHistory recordEpochStart(
-      ClusterState state, RecoveryHistory history, long epoch, @Nullable RecoveryPoint start) {
-    return start == null || start.epoch() != epoch
-        ? history
-        : history.withEpoch(
-            epoch, start.tail(), RecoveryHistory.getMaxLength(state.getShardCount()));
+      ClusterState state, ShardConfiguration current, long epoch, @Nullable RecoveryPoint start) {
+    RecoveryHistory history = current.recoveries();
+    if (start != null && start.epoch() == epoch) {
+      return history.withEpoch(
+          epoch, start.tail(), RecoveryHistory.getMaxLength(state.getShardCount()));
+    }
+    return epoch == current.epoch() ? history : history.withEndedEpoch(current.epoch());
   }
 
   private static RecoveryHistory recordRecovery(

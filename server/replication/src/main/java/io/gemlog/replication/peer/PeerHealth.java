@@ -94,6 +94,10 @@ final class PeerHealth {
     this.stopped = stopped;
   }
 
+  boolean isStopped() {
+    return stopped;
+  }
+
   void markLeaving() {
     leaving = true;
   }

@@ -14,6 +14,7 @@ import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,17 +95,25 @@ public final class SalvageMerge {
     }
   }
 
-  /** A possibly replaced trim or delete applies only if a kept append depends on it. */
-  private void omitTrailingRemovals(List<ShardRecord> records) {
-    while (!records.isEmpty()
-        && !(records.getLast().change() instanceof LogChange.Append)
-        && classifier.apply(records.getLast().getPosition()) == RecordStatus.POSSIBLY_REPLACED) {
-      records.removeLast();
+  /** A possibly replaced trim never applies, and a delete only if a kept append depends on it. */
+  private void omitUnprovenRemovals(List<ShardRecord> records) {
+    boolean precedesAppend = false;
+    for (Iterator<ShardRecord> iterator = records.reversed().iterator(); iterator.hasNext(); ) {
+      ShardRecord record = iterator.next();
+      if (classifier.apply(record.getPosition()) != RecordStatus.POSSIBLY_REPLACED) {
+        return;
+      }
+      boolean deletes = record.change() instanceof LogChange.Reset reset && !reset.state().exists();
+      if (record.change() instanceof LogChange.Append) {
+        precedesAppend = true;
+      } else if (!deletes || !precedesAppend) {
+        iterator.remove();
+      }
     }
   }
 
   public void finish() {
-    uncommitted.values().forEach(this::omitTrailingRemovals);
+    uncommitted.values().forEach(this::omitUnprovenRemovals);
     uncommitted.values().forEach(records -> records.forEach(this::storeRecord));
     beginTransfer();
     storage.addTransferPage(new ChangePage(List.of(), /* last= */ true));

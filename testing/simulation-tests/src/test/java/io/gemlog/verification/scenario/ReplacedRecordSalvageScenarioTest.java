@@ -4,10 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -68,21 +72,70 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     storeUncommitted(List.of("replaced"), backup1, backup2);
     var records = dropEpochStarts();
     failOver(backup1);
-    append("lost");
+    assertEntries("a");
     records.stopDropping();
-    runFor(ofSeconds(3));
+    append("lost");
 
     assertSalvageOfFormerPrimaryYields("a");
   }
 
   @Test
-  void salvageWithoutBoundariesOmitsAnUnprovenDelete() {
-    storeUncommittedDelete();
+  void writesWaitForTheBoundaryThroughChangesOfTheTargets() {
     dropEpochStarts();
     failOver(backup1);
-    append("lost");
+    for (int count = 0; count < 6; count++) {
+      int serverId = getConfiguration().targets().getFirst();
+      awaitResult(cluster.getAdmin().drain(serverId));
+      waitUntil(() -> getConfiguration().targets().getFirst() != serverId);
+      awaitResult(cluster.getAdmin().undrain(serverId));
+      runFor(ofSeconds(1));
+    }
+
+    assertThat(tryAppend("lost")).isFalse();
+  }
+
+  @Test
+  void salvageAgreesWithTheSuccessorAboutAnAppend() {
+    storeUncommitted(List.of("unknown"), backup1, backup2);
+    dropEpochStarts();
+    failOver(backup1);
+
+    assertSalvageOfFormerPrimaryYields(
+        tryAppend("lost") ? new String[] {"a"} : new String[] {"a", "unknown"});
+  }
+
+  @Test
+  void salvageAgreesWithTheSuccessorAboutADeleteBeforeAnAppend() {
+    storeUncommittedDelete("new");
+    dropEpochStarts();
+    failOver(backup1);
+
+    assertSalvageOfFormerPrimaryYields(tryAppend("lost") ? "a" : "new");
+  }
+
+  @Test
+  void salvageKeepsAnAcknowledgedDeleteIfTheSuccessorIsNotRecorded() {
+    awaitResult(client.delete(LOG));
+    dropEpochStarts();
+    failOver(backup1);
+
+    assertSalvageOfFormerPrimaryYields();
+  }
+
+  @Test
+  void salvageWithoutBoundariesOmitsAnUnprovenDelete() {
+    storeUncommittedDelete();
+    failOverAndDisplaceBoundary();
 
     assertSalvageOfFormerPrimaryYields("a");
+  }
+
+  @Test
+  void salvageWithoutBoundariesOmitsAnUnprovenTrimBeforeAnAppend() {
+    storeUncommittedWrite(writer -> writer.trim(LOG, 2), "lost");
+    failOverAndDisplaceBoundary();
+
+    assertSalvageOfFormerPrimaryYields("a", "lost");
   }
 
   @Test
@@ -91,9 +144,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
       withExceptions = AssertionError.class)
   void salvageWithoutBoundariesOmitsAReplacedAppend() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
-    dropEpochStarts();
-    failOver(backup1);
-    append("lost");
+    failOverAndDisplaceBoundary();
 
     assertSalvageOfFormerPrimaryYields("a");
   }
@@ -122,6 +173,24 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
   }
 
   @Test
+  void successorOfACrashedPrimaryNeedsOneDecision() {
+    storeUncommitted(List.of("replaced"), backup1, backup2);
+    long version = getConfiguration().version();
+    messages
+        .select(Propose.class)
+        .where(propose -> propose.proposals().getFirst().expectedVersion() > version)
+        .drop();
+    primary.setDowntime(Duration.ofDays(1));
+    primary.getMachine().crash();
+    append("lost");
+
+    assertSalvageOfFormerPrimaryYields("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a silent primary, writes wait for a second decision",
+      withExceptions = AssertionError.class)
   void successorServesIfTheControllersFailAfterTheTakeover() {
     dropEpochStarts();
     failOver(backup1);
@@ -150,9 +219,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
   void salvageWithoutBoundariesKeepsADeleteBeforeAKeptAppend() {
     var _ = client.delete(LOG);
     awaitResult(client.append(LOG, encode("new")));
-    dropEpochStarts();
-    failOver(backup1);
-    append("lost");
+    failOverAndDisplaceBoundary();
 
     assertSalvageOfFormerPrimaryYields("new");
   }
@@ -163,9 +230,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
       withExceptions = AssertionError.class)
   void salvageWithoutBoundariesOmitsAReplacedDeleteBeforeAnAppend() {
     storeUncommittedDelete("new");
-    dropEpochStarts();
-    failOver(backup1);
-    append("lost");
+    failOverAndDisplaceBoundary();
 
     assertSalvageOfFormerPrimaryYields("a");
   }
@@ -182,15 +247,42 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     salvageAsAdvised();
   }
 
+  /** Lets the successor append "lost", and write in more epochs than the boundaries retain. */
+  private void failOverAndDisplaceBoundary() {
+    long epoch = getConfiguration().epoch();
+    failOver(backup1);
+    append("lost");
+    while (getConfiguration().recoveries().boundaries().positions().getFirst().epoch() == epoch) {
+      powerOff(backup1, backup2);
+      restart(backup1, backup2);
+      awaitResult(client.append("other", encode("x")));
+      waitUntil(() -> getMembers().size() == 2);
+    }
+  }
+
+  /** Returns whether the append is acknowledged within 5 s, after which its writer stops. */
+  private boolean tryAppend(String data) {
+    Caller writer = connectToPrimary();
+    var append = writer.client().append(LOG, encode(data));
+    runFor(ofSeconds(5));
+    writer.machine().crash();
+    return append.state() == Future.State.SUCCESS;
+  }
+
   private void storeUncommittedDelete(String... laterEntries) {
+    storeUncommittedWrite(writer -> writer.delete(LOG), laterEntries);
+  }
+
+  private void storeUncommittedWrite(
+      Function<GemlogClient, Future<?>> write, String... laterEntries) {
     Caller writer = connectToPrimary();
     messages.select(Replicate.class).from(primary).drop();
-    var delete = writer.client().delete(LOG);
+    Future<?> result = write.apply(writer.client());
     for (String entry : laterEntries) {
       var _ = writer.client().append(LOG, encode(entry));
     }
     runFor(ofMillis(50));
-    assertThat(delete).isNotDone();
+    assertThat(result).isNotDone();
     writer.machine().crash();
   }
 
