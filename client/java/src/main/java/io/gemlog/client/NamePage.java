@@ -8,5 +8,12 @@ import java.util.List;
  *
  * @param names in {@link LogName} order
  * @param last whether no further name follows
+ * @param lostEntryNumberBound if the client knows the shard to be sealed, the last entry number
+ *     that its unused names get once the loss is accepted, and otherwise 0
  */
-public record NamePage(String clusterId, int shardCount, List<LogName> names, boolean last) {}
+public record NamePage(
+    String clusterId,
+    int shardCount,
+    List<LogName> names,
+    boolean last,
+    long lostEntryNumberBound) {}

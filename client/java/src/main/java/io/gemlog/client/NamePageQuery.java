@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.ListResult;
@@ -48,7 +49,9 @@ final class NamePageQuery extends FutureQuery<NamePage> {
     if (shard != getShard(shardCount)) {
       abort(Reason.INVALID, "shard=" + shard + " is out of range for shardCount=" + shardCount);
     } else if (result instanceof ListResult page) {
-      complete(new NamePage(engine.getClusterId(), shardCount, page.names(), page.last()));
+      RecoveryHistory recoveries = engine.router.getConfiguration(shard).recoveries();
+      long bound = recoveries.isSealed() ? recoveries.computeEntryNumberAfterLoss(0) : 0;
+      complete(new NamePage(engine.getClusterId(), shardCount, page.names(), page.last(), bound));
     }
   }
 }

@@ -36,6 +36,10 @@ final class Router {
     this.table = table;
   }
 
+  ShardConfiguration getConfiguration(int shard) {
+    return view.getShard(shard);
+  }
+
   int getShardCount() {
     return routesByShard.length;
   }

@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,14 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
                     cluster.shardCount()));
       }
       Snapshot.Shard[] shards = new Snapshot.Shard[cluster.shardCount()];
+      progress.runShards(shards.length, shard -> shards[shard] = exportShard(shard, previous));
+      // After the logs, so that it covers a salvage during the export.
       long[] unusedNumbers = UnusedNames.readLastEntryNumbers(client, shards.length);
-      progress.runShards(
-          shards.length,
-          shard -> shards[shard] = exportShard(shard, previous, unusedNumbers[shard]));
+      Arrays.setAll(
+          shards,
+          shard ->
+              new Snapshot.Shard(
+                  shards[shard].logCount(), shards[shard].dataBytes(), unusedNumbers[shard]));
       Snapshot snapshot =
           new Snapshot(
               previous == null ? 1 : previous.number() + 1, cluster.clusterId(), List.of(shards));
@@ -41,8 +46,7 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
   }
 
   /** Joins the shard's names with the previous index, which has the same order. */
-  private Snapshot.Shard exportShard(
-      int shard, @Nullable Snapshot previous, long unusedLastEntryNumber) throws IOException {
+  private Snapshot.Shard exportShard(int shard, @Nullable Snapshot previous) throws IOException {
     Snapshot.Shard retained =
         previous == null ? Snapshot.Shard.EMPTY : previous.shards().get(shard);
     try (ShardReader previousLogs =
@@ -67,7 +71,7 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
       copier.finishLogs();
       data.sync();
       index.sync();
-      return new Snapshot.Shard(logCount, data.getOffset(), unusedLastEntryNumber);
+      return new Snapshot.Shard(logCount, data.getOffset(), /* unusedLastEntryNumber= */ 0);
     }
   }
 }

@@ -2,17 +2,25 @@ package io.gemlog.backup;
 
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.IncompleteLogException;
+import io.gemlog.client.NamePage;
 import io.gemlog.protocol.LogName;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The last entry number of the names that a shard does not store. It is 0, unless a loss was
- * accepted, after which any of them may be that of a lost log.
+ * The last entry number of the names that a shard does not store. It is 0, unless the shard was
+ * salvaged, after which any of them may be that of a lost log.
  */
 final class UnusedNames {
+  private static final int MAX_PROBE_ATTEMPTS = 100;
+  private static final long PROBE_INTERVAL_MILLIS = 100;
+
   private UnusedNames() {}
 
   /** Returns that number for each shard, by reading a random name of it. */
@@ -28,14 +36,40 @@ final class UnusedNames {
         probedShards.set(shard);
         probeCount++;
         window.addRequest(
-            IncompleteLogException.acceptSurviving(
-                    client.readWithProperties(name, 0, 0, 1), _ -> {})
-                .thenAccept(slice -> numbers[shard] = slice.state().lastEntryNumber()),
+            probeName(client, name, shard, MAX_PROBE_ATTEMPTS)
+                .thenAccept(number -> numbers[shard] = number),
             0);
       }
     }
     window.awaitAll();
     return numbers;
+  }
+
+  /** A sealed shard has the number only in its configuration, which the client may still lack. */
+  private static CompletableFuture<Long> probeName(
+      BackupClient client, String name, int shard, int remainingAttempts) {
+    if (remainingAttempts == 0) {
+      return CompletableFuture.failedFuture(
+          new IOException("no server supplies the configuration of the sealed shard=" + shard));
+    }
+    AtomicBoolean sealed = new AtomicBoolean();
+    return IncompleteLogException.acceptSurviving(
+            client.readWithProperties(name, 0, 0, 1), _ -> sealed.set(true))
+        .thenCompose(
+            slice ->
+                sealed.get()
+                    ? client.listNames(shard, null).thenApply(NamePage::lostEntryNumberBound)
+                    : CompletableFuture.completedFuture(slice.state().lastEntryNumber()))
+        .thenCompose(
+            number -> {
+              CompletableFuture<Long> result = CompletableFuture.completedFuture(number);
+              return sealed.get() && number == 0
+                  ? result.thenComposeAsync(
+                      _ -> probeName(client, name, shard, remainingAttempts - 1),
+                      CompletableFuture.delayedExecutor(
+                          PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS))
+                  : result;
+            });
   }
 
   /**

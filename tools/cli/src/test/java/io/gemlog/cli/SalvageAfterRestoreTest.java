@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored cluster loses a log whose numbers come from a salvage of the exported cluster. */
 @Timeout(180)
@@ -50,9 +49,6 @@ final class SalvageAfterRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a sealed shard reports no entry number for its lost names",
-      withExceptions = AssertionError.class)
   void restoreOfASealedShardReusesNoNumber() throws IOException, InterruptedException {
     String backup = directory.resolve("backup").toString();
     try (TemporaryCluster source = startCluster()) {
@@ -75,7 +71,7 @@ final class SalvageAfterRestoreTest {
     try (TemporaryCluster target = startCluster()) {
       runCommand(target, "backup", "restore", backup);
 
-      assertThat(runCommand(target, "append", "lost", "new")).isNotEqualTo("1\n");
+      assertThat(runCommand(target, "append", "lost", "new")).isEqualTo("1000000000001\n");
     }
   }
 
