@@ -41,7 +41,7 @@ final class InventoryExchange {
   }
 
   void sendIfDue() {
-    if (context.loop().getNanoTime() >= nextSendNanos) {
+    if (context.loop().getNanoTime() >= nextSendNanos && !isRecordingSalvage()) {
       nextSendNanos = context.loop().getNanoTime() + SEND_INTERVAL_NANOS;
       Inventory inventory = createInventory();
       configuration.getServerIds().stream()
@@ -52,7 +52,7 @@ final class InventoryExchange {
   }
 
   void onConnected(Peer peer) {
-    if (configuration.involvesServer(peer.getMember().serverId())) {
+    if (configuration.involvesServer(peer.getMember().serverId()) && !isRecordingSalvage()) {
       sendInventory(peer, createInventory());
     }
   }
@@ -64,6 +64,11 @@ final class InventoryExchange {
     if (context.detector().getDiskStallNanos() < context.settings().soleStallTimeoutNanos()) {
       peer.send(inventory);
     }
+  }
+
+  /** A salvage must not complete before this disk shows that it took part. */
+  private boolean isRecordingSalvage() {
+    return configuration.hasFenceState(Fence.State.SALVAGING) && context.salvages().isWriting();
   }
 
   void onInventory(Member sender, Inventory inventory) {

@@ -65,9 +65,6 @@ final class Replica {
   private long installedNanos;
   private long nextFenceNanos;
 
-  /** The epoch of the latest salvage that had to wait for this disk, or -1. */
-  private long suppliedSealEpoch = -1;
-
   /** The replica has no role until {@link #installConfiguration} is called. */
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
     this.context = context;
@@ -187,16 +184,14 @@ final class Replica {
         : configuration.recoveries().admitsPosition(transfer.snapshot().position());
   }
 
-  /** Takes the place of {@code dropped}, whose segments remain. */
-  void replaceReplica(Replica dropped) {
-    suppliedSealEpoch = dropped.suppliedSealEpoch;
-    installConfiguration(dropped.configuration);
-  }
-
-  /** Returns whether {@code point} is a salvage that had to wait for the data of this process. */
+  /** Returns whether {@code point} is a salvage that had to wait for this disk. */
   boolean hasSupplied(RecoveryPoint point) {
     Position seal = point.seal();
-    return seal != null && seal.epoch() == suppliedSealEpoch;
+    return seal != null
+        && context
+            .salvages()
+            .hasSupplied(
+                getShard(), seal.epoch(), context.view().getServer(context.self().serverId()));
   }
 
   /**
@@ -279,7 +274,7 @@ final class Replica {
         next,
         previous);
     if (next.hasFenceState(Fence.State.SALVAGING) && isAwaited(next, previous.version() > 0)) {
-      suppliedSealEpoch = next.epoch();
+      context.salvages().recordSalvage(getShard(), next.epoch(), context.self());
     }
     configuration = next;
     checkCommitIsInherited();

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.FloorRecorder;
 import io.gemlog.replication.control.ProposalSender;
+import io.gemlog.replication.control.SalvageFile;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peers;
 import io.gemlog.replication.transfer.Throttle;
@@ -23,6 +24,7 @@ record ReplicationContext(
     DiskState recoveredDisk,
     Storage storage,
     Segments segments,
+    SalvageFile salvages,
     ControllerLink controllers,
     Peers peers,
     FailureDetector detector,

@@ -19,6 +19,7 @@ import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.FloorRecorder;
 import io.gemlog.replication.control.ProposalSender;
+import io.gemlog.replication.control.SalvageFile;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peer;
@@ -76,6 +77,7 @@ public final class Replicator {
       NodeContext node,
       Member self,
       Storage storage,
+      SalvageFile salvages,
       ViewTracker views,
       ControllerLink controllers,
       ServerMetrics metrics,
@@ -103,6 +105,7 @@ public final class Replicator {
             storage.getRecoveredState(),
             storage,
             segments,
+            salvages,
             controllers,
             peers,
             new FailureDetector(node, settings, self, storage, peers),
@@ -276,7 +279,9 @@ public final class Replicator {
           shard,
           replica.getConfiguration().recoveries().getLatestPoint());
       dropReplica(replica);
-      replicasByShard.computeIfAbsent(shard, this::createReplica).replaceReplica(replica);
+      replicasByShard
+          .computeIfAbsent(shard, this::createReplica)
+          .installConfiguration(replica.getConfiguration());
     }
   }
 

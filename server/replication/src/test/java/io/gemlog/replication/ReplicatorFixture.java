@@ -22,6 +22,7 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.SalvageFile;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
@@ -84,6 +85,7 @@ abstract class ReplicatorFixture {
               node,
               new Member(1, 1),
               storage,
+              new SalvageFile(node),
               views,
               new ControllerLink(node, views),
               new ServerMetrics(process),

@@ -12,6 +12,7 @@ import io.gemlog.replication.ServerMetrics;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
+import io.gemlog.replication.control.SalvageFile;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.MemoryAccount;
@@ -46,6 +47,7 @@ public final class DataServer implements Node {
   private final ServerMetrics metrics;
   private final ControllerLink controllers;
   private final ViewStore viewStore;
+  private final SalvageFile salvages;
   private final Registration registration;
 
   /** Null until the server is ready, and again once it stops. */
@@ -63,6 +65,7 @@ public final class DataServer implements Node {
     this.shards =
         new ShardServices(node, storage, views.getView(), controllers.getClock(), metrics);
     this.viewStore = new ViewStore(node, views, controllers, storage);
+    this.salvages = new SalvageFile(node);
     this.registration = new Registration(node, storage, views, controllers, this::startReplication);
   }
 
@@ -96,7 +99,7 @@ public final class DataServer implements Node {
 
   private void startReplication(Member self) {
     viewStore.startWriting();
-    replicator = new Replicator(node, self, storage, views, controllers, metrics, shards);
+    replicator = new Replicator(node, self, storage, salvages, views, controllers, metrics, shards);
   }
 
   private void onDatagram(Message message) {

@@ -3,9 +3,9 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk returns with commits that lie in a gap below the last record of a salvage. */
 final class DiskAfterSalvageScenarioTest extends ShardScenario {
@@ -38,17 +38,8 @@ final class DiskAfterSalvageScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only memory records that the salvage had this disk",
-      withExceptions = AssertionError.class)
   void witnessThatRestartsAfterTheSalvageIsNotReported() {
-    removeBackup2();
-    append("witnessed");
-    runFor(ofSeconds(1));
-    ClusterNode witness =
-        cluster.getServer(getConfiguration().witnesses().getFirst().member().serverId());
-    wipe(primary, backup1, backup2);
-    restart(primary, backup1, backup2);
+    ClusterNode witness = loseAllButTheWitness();
     salvageAsAdvised();
     waitUntil(() -> getConfiguration().isSealed());
 
@@ -58,6 +49,35 @@ final class DiskAfterSalvageScenarioTest extends ShardScenario {
 
     assertThat(decode(readSurvivingEntries(LOG))).containsExactly("witnessed");
     assertThat(getBlockedShards()).isEmpty();
+  }
+
+  @Test
+  void witnessThatIsDeclaredLostDuringTheSalvageIsReported() {
+    ClusterNode witness = loseAllButTheWitness();
+    waitForBlockedShard();
+    var inventories = messages.select(Inventory.class).from(witness).drop();
+    var _ = cluster.getAdmin().salvage(0);
+    runFor(ofSeconds(1));
+
+    powerOff(witness);
+    inventories.stopDropping();
+    declareLost(witness);
+    waitUntil(() -> getConfiguration().isSealed());
+    restart(witness);
+    runFor(ofSeconds(30));
+
+    assertReportedUntilAccepted(witness);
+  }
+
+  private ClusterNode loseAllButTheWitness() {
+    removeBackup2();
+    append("witnessed");
+    runFor(ofSeconds(1));
+    ClusterNode witness =
+        cluster.getServer(getConfiguration().witnesses().getFirst().member().serverId());
+    wipe(primary, backup1, backup2);
+    restart(primary, backup1, backup2);
+    return witness;
   }
 
   /** Loses both members after a witnessed append, salvages, and then starts {@code absent}. */
