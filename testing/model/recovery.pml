@@ -74,9 +74,10 @@ proctype run_server(byte s) {
   byte servers, witnesses, omitted;
   do
   :: STEP(processes[s].view < version) advance_view(s, processes[s].view + 1) DONE
-  /* The first record of an epoch is its start, and the only one until that commits. */
+  /* The first record of an epoch is its start, and the only one until that commits and the epoch is
+   * recorded. */
   :: STEP(IS_PRIMARY(s) && REPLICA(s).tail < (VIEW(s).epoch > seal_epoch && seal_epoch != 0 -> SEQUENCES : RECORDS)
-        && (IS_SERVING(s) || REPLICA(s).epochs[REPLICA(s).tail] != VIEW(s).epoch))
+        && ((IS_SERVING(s) && !AWAITS_BOUNDARY(s)) || REPLICA(s).epochs[REPLICA(s).tail] != VIEW(s).epoch))
       REPLICA(s).tail++;
       REPLICA(s).epochs[REPLICA(s).tail] = VIEW(s).epoch DONE
 #if SALVAGE

@@ -90,20 +90,22 @@ inline record_epoch(p) {
 }
 
 /* The boundaries apply unless a later epoch has a surviving record. If the last primary is recorded, no
- * salvaged record differs from a visible one. */
+ * salvaged record differs from a visible one. Otherwise it may differ from the empty start of an epoch, but
+ * only of one without a visible write. */
 inline omit_replaced_records(s) {
   highest = 0;
   for (j : 0 .. SERVERS * SLOTS - 1) {
     highest = MAX(highest, TAIL(logs[j]))
   }
   for (i : REPLICA(s).commit + 1 .. RECORDS) {
-    WHEN(highest / 8 <= recorded_epoch)
+    WHEN(highest / 8 <= MAX(1, recorded_epoch))
       limit = REPLICA(s).epochs[i];
       WHEN(HAS(EPOCH_BOUNDARIES) && limit < recorded_epoch && limit != inherited_epochs[i])
         REPLICA(s).epochs[i] = 0
       END;
       p2_holds = (REPLICA(s).epochs[i] == 0 || visible_epochs[i] == 0 || limit == visible_epochs[i]
-        || recorded_epoch < CURRENT.epoch - 1);
+        || (recorded_epoch < CURRENT.epoch - 1
+          && visible_epochs[i - 1] != visible_epochs[i] && visible_epochs[i + 1] != visible_epochs[i]));
       assert(p2_holds)
     END
   }

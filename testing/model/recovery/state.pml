@@ -55,6 +55,7 @@
 #define OMISSION_BOUND 18
 #define CONFIRMED_RELEASE 19
 #define EPOCH_BOUNDARIES 20
+#define BOUNDARY_WAIT 21
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -142,6 +143,8 @@ hidden byte i, j, k, limit, count, found, highest, is_proven;
 #define IS_MEMBER(s) (!VIEW(s).is_fenced && CONTAINS(VIEW(s).members, s) && IS_RUNNING_IN(VIEW(s), s))
 #define IS_PRIMARY(s) (IS_MEMBER(s) && VIEW(s).primary == (s))
 #define IS_SERVING(s) (IS_PRIMARY(s) && REPLICA(s).epochs[REPLICA(s).commit] == VIEW(s).epoch)
+#define AWAITS_BOUNDARY(s) (SALVAGE && HAS(BOUNDARY_WAIT) && seal_epoch == 0 \
+  && VIEW(s).epoch > MAX(1, recorded_epoch))
 
 /* `if` without an alternative. */
 #define WHEN(condition) if :: else :: (condition) ->
