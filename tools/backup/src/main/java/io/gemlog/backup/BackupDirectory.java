@@ -86,6 +86,19 @@ public record BackupDirectory(Path root) {
     return path.getFileName().toString().matches(SNAPSHOT_PREFIX + "[0-9]{1,9}");
   }
 
+  /**
+   * Frees the space of an interrupted export after {@code latest}, which may have filled the disk.
+   */
+  void discardPendingExport(@Nullable Snapshot latest, int shardCount) throws IOException {
+    for (int shard = 0; shard < shardCount; shard++) {
+      Files.deleteIfExists(getPendingIndexFile(shard));
+      if (Files.exists(getDataFile(shard))) {
+        long retainedBytes = latest == null ? 0 : latest.shards().get(shard).dataBytes();
+        new FrameWriter(getDataFile(shard), retainedBytes).close();
+      }
+    }
+  }
+
   /** Makes the pending index files a snapshot. They and the data files must have been synced. */
   void commitSnapshot(Snapshot snapshot) throws IOException {
     try (FrameWriter writer = new FrameWriter(getPendingDirectory().resolve(MANIFEST), 0)) {

@@ -28,6 +28,7 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
                     cluster.clusterId(),
                     cluster.shardCount()));
       }
+      directory.discardPendingExport(previous, cluster.shardCount());
       Snapshot.Shard[] shards = new Snapshot.Shard[cluster.shardCount()];
       progress.runShards(shards.length, shard -> shards[shard] = exportShard(shard, previous));
       // After the logs, so that it covers a salvage during the export.
