@@ -14,8 +14,16 @@
 
 **Its cost.** Live HTTP reads have such conditions too. With 3,000 subscriptions of one client and 20,000 appends a second, on four cores of an overloaded machine, the longest delivery after a server's crash took 123 ms before and 864 ms after, in one run each. It took 1,081 ms until `ShardView` stopped sorting the memtable's changes beyond the searched log.
 
-**Still open.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stores the same bytes as after a trim alone. Ending every subscription that has missed a trim would report false conflicts, and keeping the changes would defeat erasure.
+**Remaining case.** If the log is also trimmed during the interruption, and a compaction or transfer then omits the changes before the trim, the replica stored the same bytes as after a trim alone. Ending every subscription that has missed a trim would report false conflicts, and keeping the changes would defeat erasure.
 
 **Failed attempt.** Commit `54e0bc8` ended a subscription with a conflict if it had missed a trim and a checkpoint or transfer had followed. A trim that it saw live sent an empty delivery, so that it did not count as missed. That ended the bug on real processes, but reported conflicts for conditions that had always held. A tester of the fix (a model) saw up to 31 of 100 subscriptions end, because a congested connection dropped that delivery (GC1). With the delivery postponed instead, `RandomReaderScenarioTest` still found a conflict at a state that satisfied the condition. That needs only a trim during an interruption, which the bug needs too, so the commit was reverted. A separate error for an unknown outcome would be true, but would end the same healthy subscriptions; it was not built.
 
-**Tests.** `SubscriptionConditionScenarioTest`.
+**Third fix.** The compaction itself leaves the evidence. Of the obsolete changes of a log, a merge keeps the last delete, and the last property update as an append without entries, keys or values. Both are ordinary changes, so they survive restarts and transfers, and no format changes. A missed delete is a conflict. A missed update whose content is gone ends a subscription that tests properties with `RejectedException` (`INVALID`); a live HTTP read reads the log and continues. A trim alone ends nothing. An update that no entry reports sends an empty delivery, which waits for a congested connection, so that it does not count as missed later.
+
+**Its cost.** Up to two small changes per trimmed or deleted log and run, and a second sample before a run is rewritten, since a run of tombstones must not look like garbage. The error also ends a subscription whose missed update concerned another key.
+
+**Limits,** by reasoning. A merge by an earlier version leaves no tombstone. A learner lacks one if its source compacts the log during a round, the tombstone lies beyond the end of that round, and another server supplies the rest.
+
+**Related bug.** After `accept-loss`, a subscription tested its expected last entry number against the stored state of a reopened name, not the reported one. The right number conflicted, and 0 passed. Found by reading; see `SealedLogScenarioTest`.
+
+**Tests.** `SubscriptionConditionScenarioTest` and `TombstonesTest`.

@@ -114,8 +114,9 @@ final class LogFeed extends FairTask {
     for (int index = 0; index < subscriptions.size(); index++) {
       Subscription subscription = subscriptions.get(index);
       if (subscription != null && subscription.isConditionViolatedBy(change, state)) {
-        offerEntries(index, index + 1);
-        subscription.endWithConflict();
+        subscription.endAtViolation(recent.getEntries());
+      } else if (subscription != null && change instanceof LogChange.Append append) {
+        subscription.observeAppend(append);
       }
     }
   }

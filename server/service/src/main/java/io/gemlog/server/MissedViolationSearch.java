@@ -24,7 +24,11 @@ final class MissedViolationSearch {
 
   private final ShardStorage storage;
   private final LogName name;
+  private final boolean requiresAbsence;
   private final long observedEntryNumber;
+
+  /** The sequence of the latest delivery's mark, through which the condition was tested. */
+  private final long markSequence;
 
   /** Whether only a delete can violate the condition temporarily. */
   private final boolean deletesOnly;
@@ -36,15 +40,18 @@ final class MissedViolationSearch {
   private long endSequence = Long.MAX_VALUE;
 
   private boolean finished;
+  private boolean missedErasedUpdates;
 
   MissedViolationSearch(
       ShardStorage storage, LogName name, WriteCondition condition, Observation observation) {
     this.storage = storage;
     this.name = name;
+    this.requiresAbsence = condition.existence() == Existence.ABSENT;
     this.deletesOnly =
         condition.existence() == Existence.PRESENT && condition.expectedProperties().isEmpty();
     this.observedEntryNumber = observation.lastEntryNumber();
     this.searchedSequence = observation.sequence();
+    this.markSequence = observation.sequence() + 1;
   }
 
   /** Returns whether {@code condition} can become false and then true again. */
@@ -60,6 +67,11 @@ final class MissedViolationSearch {
     return !finished
         && storage.getLogSequence(name) - 1 > searchedSequence
         && (!deletesOnly || storage.getLogState(name).firstEntryNumber() > observedEntryNumber);
+  }
+
+  /** Returns whether a compaction dropped missed updates that may have violated the condition. */
+  boolean isInconclusive() {
+    return missedErasedUpdates && !deletesOnly;
   }
 
   /**
@@ -90,9 +102,14 @@ final class MissedViolationSearch {
     for (StoredChange stored : page.changes()) {
       searchedSequence = stored.sequence();
       LogState state = stored.change().applyTo(LogState.NEVER_WRITTEN);
-      if (isViolation.test(stored.change(), state)) {
+      // Even a delete shows that the log existed.
+      if (requiresAbsence || isViolation.test(stored.change(), state)) {
         return Optional.of(state);
       }
+      missedErasedUpdates |=
+          stored.sequence() > markSequence
+              && stored.change() instanceof LogChange.Append append
+              && append.marksErasedUpdates();
       // No delete follows an entry that the log retains.
       finished |=
           deletesOnly

@@ -161,7 +161,7 @@ final class ShardService implements PrimaryListener {
       subscription.endWithRedirect();
       return;
     }
-    LogState state = getStorage().getLogState(name);
+    LogState state = sealedLogs.getLogState(name);
     String delay = findReadDelay(name, state, /* resetTtl= */ false);
     List<Member> members = primary.getConfiguration().members();
     int memberIndex = Math.floorMod(subscription.getSession().getClientId(), members.size());

@@ -8,6 +8,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.RefusalCode;
@@ -55,6 +56,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private long creditBytes;
   private boolean waitingForCredit;
 
+  /** Whether a property update that no entry will report has followed the latest delivery. */
+  private boolean observationDue;
+
   /** The task that waits for its turn or reads the storage, or null. */
   private @Nullable Runnable readTask;
 
@@ -101,7 +105,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     if (phase == Phase.ENDED) {
       return;
     }
-    LogState state = storage.getLogState(name);
+    LogState state = logs.getLogState(name);
     LogProperties properties =
         PropertySummary.coversCondition(state.properties(), condition)
             ? state.properties()
@@ -114,11 +118,48 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       startDeliveries();
     } else if (violationSearch != null && violationSearch.isNeeded()) {
       startRead(this::searchForViolation);
+    } else if (violationSearch != null && violationSearch.isInconclusive()) {
+      endAsUnverifiable(state);
     } else {
-      if (session.getProtocolVersion() >= 2) {
-        sendDelivery(List.of(requestId), List.of(), state.lastEntryNumber());
-      }
+      sendObservation();
       startDeliveries();
+    }
+  }
+
+  private void endAsUnverifiable(LogState state) {
+    if (isTrimmedIn(state)) {
+      endAsTrimmed(state);
+    } else {
+      endWithRefusal(
+          RefusalCode.INVALID,
+          0,
+          "the condition of the subscription to log=%s cannot be verified: property updates during its interruption were compacted after a trim or delete"
+              .formatted(name));
+    }
+  }
+
+  private void endAsTrimmed(LogState state) {
+    String message =
+        "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
+            .formatted(nextEntryNumber, name, state.firstEntryNumber());
+    endWithRefusal(RefusalCode.TRIMMED, state.firstEntryNumber(), message);
+  }
+
+  /** Tells the client that the condition has held so far. */
+  private void sendObservation() {
+    observationDue = false;
+    if (phase != Phase.ENDED && session.getProtocolVersion() >= 2) {
+      sendDelivery(List.of(requestId), List.of(), logs.getLogState(name).lastEntryNumber());
+    }
+  }
+
+  /** Keeps {@code append}, which satisfied the condition, from counting as missed later. */
+  void observeAppend(LogChange.Append append) {
+    if (!append.propertyUpdates().isEmpty()
+        && !condition.expectedProperties().isEmpty()
+        && (append.entries().count() == 0 || append.getLastEntryNumber() < nextEntryNumber)) {
+      observationDue = true;
+      readIfBehind();
     }
   }
 
@@ -179,7 +220,22 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
         || condition.expectedLastEntryNumber() != WriteCondition.ANY_ENTRY_NUMBER;
   }
 
-  void endWithConflict() {
+  /** Delivers what it can of the {@code recent} entries, which precede the violating commit. */
+  void endAtViolation(List<Entry> recent) {
+    List<Entry> entries = selectRecentEntries(recent);
+    if (!entries.isEmpty()) {
+      // If only this delivery arrives, the client must not count the violation as observed.
+      HistoryMark mark = feeds.historyMark.get();
+      session.sendDelivery(
+          List.of(advancePast(entries)),
+          entries,
+          nextEntryNumber - 1,
+          new HistoryMark(mark.branchId(), mark.epoch(), mark.sequence() - 1));
+    }
+    endWithConflict();
+  }
+
+  private void endWithConflict() {
     endWithConflict(logs.getLogState(name).lastEntryNumber());
   }
 
@@ -235,6 +291,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     }
     creditBytes -= Entry.getCostBytes(entries);
     nextEntryNumber += entries.size();
+    observationDue = false;
     return requestId;
   }
 
@@ -245,11 +302,18 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   void readIfBehind() {
     waitingForCredit = creditBytes <= 0;
-    if (readTask == null
-        && phase == Phase.DELIVERING
-        && !waitingForCredit
+    if (readTask != null || phase != Phase.DELIVERING) {
+      return;
+    }
+    if (!waitingForCredit
         && (nextEntryNumber <= logs.getLogState(name).lastEntryNumber() || logs.isSealed(name))) {
       startRead(this::readStorage);
+    } else if (observationDue) {
+      startRead(
+          () -> {
+            sendObservation();
+            finishRead(0);
+          });
     }
   }
 
@@ -265,10 +329,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     }
     LogState state = logs.getLogState(name);
     if (isTrimmedIn(state)) {
-      String message =
-          "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
-              .formatted(nextEntryNumber, name, state.firstEntryNumber());
-      endWithRefusal(RefusalCode.TRIMMED, state.firstEntryNumber(), message);
+      endAsTrimmed(state);
       finishRead(0);
     } else if (nextEntryNumber > state.lastEntryNumber()) {
       onResult(List.of());

@@ -60,7 +60,7 @@ final class ErasureSearch {
         while (change != null && change.key().name().equals(name)) {
           boolean hasEntries = change.entryCount() > 0;
           if (resets.countTrimmedEntries(change) > 0
-              || resets.isObsolete(change.key(), hasEntries)) {
+              || (resets.isObsolete(change.key(), hasEntries) && !Tombstones.isTombstone(change))) {
             return true;
           }
           change = hasEntries ? null : cursor.next();

@@ -19,17 +19,34 @@ final class GarbageEstimator {
   /** Returns the runs of which at least {@code minObsoleteFraction} is obsolete. */
   static List<Compactor.Rewrite> findObsoleteRuns(
       Checkpoint checkpoint, double minObsoleteFraction) {
-    List<Run> runs = checkpoint.runs();
+    List<Run> candidates =
+        selectRuns(
+                checkpoint, checkpoint.runs(), minObsoleteFraction, /* detectsTombstones= */ false)
+            .stream()
+            .map(Compactor.Rewrite::run)
+            .toList();
+    return candidates.isEmpty()
+        ? List.of()
+        : selectRuns(checkpoint, candidates, minObsoleteFraction, /* detectsTombstones= */ true);
+  }
+
+  /** {@code detectsTombstones} costs a read of each sampled block with an obsolete key. */
+  private static List<Compactor.Rewrite> selectRuns(
+      Checkpoint checkpoint,
+      List<Run> runs,
+      double minObsoleteFraction,
+      boolean detectsTombstones) {
     int maxSampledChunks = (int) (SAMPLES_PER_FRACTION / minObsoleteFraction);
     double[] liveBytes = new double[runs.size()];
     for (long replicaId : checkpoint.image().getReplicaIds()) {
-      ResetTable resets = ResetTable.load(runs, replicaId);
+      ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       for (int index = 0; index < runs.size(); index++) {
         Run.Section section = runs.get(index).footer().findSection(replicaId);
         if (section != null) {
           liveBytes[index] +=
               section.sizeBytes()
-                  * estimateLiveFraction(runs.get(index), section, resets, maxSampledChunks);
+                  * estimateLiveFraction(
+                      runs.get(index), section, resets, maxSampledChunks, detectsTombstones);
           liveBytes[index] -=
               new PartialTrimEstimator(runs.get(index), section, resets)
                   .estimateTrimmedBytes(maxSampledChunks);
@@ -44,7 +61,11 @@ final class GarbageEstimator {
   }
 
   private static double estimateLiveFraction(
-      Run run, Run.Section section, ResetTable resets, int maxSampledChunks) {
+      Run run,
+      Run.Section section,
+      ResetTable resets,
+      int maxSampledChunks,
+      boolean detectsTombstones) {
     if (resets.isEmpty()) {
       return 1;
     }
@@ -56,7 +77,9 @@ final class GarbageEstimator {
         for (Summary block : new Chunk(run, section, index).readDirectory(/* cached= */ true)) {
           sampledBytes += block.extent().length();
           liveBytes +=
-              isRemovable(block.lastKey(), run, section, resets) ? 0 : block.extent().length();
+              isRemovable(block.lastKey(), run, section, resets, detectsTombstones)
+                  ? 0
+                  : block.extent().length();
         }
       } catch (IOException | DamagedChunkException _) {
         // The rewrite that this triggers reports the damage, or drops the chunk if it is repaired.
@@ -67,14 +90,16 @@ final class GarbageEstimator {
   }
 
   /** Only the block tells whether a change that a trim has kept for its properties has entries. */
-  private static boolean isRemovable(StoreKey key, Run run, Run.Section section, ResetTable resets)
+  private static boolean isRemovable(
+      StoreKey key, Run run, Run.Section section, ResetTable resets, boolean detectsTombstones)
       throws DamagedChunkException {
-    if (!resets.isTrimmed(key) || resets.isObsolete(key, /* hasEntries= */ true)) {
+    boolean obsolete = resets.isObsolete(key, /* hasEntries= */ true);
+    if (!resets.isTrimmed(key) || (obsolete && !detectsTombstones)) {
       return resets.isTrimmed(key);
     }
     EncodedChange change =
         new RunCursor(run, section, RunCursor.Options.forSeeks(Set.of()))
             .seek(other -> other.compareTo(key) < 0);
-    return change != null && change.entryCount() > 0;
+    return change != null && (obsolete ? !Tombstones.isTombstone(change) : change.entryCount() > 0);
   }
 }

@@ -39,17 +39,22 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, int outputLevel, Worker
   private Outcome copySections(DataDirectory directory, RunWriter writer)
       throws IOException, DamagedChunkException {
     MergeScan scan = new MergeScan(checkpoint.image(), inputs, workers, directory);
+    Tombstones tombstones = new Tombstones(writer);
     for (long replicaId : checkpoint.image().getReplicaIds()) {
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       MergeScan.Output output =
           change -> {
-            if (!resets.isObsolete(change.key(), change.entryCount() > 0)) {
+            if (resets.isObsolete(change.key(), change.entryCount() > 0)) {
+              tombstones.addObsoleteChange(change);
+            } else {
+              tombstones.writeTombstones();
               writer.addChange(resets.removeTrimmedEntries(change));
             }
           };
       if (!scan.readSection(replicaId, output)) {
         return new Outcome.Abandoned();
       }
+      tombstones.writeTombstones();
       writer.finishSection(replicaId);
     }
     return new Outcome.Written(writer.finishRun(outputLevel));

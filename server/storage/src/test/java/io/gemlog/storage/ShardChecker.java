@@ -280,10 +280,24 @@ final class ShardChecker {
                     range.afterSequence(), range.throughSequence(), range.afterKey(), lastKey))
             .stream()
             .filter(c -> found.containsKey(c.sequence()) || !model.isObsolete(c, decidedSequence))
+            .map(c -> replaceWithTombstone(c, found.get(c.sequence())))
             .map(c -> removeOmittedEntries(c, found.get(c.sequence())))
             .toList();
     assertThat(encodeList(page.changes(), StoredChange::writeTo))
         .isEqualTo(encodeList(expected, StoredChange::writeTo));
+  }
+
+  /** Permits {@code actual} to be a tombstone only in place of an obsolete property update. */
+  private StoredChange replaceWithTombstone(StoredChange original, @Nullable LogChange actual) {
+    return original.change() instanceof LogChange.Append append
+            && !append.propertyUpdates().isEmpty()
+            && actual instanceof LogChange.Append stored
+            && stored.marksErasedUpdates()
+            && model.isObsolete(original, decidedSequence)
+        ? new StoredChange(
+            original.sequence(),
+            LogChange.Append.ofErasedUpdates(append.name(), append.getLastEntryNumber()))
+        : original;
   }
 
   /** Removes the first entries that {@code actual} lacks, provided that they are trimmed. */

@@ -53,6 +53,23 @@ public sealed interface LogChange extends Change {
       LogProperties propertyUpdates)
       implements LogChange {
     public static final int TAG = 2;
+    public static final long ERASED_UPDATES_TIMESTAMP = Entry.LOST_TIMESTAMP + 1;
+
+    /**
+     * Returns a tombstone for the property updates that a compaction dropped up to its sequence.
+     */
+    public static Append ofErasedUpdates(LogName name, long lastEntryNumber) {
+      return new Append(
+          name,
+          lastEntryNumber + 1,
+          ERASED_UPDATES_TIMESTAMP,
+          EntryBatch.EMPTY,
+          LogProperties.EMPTY);
+    }
+
+    public boolean marksErasedUpdates() {
+      return entries.count() == 0 && timestampMillis == ERASED_UPDATES_TIMESTAMP;
+    }
 
     public long getLastEntryNumber() {
       return firstEntryNumber + entries.count() - 1;
@@ -103,6 +120,11 @@ public sealed interface LogChange extends Change {
    */
   record Reset(LogName name, LogState state) implements LogChange {
     private static final int TAG = 3;
+
+    public static Reset ofDelete(LogName name, long lastEntryNumber) {
+      return new Reset(
+          name, new LogState(false, lastEntryNumber + 1, lastEntryNumber, LogProperties.EMPTY));
+    }
 
     @Override
     public LogState applyTo(LogState previous) {

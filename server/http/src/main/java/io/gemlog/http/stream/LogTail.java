@@ -254,8 +254,10 @@ final class LogTail extends FairTask implements TailSubscriber {
 
   @Override
   public void onError(Throwable failure) {
+    // INVALID means that the primary cannot verify the condition after an interruption.
     unsubscribe(
-        failure instanceof RejectedException
+        failure instanceof RejectedException rejection
+                && rejection.getReason() != RejectedException.Reason.INVALID
             ? reader -> reader.handleFailure(failure)
             : LiveReader::readPage);
   }

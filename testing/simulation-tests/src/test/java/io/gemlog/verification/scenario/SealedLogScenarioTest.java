@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogException;
+import io.gemlog.protocol.WriteCondition;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +88,23 @@ final class SealedLogScenarioTest extends ShardScenario {
     assertFails(
         RecordingSubscriber.subscribe(client, LOST_LOG, 2).completion, GemlogException.class);
     assertThat(awaitResult(client.append("unused", encode("z"))).copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void subscriptionTestsItsConditionAgainstTheReportedStateOfAReopenedName() {
+    acceptLoss();
+    long last = awaitResult(client.getLastEntryNumber(LOST_LOG));
+    RecordingSubscriber current = new RecordingSubscriber();
+    RecordingSubscriber stale = new RecordingSubscriber();
+
+    client
+        .subscribeWhile(LOST_LOG, last + 1, WriteCondition.ofLastEntryNumber(last))
+        .subscribe(current);
+    client.subscribeWhile(LOST_LOG, last + 1, WriteCondition.ofLastEntryNumber(0)).subscribe(stale);
+    runFor(ofMillis(500));
+
+    assertThat(current.completion).isNotDone();
+    assertFails(stale.completion, ConflictException.class);
   }
 
   @Test

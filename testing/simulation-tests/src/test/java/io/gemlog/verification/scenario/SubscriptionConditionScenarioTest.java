@@ -1,24 +1,32 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.RefusalCode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The condition of a subscription across a change of primary. */
 final class SubscriptionConditionScenarioTest extends ShardScenario {
   private static final WriteCondition PRESENT =
       new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.PRESENT, LogProperties.EMPTY);
+  private static final WriteCondition ABSENT =
+      new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ABSENT, LogProperties.EMPTY);
+  private static final WriteCondition UNOWNED =
+      new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ANY, createOwner(""));
   private static final WriteCondition OWNED_BY_A =
       new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ANY, createOwner("a"));
 
@@ -99,9 +107,7 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
 
   @Test
   void endsIfAnUnsetPropertyWasSetAndRemovedDuringAFailover() {
-    var unowned =
-        new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ANY, createOwner(""));
-    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, unowned);
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, UNOWNED);
     runDuringFailover(
         () -> {
           setOwner("b");
@@ -113,10 +119,8 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
 
   @Test
   void endsIfItsAbsentLogWasCreatedAndDeletedDuringAFailover() {
-    var absent =
-        new WriteCondition(WriteCondition.ANY_ENTRY_NUMBER, Existence.ABSENT, LogProperties.EMPTY);
     awaitResult(client.delete(LOG));
-    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, absent);
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, ABSENT);
     runDuringFailover(
         () -> {
           setOwner("a");
@@ -144,9 +148,6 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a compaction after a trim drops the property updates that preceded the trim",
-      withExceptions = AssertionError.class)
   void endsIfARestoredPropertyWasAlsoCompactedDuringAFailover() {
     setOwner("a");
     RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, OWNED_BY_A);
@@ -154,11 +155,131 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
         () -> {
           setOwner("b");
           setOwner("a");
-          awaitResult(client.trim(LOG, 2));
-          awaitResult(cluster.getAdmin().eraseRemovedData(List.of(backup1.getId()), ofSeconds(30)));
+          trimAndCompact(2);
         });
 
     assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow())
+        .isInstanceOf(RejectedException.class)
+        .hasMessageContaining("cannot be verified");
+  }
+
+  @Test
+  void endsIfItsRecreatedLogWasAlsoCompactedDuringAFailover() {
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 3, PRESENT);
+    runDuringFailover(
+        () -> {
+          recreateLog();
+          setOwner("a");
+          trimAndCompact(3);
+        });
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow()).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void endsIfItsAbsentLogWasCreatedDeletedAndCompactedDuringAFailover() {
+    awaitResult(client.delete(LOG));
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 3, ABSENT);
+    runDuringFailover(
+        () -> {
+          append("b");
+          awaitResult(client.delete(LOG));
+          compactLogs();
+        });
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow()).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void continuesIfOnlyATrimWasCompactedDuringAFailover() {
+    setOwner("b");
+    setOwner("a");
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, OWNED_BY_A);
+    runDuringFailover(
+        () -> {
+          appendPages(3);
+          trimAndCompact(2);
+        });
+
+    assertThat(recorder.completion).isNotDone();
+    assertThat(recorder.entries).hasSize(3);
+  }
+
+  @Test
+  void continuesIfTheCompactedUpdatesPrecededTheFailover() {
+    setOwner("a");
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, OWNED_BY_A);
+    setOwner("a");
+    setOwner("a");
+    runFor(ofSeconds(1));
+    runDuringFailover(
+        () -> {
+          append("b");
+          trimAndCompact(2);
+        });
+
+    assertThat(recorder.completion).isNotDone();
+    assertThat(decode(recorder.entries)).containsExactly("b");
+  }
+
+  @Test
+  void endsIfItReceivedOnlyTheDeliveryBeforeItsConflict() {
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, UNOWNED);
+    var conflicts =
+        messages
+            .select(Refusal.class)
+            .where(refusal -> refusal.code() == RefusalCode.CONDITION_FAILED)
+            .drop();
+    // The entry and the violation commit together.
+    var acknowledgments = messages.select(Acknowledge.class).drop();
+    beginAppend(caller, "b");
+    runFor(ofMillis(50));
+    acknowledgments.stopDropping();
+    setOwner("b");
+    waitUntil(() -> recorder.entries.size() == 1);
+    conflicts.stopDropping();
+
+    runDuringFailover(
+        () -> {
+          awaitResult(client.delete(LOG));
+          compactLogs();
+        });
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow()).isInstanceOf(RejectedException.class);
+  }
+
+  @Test
+  void endsAtAPrimaryThatCopiedTheCompactedLog() {
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 3, PRESENT);
+    network.partition(List.of(reader.machine()));
+    recreateLog();
+    awaitResult(client.trim(LOG, 3));
+    runFor(ofSeconds(1));
+    awaitResult(
+        cluster
+            .getAdmin()
+            .eraseRemovedData(List.of(primary.getId(), backup2.getId()), ofSeconds(30)));
+    wipe(backup1);
+    waitForMembers(primary, backup2);
+    restart(backup1);
+    waitUntil(() -> getMembers().contains(backup1));
+    runDuringFailover(() -> {});
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow()).isInstanceOf(ConflictException.class);
+  }
+
+  private void trimAndCompact(long beforeEntryNumber) {
+    awaitResult(client.trim(LOG, beforeEntryNumber));
+    compactLogs();
+  }
+
+  private void compactLogs() {
+    awaitResult(cluster.getAdmin().eraseRemovedData(List.of(backup1.getId()), ofSeconds(30)));
   }
 
   /** Each entry fills one page of the search for a missed change. */
