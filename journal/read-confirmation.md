@@ -28,7 +28,7 @@ A sole member has no backup to ask, and a salvage could replace it while it is c
 
 Saves did not change beyond the noise (p50 20.1 against 21.2 ms, and 10.8 against 10.0 ms), nor did server CPU. We expected a factor of two, for one round trip instead of two. It is 3.5, probably because a read often waits for the outstanding round before its own begins. Allowing several rounds in flight was not tried.
 
-The lease stays behind its switch: it puts clock rates into a safety argument, and adds its length to every failover and handoff.
+The lease was later [removed](K16-read-lease.md): it puts clock rates into a safety argument, and adds its length to every failover and handoff.
 
 ## What needs no confirmation
 

@@ -245,13 +245,10 @@ final class ReplicaSet implements FloorRecorder.Client {
     if (peer == null) {
       return 0;
     }
-    long leaseNanos = context.settings().readLeaseNanos();
-    long ageNanos = peer.getConfirmationAgeNanos(nowNanos);
-    if (peer.getConfirmedRound() < neededRound && ageNanos >= leaseNanos / 2) {
+    if (peer.getConfirmedRound() < neededRound) {
       peer.requestConfirmation(currentRound, nowNanos);
     }
-    // A successor waits out the whole lease. The last tenth allows for its clock's rate.
-    return ageNanos < leaseNanos - leaseNanos / 10 ? currentRound : peer.getConfirmedRound();
+    return peer.getConfirmedRound();
   }
 
   /** A server that is a witness and a learner has two streams, which their ids tell apart. */

@@ -87,15 +87,14 @@ public record ReplicationSettings(
           "Time for which two restarted servers of a shard wait for the others, in case both have lost synced writes.");
 
   /**
-   * Saves a read its round trip to the backups. It is off because it makes reads depend on clock
-   * rates, and adds its length to every failover. Turn it on where read latency matters more than
-   * both. See journal/read-confirmation.md.
+   * A primary of an earlier version answers reads for this long without a confirmation, so a
+   * rolling upgrade must keep the value.
    */
   public static final Setting<Long> READ_LEASE =
       Setting.ofNanos(
           "read-lease",
           "0ms",
-          "Time for which a confirmation also covers later reads; the same on all servers. Above 0, it delays each failover, and reads can be stale if clock rates differ by 10%.");
+          "Time for which a new primary waits for the read lease of an earlier version. Remove it once every server is upgraded.");
 
   public static final Setting<Long> DEDUPLICATION_HORIZON =
       Setting.ofPositiveNanos(

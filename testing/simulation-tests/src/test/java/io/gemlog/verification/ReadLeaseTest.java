@@ -24,7 +24,7 @@ class ReadLeaseTest {
               Settings.DEFAULTS.with(ReplicationSettings.READ_LEASE, "2s")));
 
   @Test
-  void successorAcknowledgesNothingWhileTheOldPrimaryHoldsItsLease() {
+  void deposedPrimaryAnswersNoReadAndItsSuccessorWaitsForTheLease() {
     cluster.start();
     SimulatedMachine readerMachine = simulation.addMachine("reader");
     GemlogClient reader = createClient(readerMachine);
@@ -39,12 +39,13 @@ class ReadLeaseTest {
     simulation.runFor(ofMillis(1_500));
 
     assertThat(cluster.getMonitor().getView().getShard(0).findMember(primary.getId())).isNull();
-    assertThat(simulation.awaitResult(reader.getLastEntryNumber("doc"), ofMillis(100)))
-        .isEqualTo(1);
+    var read = reader.getLastEntryNumber("doc");
+    simulation.runFor(ofMillis(100));
+    // Its clock may have stopped while its machine was suspended.
+    assertThat(read).isNotDone();
     assertThat(append).isNotDone();
 
     assertThat(simulation.awaitResult(append, ofSeconds(2)).lastEntryNumber()).isEqualTo(2);
-    var read = reader.getLastEntryNumber("doc");
     simulation.runFor(ofSeconds(1));
     assertThat(read).isNotDone();
   }

@@ -62,7 +62,6 @@ public final class Peer {
   private long watchedNanos;
   private long viewIndex;
   private long confirmedRound;
-  private long confirmedRequestNanos;
   private long answeredRound;
   private long lastStreamId;
   private long connectedNanos;
@@ -163,11 +162,6 @@ public final class Peer {
 
   public long getConfirmedRound() {
     return confirmedRound;
-  }
-
-  /** Returns how long ago the confirmed round was requested. */
-  public long getConfirmationAgeNanos(long nowNanos) {
-    return confirmedRound == 0 ? Long.MAX_VALUE : nowNanos - confirmedRequestNanos;
   }
 
   /** Asks for a confirmation of {@code round}, unless one is outstanding: reads batch meanwhile. */
@@ -407,7 +401,6 @@ public final class Peer {
       case Confirmation confirmation -> {
         if (confirmation.round() > confirmedRound) {
           confirmedRound = confirmation.round();
-          confirmedRequestNanos = requestNanos;
         }
         peers.getListener().onConfirmation();
       }
