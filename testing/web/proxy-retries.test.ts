@@ -5,12 +5,14 @@ import { expect, onTestFinished, test } from "vitest";
 import { readDocumentedLocations, startNginx } from "./nginx.js";
 
 test.each([
-  ["PUT", 1],
-  ["DELETE", 1],
-  ["GET", 2],
+  [{ method: "PUT", body: "entry" }, 1],
+  [{ method: "PUT", headers: { "if-none-match": "*" } }, 1],
+  [{ method: "PUT" }, 2],
+  [{ method: "DELETE" }, 1],
+  [{ method: "GET" }, 2],
 ])(
-  "the documented nginx locations send a failing %s %i times",
-  async (method, expectedCount) => {
+  "the documented nginx locations send a failing %j %i times",
+  async (options, expectedCount) => {
     let requestCount = 0;
     const server = createServer((request) => {
       requestCount++;
@@ -27,7 +29,7 @@ test.each([
     onTestFinished(() => proxy.stop());
     requestCount = 0; // Excludes the readiness probe.
 
-    const response = await fetch(`${proxy.url}/v1/stream/doc`, { method });
+    const response = await fetch(`${proxy.url}/v1/stream/doc`, options);
 
     expect(response.status).toBe(502);
     expect(requestCount).toBe(expectedCount);

@@ -213,6 +213,13 @@ final class HttpPositionAcceptanceTest {
         .isEqualTo(getHeader(original, "Stream-Next-Offset"));
   }
 
+  /** After the Back button, a browser uses a stored response even if that has no-cache. */
+  @Test
+  void cacheMayNotStoreARead() {
+    assertThat(getHeader(api.send("GET", path + "?offset=-1", ""), "Cache-Control"))
+        .isEqualTo("no-store");
+  }
+
   @Test
   void appendWaitsForTheStartOfItsEpoch() throws InterruptedException {
     String textPath = path + "/text";

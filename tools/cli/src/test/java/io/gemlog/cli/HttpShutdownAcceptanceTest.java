@@ -67,6 +67,34 @@ final class HttpShutdownAcceptanceTest {
   }
 
   @Test
+  void resumedServerDiscardsAbandonedAppendOfAProducer() throws Exception {
+    LocalNode paused = servers.getFirst();
+    createApi(paused).send("PUT", path, "saved", "Content-Type", "text/plain");
+    URI url = URI.create(paused.getHttpUrl());
+    String request =
+        """
+        POST %s HTTP/1.0\r
+        Content-Type: text/plain\r
+        Content-Length: 5\r
+        Producer-Id: writer\r
+        Producer-Epoch: 0\r
+        Producer-Seq: 0\r
+        \r
+        stale"""
+            .formatted(path);
+
+    paused.pause();
+    try (var socket = new Socket(InetAddress.ofLiteral(url.getHost()), url.getPort())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+    } finally {
+      paused.resume();
+    }
+    Thread.sleep(Duration.ofSeconds(2));
+
+    assertThat(createApi(paused).send("GET", path, "").body()).isEqualTo("saved");
+  }
+
+  @Test
   void readinessFailsFirstAndOpenRequestsFinish() throws Exception {
     LocalNode server = servers.getFirst();
     HttpApi api = createApi(server);

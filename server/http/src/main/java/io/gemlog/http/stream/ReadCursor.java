@@ -39,7 +39,6 @@ final class ReadCursor {
   private final ReadPacer pacer;
   private final boolean entriesFormat;
   private final boolean absentIsEmpty;
-  private final boolean cacheable;
   private final int lastEntryCount;
 
   /** The number of the last entry that the client has. */
@@ -80,7 +79,6 @@ final class ReadCursor {
     } else {
       this.position = last == null ? parsePosition(offset) : LAST_ENTRIES;
     }
-    this.cacheable = position >= START;
   }
 
   private long parsePosition(@Nullable String offset) {
@@ -232,8 +230,8 @@ final class ReadCursor {
     if (page.upToDate) {
       headers.add(StreamHeaders.UP_TO_DATE, StreamHeaders.TRUE);
     }
-    // A cache must revalidate, or a read would not see every acknowledged append.
-    return headers.add(HttpHeaderNames.CACHE_CONTROL, cacheable ? "private, no-cache" : "no-store");
+    // In a history navigation, a browser does not revalidate a stored response.
+    return headers.add(HttpHeaderNames.CACHE_CONTROL, "no-store");
   }
 
   /** Responds with {@code page}. Entry numbers are never reused, so their range identifies it. */

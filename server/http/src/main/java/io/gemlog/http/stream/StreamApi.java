@@ -172,17 +172,18 @@ public final class StreamApi {
     Runnable append =
         () ->
             BodySplitter.prepareSplitter(
-                exchange,
-                jsonWorker,
-                splitter ->
-                    new AppendRequest(
-                            selectClient(exchange),
-                            exchange,
-                            log,
-                            splitter,
-                            new EpochWait(operationTimeoutNanos, sequencedAppends, pipelinedEpochs))
-                        .start());
+                exchange, jsonWorker, splitter -> startAppend(exchange, log, splitter));
     sequencedAppends.submitAppend(exchange, log, getTimeoutNanos(exchange), append);
+  }
+
+  private void startAppend(Exchange exchange, String log, BodySplitter splitter) {
+    var epochWait = new EpochWait(operationTimeoutNanos, sequencedAppends, pipelinedEpochs);
+    var request = new AppendRequest(selectClient(exchange), exchange, log, splitter, epochWait);
+    if (hasProducer(exchange) && !exchange.isOnWebSocket()) {
+      request.startUnlessDisconnected();
+    } else {
+      request.start();
+    }
   }
 
   private long getTimeoutNanos(Exchange exchange) {

@@ -12,7 +12,6 @@ import io.gemlog.protocol.PropertySummary;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A request that ends in one conditional write. The first attempt predicts the log's state, so the
@@ -20,9 +19,6 @@ import java.util.concurrent.TimeUnit;
  * responds or tries again. Each response is thus right at the instant of one write or one read.
  */
 abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveRequest {
-  /** Lets the loop process the input that follows a request. */
-  private static final long DISCONNECT_DETECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   final GemlogClient client;
   final Exchange exchange;
   final String log;
@@ -37,20 +33,17 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
   abstract void start();
 
   /**
-   * Starts a request that a proxy repeats by default. After a pause of this server, the input can
-   * hold one that another server has long completed, followed by the end of its connection.
+   * Starts a request that a proxy may repeat. After a pause of this server, the input can hold one
+   * that another server has long completed, followed by the end of its connection.
    */
   final void startUnlessDisconnected() {
-    var _ =
-        exchange.schedule(
-            DISCONNECT_DETECTION_NANOS,
-            () -> {
-              if (exchange.isDisconnected()) {
-                throw HttpError.ofUnavailable(
-                    "the client disconnected before a write to log=" + log);
-              }
-              start();
-            });
+    exchange.runAfterPendingInput(
+        () -> {
+          if (exchange.isDisconnected()) {
+            throw HttpError.ofUnavailable("the client disconnected before a write to log=" + log);
+          }
+          start();
+        });
   }
 
   /** Returns the keys of the properties that {@link #handleState} needs. */

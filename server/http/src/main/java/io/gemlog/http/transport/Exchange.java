@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, SocketExchange {
   static final byte[] NO_BODY = new byte[0];
   static final long UNKNOWN_LENGTH = -1;
+
+  private static final long INPUT_POLL_NANOS = 500_000;
+
+  /** A busy HTTP/2 connection can stay queued. */
+  private static final int MAX_INPUT_POLL_COUNT = 20;
+
   private static final AsciiString CONTENT_TYPE_OPTIONS =
       AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
@@ -405,6 +411,27 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     responseStarted = true;
     body.release();
     responseHandler.run();
+  }
+
+  /** Runs {@code task} once the loop has read the input that arrived with this request. */
+  public void runAfterPendingInput(Runnable task) {
+    awaitPoll(task, 0, /* polled= */ false);
+  }
+
+  /** The first timer can fire before the next poll, and a queued connection misses the poll. */
+  private void awaitPoll(Runnable task, int pollCount, boolean polled) {
+    boolean queued = ReadScheduler.isQueued(channel);
+    if (pollCount == MAX_INPUT_POLL_COUNT || (polled && !queued)) {
+      task.run();
+    } else {
+      var _ =
+          schedule(
+              INPUT_POLL_NANOS, () -> awaitPoll(task, pollCount + 1, pollCount > 0 && !queued));
+    }
+  }
+
+  public boolean isOnWebSocket() {
+    return this instanceof SocketExchange;
   }
 
   public boolean isDisconnected() {

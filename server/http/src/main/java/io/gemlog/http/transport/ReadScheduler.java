@@ -64,6 +64,12 @@ final class ReadScheduler {
     input.updateAutoRead();
   }
 
+  /** Returns whether {@code channel} waits for a turn. */
+  static boolean isQueued(Channel channel) {
+    Input input = channel.config().getRecvByteBufAllocator();
+    return input.queued;
+  }
+
   private void endIteration() {
     iterationNanos = 0;
     for (int count = 0; count < TURNS_PER_ITERATION && hasQueuedInputs(); count++) {
