@@ -136,3 +136,33 @@ test("loading a subdocument leaves a reader saved", async () => {
   expect(child.getText()).toBe("edit");
   expect(reader.provider.saveState).toBe("saved");
 });
+
+test.each([
+  { edited: "page", deleted: ["root", "page"] },
+  { edited: "page", deleted: ["root"] },
+  { edited: "root", deleted: ["root", "page"] },
+])(
+  "an edit of the $edited stores the deleted $deleted again",
+  async ({ edited, deleted }) => {
+    const log = `deleted-${edited}-${deleted.length}`;
+    const { provider, doc, subdocument } = await loadParent(log);
+    await loadEditor(provider.client, subdocument.guid, {}, subdocument);
+    subdocument.getText().insert(0, "before");
+    await provider.flush();
+    for (const part of deleted) {
+      await fetch(
+        `${url}/v1/stream/${part === "root" ? log : subdocument.guid}`,
+        { method: "DELETE" },
+      );
+    }
+
+    (edited === "root" ? doc : subdocument).getText().insert(0, "after");
+    await provider.flush();
+    provider.client.close();
+
+    const root = await loadEditor(openClient(url), log);
+    expect([...root.doc.getSubdocGuids()]).toEqual([subdocument.guid]);
+    const page = await loadEditor(openClient(url), subdocument.guid);
+    expect(page.getText()).toBe(subdocument.getText().toJSON());
+  },
+);

@@ -78,6 +78,8 @@ export class Connector {
           sleep(MIN_DIAL_INTERVAL_MILLIS * timeoutFactor, this.lifetime.signal),
         ]);
       } catch (error) {
+        // A browser queues the handshakes to one host and port behind that of a paused server.
+        this.urls = rotateLeft(this.urls, 1);
         this.onStatus({ state: "offline", error: toError(error) });
         await sleep(getBackoffMillis(++failureCount), this.lifetime.signal);
       }

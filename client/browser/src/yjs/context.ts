@@ -19,6 +19,8 @@ export interface Context {
   /** Stops the part. */
   signal: AbortSignal;
   onStateChange: () => void;
+  /** Reports that the log has lost entries of the document, which will be stored again. */
+  onGap: () => void;
   /** Reports a failure that does not prevent saving. */
   onError: (error: Error) => void;
 }

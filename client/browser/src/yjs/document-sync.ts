@@ -5,6 +5,7 @@ import type { Page } from "../types.js";
 import { joinFirstPages } from "./base-snapshot.js";
 import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
+import { DeletionCheck } from "./deletion-check.js";
 import { followLog } from "./follow-log.js";
 import { StoredDocument } from "./stored-document.js";
 import { applyUpdates, groupUpdates } from "./update-application.js";
@@ -23,6 +24,7 @@ interface LogRead {
 
 /** Exchanges updates between a document and its log. After any gap, it reads the whole log again. */
 export class DocumentSync {
+  readonly deletionCheck: DeletionCheck;
   private readonly queue = new UpdateQueue();
   private read?: LogRead;
   private readError?: Error;
@@ -30,6 +32,10 @@ export class DocumentSync {
   private hadPendingDeletions = false;
 
   constructor(private readonly context: Context) {
+    // A read that has no sender yet ends with a comparison of the whole document.
+    this.deletionCheck = new DeletionCheck(context, () =>
+      this.read?.sender?.checkBaseEntry(),
+    );
     void this.readRepeatedly();
   }
 
@@ -134,7 +140,10 @@ export class DocumentSync {
         read.context,
         read.stored,
         this.queue,
-        (error) => read.controller.abort(error),
+        (error) => {
+          this.context.onGap();
+          read.controller.abort(error);
+        },
       );
     }
     this.readError = undefined;

@@ -7,6 +7,12 @@ export interface TrackedProvider {
   flush(): Promise<void>;
 }
 
+interface ProviderCallbacks {
+  /** Follows each change of the subdocuments' state. */
+  onChange: () => void;
+  checkDeletion: () => void;
+}
+
 const trackers = new WeakMap<Y.Doc, DocumentTracker>();
 
 /** Returns the tracker that all providers of `doc` and of its ancestors share. */
@@ -22,8 +28,7 @@ export function getTracker(doc: Y.Doc): DocumentTracker {
  */
 export class DocumentTracker {
   private parent?: DocumentTracker;
-  /** Each provider, with its listener for changes of the subdocuments' state. */
-  private readonly providers = new Map<TrackedProvider, () => void>();
+  private readonly providers = new Map<TrackedProvider, ProviderCallbacks>();
   /** Includes every subdocument with unsaved changes or a running transaction, at any depth. */
   private readonly dirtyChildren = new Set<DocumentTracker>();
   /** Whether the document has a change that no former provider has saved. */
@@ -48,8 +53,8 @@ export class DocumentTracker {
     doc.subdocs.forEach((child) => this.trackChild(child));
   }
 
-  addProvider(provider: TrackedProvider, onChange: () => void): void {
-    this.providers.set(provider, onChange);
+  addProvider(provider: TrackedProvider, callbacks: ProviderCallbacks): void {
+    this.providers.set(provider, callbacks);
   }
 
   removeProvider(provider: TrackedProvider, hasUnsavedChanges: boolean): void {
@@ -61,8 +66,27 @@ export class DocumentTracker {
   /** Must follow each change of this document's save state. */
   notifyAncestors(): void {
     this.parent?.dirtyChildren.add(this);
-    this.parent?.providers.forEach((onChange) => onChange());
+    this.parent?.providers.forEach(({ onChange }) => onChange());
     this.parent?.notifyAncestors();
+  }
+
+  /** A reload finds an edit only through the logs of its document's ancestors. */
+  checkAncestorLogs(): void {
+    if (this.parent?.doc.subdocs.has(this.doc)) {
+      this.parent.checkLog();
+      this.parent.checkAncestorLogs();
+    }
+  }
+
+  checkDescendantLogs(): void {
+    for (const child of [...this.doc.subdocs].map(getTracker)) {
+      child.checkLog();
+      child.checkDescendantLogs();
+    }
+  }
+
+  private checkLog(): void {
+    this.providers.forEach(({ checkDeletion }) => checkDeletion());
   }
 
   hasUnsavedSubdocuments(): boolean {

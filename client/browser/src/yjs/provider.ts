@@ -32,6 +32,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private finalError?: Error;
   /** Whether a local transaction or its observers are running, which precede its update event. */
   private inTransaction = false;
+  private gapCount = 0;
   private eventsScheduled = false;
   private emitted: Pick<
     GemlogProvider,
@@ -64,7 +65,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.progress.recordChange();
     }
     this.tracker = getTracker(doc);
-    this.tracker.addProvider(this, () => this.scheduleOwnEvents());
+    this.tracker.addProvider(this, {
+      onChange: () => this.scheduleOwnEvents(),
+      checkDeletion: () => this.connection?.sync.deletionCheck.requestCheck(),
+    });
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterTransaction", this.redundantMarks.recordTransaction);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
@@ -100,7 +104,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Whether closing the page now may lose an edit, also of a subdocument. */
   get hasUnsavedChanges(): boolean {
-    return this.hasOwnChanges() || this.tracker.hasUnsavedSubdocuments();
+    return (
+      this.hasOwnChanges() ||
+      this.connection?.sync.deletionCheck.progress.hasUnsavedChanges() ===
+        true ||
+      this.tracker.hasUnsavedSubdocuments()
+    );
   }
 
   /** Why the provider is `offline`. It is undefined while loading, and after `disconnect`. */
@@ -129,6 +138,11 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       compactionThresholdBytes: this.compactionThresholdBytes,
       signal: controller.signal,
       onStateChange: () => this.scheduleEvents(),
+      onGap: () => {
+        this.gapCount++;
+        this.progress.recordChange();
+        this.tracker.checkDescendantLogs();
+      },
       onError: (error) => queueMicrotask(() => this.emit("error", [error])),
     };
     this.connection = { controller, sync: new DocumentSync(context) };
@@ -151,10 +165,15 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (this.finalError) {
       throw this.finalError;
     }
+    const { gapCount } = this;
     await Promise.all([
       this.progress.waitUntilSaved(),
+      this.connection?.sync.deletionCheck.progress.waitUntilSaved(),
       this.tracker.flushSubdocuments(),
     ]);
+    if (this.gapCount !== gapCount) {
+      await this.flush();
+    }
   }
 
   /** Replaces the entries that the provider has read with a snapshot. The token needs `manage`. */
@@ -205,6 +224,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (!this.connection?.sync.isStored(transaction)) {
       this.progress.recordChange();
       this.connection?.sync.addUpdate(update);
+      this.tracker.checkAncestorLogs();
       this.scheduleEvents();
     }
   };

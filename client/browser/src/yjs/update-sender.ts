@@ -123,7 +123,7 @@ export class UpdateSender {
   }
 
   /** An update is useless without its predecessors, and a subscription at the log's end misses their deletion. */
-  private async checkBaseEntry(): Promise<void> {
+  async checkBaseEntry(): Promise<void> {
     const { client, log, signal } = this.context;
     if (this.stored.baseEntryNumber === undefined && !this.hasAppended) {
       return;
