@@ -135,6 +135,23 @@ final class HttpLimitsAcceptanceTest {
   }
 
   @Test
+  void pingsDoNotHideAnExhaustedConnectionWindow() throws Exception {
+    assertThat(sendAppend("x".repeat(1 << 20)).statusCode()).isEqualTo(204);
+    try (var connection = new RawHttp2Connection(api.baseUrl(), 1)) {
+      int streamId = connection.sendHeaders("GET", path, true);
+      connection.extendWindow(streamId, 1 << 30);
+
+      for (int count = 0; count < 300 && !connection.getResponse(streamId).reset; count++) {
+        connection.sendPing();
+        connection.readFrame();
+        Thread.sleep(100);
+      }
+
+      assertThat(connection.getResponse(streamId).reset).isTrue();
+    }
+  }
+
+  @Test
   void steadyUploadMayOutlastTheTransferTimeout() throws IOException, InterruptedException {
     byte[] part = new byte[64 << 10];
     Socket socket = sendText(formatPostHeaders(12L * part.length));

@@ -43,12 +43,16 @@ final class RawHttp2Connection implements AutoCloseable {
 
   /** Only the windows of the streams, each of 65,535 bytes at first, limit the server. */
   RawHttp2Connection(String baseUrl) throws IOException {
+    this(baseUrl, 1 << 30);
+  }
+
+  RawHttp2Connection(String baseUrl, int addedConnectionWindowBytes) throws IOException {
     URI url = URI.create(baseUrl);
     socket = new Socket(InetAddress.ofLiteral(url.getHost()), url.getPort());
     socket.setSoTimeout((int) ClusterExtension.TIMEOUT.toMillis());
     socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
     sendFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
-    extendWindow(0, 1 << 30);
+    extendWindow(0, addedConnectionWindowBytes);
   }
 
   /** Returns the id of a new stream. {@code headers} alternate between names and values. */
@@ -74,6 +78,10 @@ final class RawHttp2Connection implements AutoCloseable {
 
   void extendWindow(int streamId, int bytes) throws IOException {
     sendFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, encodeInteger(bytes));
+  }
+
+  void sendPing() throws IOException {
+    sendFrame(Http2FrameTypes.PING, 0, 0, new byte[Long.BYTES]);
   }
 
   void resetStream(int streamId) throws IOException {

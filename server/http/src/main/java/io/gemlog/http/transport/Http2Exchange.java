@@ -307,7 +307,9 @@ final class Http2Exchange extends Exchange {
   }
 
   private boolean isWaitingForSendBuffer() {
-    return connection.codec.encoder().flowController().windowSize(stream) > 0
+    var flowController = connection.codec.encoder().flowController();
+    return flowController.windowSize(stream) > 0
+        && flowController.windowSize(connection.codec.connection().connectionStream()) > 0
         && worker.permitsSendBufferToDrain(channel);
   }
 
