@@ -226,3 +226,24 @@ test("updates without their predecessor are merged once per transaction", async 
   await client.append("orphaned", encodeEntry([predecessor]));
   await pollValue(() => doc.getArray("elements").length).toBe(500);
 });
+
+test("a compaction after a deletion keeps only the new content", async () => {
+  const backend = await loadEditor(openClient(url), "recreated");
+  await openClient(url).append(
+    "recreated",
+    encodeEntry(pushElements(new Y.Doc(), 1, "deleted")),
+  );
+  await pollValue(() => backend.doc.getArray("elements").length).toBe(1);
+  await fetch(`${url}/v1/stream/recreated`, { method: "DELETE" });
+  await (await loadEditor(openClient(url), "recreated")).saveText("new");
+  await pollValue(backend.getText).toContain("new");
+
+  await backend.provider.compact();
+
+  const reader = await loadEditor(openClient(url), "recreated");
+  expect(reader.getText()).toBe("new");
+  expect(reader.doc.getArray("elements").length).toBe(0);
+  expect(await reader.provider.client.findFirstEntryNumber("recreated")).toBe(
+    3,
+  );
+});

@@ -1,3 +1,4 @@
+import type { GemlogClient } from "@gemlog/client";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import * as Y from "yjs";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
@@ -166,3 +167,44 @@ test.each([
     expect(page.getText()).toBe(subdocument.getText().toJSON());
   },
 );
+
+/** Gives each loaded subdocument a provider, as the manual says. */
+async function loadPages(client: GemlogClient, log: string) {
+  const doc = new Y.Doc();
+  doc.on("subdocs", ({ loaded }) =>
+    loaded.forEach((page) => openEditor(client, page.guid, {}, page)),
+  );
+  return loadEditor(client, log, {}, doc);
+}
+
+test("an edit of a reopened subdocument is saved before its log has loaded", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "reopened");
+  const first = addSubdocument(doc, "reopened/page");
+  first.getText().insert(0, "first visit");
+  await provider.flush();
+  first.destroy();
+  const [second] = doc.subdocs;
+
+  second.load();
+  second.getText().insert(0, "second");
+  await provider.flush();
+
+  const reader = await loadEditor(openClient(url), second.guid);
+  expect(reader.getText()).toContain("first visit");
+  expect(reader.getText()).toContain("second");
+});
+
+test("unsaved edits of a deleted subdocument are saved if it returns", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadPages(client, "moved");
+  proxy.setOnline(false);
+  addSubdocument(doc, "moved/page").getText().insert(0, "edit");
+
+  doc.getMap("pages").clear();
+  addSubdocument(doc, "moved/page");
+  proxy.setOnline(true);
+  await provider.flush();
+
+  const reader = await loadEditor(openClient(url), "moved/page");
+  expect(reader.getText()).toBe("edit");
+});

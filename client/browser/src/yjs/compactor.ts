@@ -1,8 +1,11 @@
 import * as Y from "yjs";
-import { hasCode, toError } from "../errors.js";
+import { hasCode, toError, TrimmedError } from "../errors.js";
+import { addAbortListener } from "../timing.js";
+import { joinFirstPages } from "./base-snapshot.js";
 import type { Context } from "./context.js";
 import { decodeEntry, isSnapshotEntry } from "./entry-format.js";
-import type { StoredDocument } from "./stored-document.js";
+import { followLog } from "./follow-log.js";
+import { StoredDocument } from "./stored-document.js";
 
 /** The growth of a log after which another author compacts it, if the previous one has not. */
 const RETRY_GROWTH_FACTOR = 1.125;
@@ -76,11 +79,49 @@ export class Compactor {
     }
     // This removes nothing. It fails without the permission to trim, before a snapshot enlarges the log.
     await client.trim(log, 1, { signal });
-    const { nextEntryNumber, formatError } = this.stored;
+    const firstEntryNumber =
+      (await client.findFirstEntryNumber(log, { signal })) ?? Infinity;
+    // After a deletion, `this.stored` has content that must not return.
+    const stored =
+      firstEntryNumber > (this.stored.baseEntryNumber ?? 0)
+        ? await this.readDocument()
+        : this.stored;
+    if (stored?.baseEntryNumber === undefined) {
+      return;
+    }
+    const { nextEntryNumber, formatError } = stored;
     if (formatError) {
       throw formatError; // The snapshot would lack that entry.
     }
-    await client.append(log, this.stored.encodeSnapshot(), { signal });
+    await client.append(log, stored.encodeSnapshot(), { signal });
     await client.trim(log, nextEntryNumber, { signal });
+  }
+
+  /** Returns undefined if another compaction or a deletion overtakes the read. */
+  private async readDocument(): Promise<StoredDocument | undefined> {
+    const { doc, log, signal, onError } = this.context;
+    const stored = new StoredDocument(doc);
+    const controller = new AbortController();
+    const removeListener = addAbortListener(signal, () => controller.abort());
+    const error = await followLog(
+      { ...this.context, signal: controller.signal },
+      log,
+      "start",
+      joinFirstPages((page) => {
+        stored.applyPage(page, onError);
+        if (page.upToDate) {
+          controller.abort();
+        }
+      }),
+    );
+    removeListener();
+    signal.throwIfAborted();
+    if (controller.signal.aborted) {
+      return stored;
+    }
+    if (error instanceof TrimmedError) {
+      return undefined;
+    }
+    throw error;
   }
 }

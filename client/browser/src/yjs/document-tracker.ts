@@ -1,5 +1,6 @@
-import type * as Y from "yjs";
+import * as Y from "yjs";
 import { RejectedError } from "../errors.js";
+import { replaceInheritedClientId } from "./client-id.js";
 
 export interface TrackedProvider {
   readonly hasUnsavedChanges: boolean;
@@ -33,12 +34,16 @@ export class DocumentTracker {
   private readonly dirtyChildren = new Set<DocumentTracker>();
   /** Whether the document has a change that no former provider has saved. */
   private changed: boolean;
+  /** In a root, the states of deleted descendants with unsaved changes, by guid. An undo or move returns them. */
+  private readonly retainedUpdates = new Map<string, Uint8Array[]>();
   private transaction?: Y.Transaction;
   private missingProviderError?: Error;
 
   constructor(private readonly doc: Y.Doc) {
     this.changed = doc.store.clients.size > 0;
+    replaceInheritedClientId(doc);
     doc.on("beforeTransaction", (transaction) => {
+      replaceInheritedClientId(doc);
       this.changed = this.isChanged();
       this.transaction = transaction;
       this.notifyAncestors();
@@ -47,9 +52,13 @@ export class DocumentTracker {
       this.changed = this.isChanged();
       this.transaction = undefined;
     });
-    doc.on("subdocs", ({ added, removed }) =>
-      [...added, ...removed].forEach((child) => this.trackChild(child)),
-    );
+    doc.on("subdocs", ({ added, removed }) => {
+      removed.forEach((child) => this.retainUnsavedChanges(child));
+      [...added, ...removed].forEach((child) => this.trackChild(child));
+      if (removed.size > 0 && this.getRoot().retainedUpdates.size > 0) {
+        doc.subdocs.forEach((child) => this.restoreUnsavedChanges(child));
+      }
+    });
     doc.subdocs.forEach((child) => this.trackChild(child));
   }
 
@@ -120,7 +129,35 @@ export class DocumentTracker {
   private trackChild(doc: Y.Doc): void {
     const child = getTracker(doc);
     child.parent = this;
+    replaceInheritedClientId(doc);
+    this.restoreUnsavedChanges(doc);
     child.notifyAncestors();
+  }
+
+  private getRoot(): DocumentTracker {
+    return this.parent?.getRoot() ?? this;
+  }
+
+  /** Yjs destroys a deleted subdocument later. One that is destroyed already was closed on purpose. */
+  private retainUnsavedChanges(doc: Y.Doc): void {
+    if (!doc.isDestroyed && getTracker(doc).hasUnsavedChanges()) {
+      const { retainedUpdates } = this.getRoot();
+      retainedUpdates.set(doc.guid, [
+        ...(retainedUpdates.get(doc.guid) ?? []),
+        Y.encodeStateAsUpdate(doc),
+      ]);
+      doc.subdocs.forEach((child) => this.retainUnsavedChanges(child));
+    }
+  }
+
+  private restoreUnsavedChanges(child: Y.Doc): void {
+    const { retainedUpdates } = this.getRoot();
+    const updates = retainedUpdates.get(child.guid);
+    if (updates && this.doc.subdocs.has(child)) {
+      retainedUpdates.delete(child.guid);
+      updates.forEach((update) => Y.applyUpdate(child, update));
+      child.load();
+    }
   }
 
   private *iterateUnsavedChildren(): Generator<DocumentTracker> {

@@ -1,0 +1,18 @@
+import { uint32 } from "lib0/random";
+import type * as Y from "yjs";
+
+/**
+ * Yjs gives every instance of a subdocument its parent's `clientID`. A second instance that is edited
+ * before it has loaded would reuse the ids of the first one's edits.
+ */
+export function replaceInheritedClientId(doc: Y.Doc): void {
+  for (let parent = findParent(doc); parent; parent = findParent(parent)) {
+    if (parent.clientID === doc.clientID) {
+      doc.clientID = uint32();
+    }
+  }
+}
+
+function findParent(doc: Y.Doc): Y.Doc | null | undefined {
+  return (doc._item?.parent as Y.AbstractType<unknown> | undefined)?.doc;
+}
