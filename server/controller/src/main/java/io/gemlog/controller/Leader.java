@@ -85,6 +85,7 @@ final class Leader {
   private final Map<Connection, Integer> adminCommandCounts = new HashMap<>();
   private final NodeVersions versions;
   private final Liveness liveness;
+  private final RelayedContacts relayedContacts;
   private final RegistrationGuard registrations;
   private final Planner planner;
   private final ArbiterManager arbiters;
@@ -113,6 +114,7 @@ final class Leader {
     this.commands = commands;
     this.versions = versions;
     liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    relayedContacts = new RelayedContacts(loop, state);
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);
     planner =
         new Planner(
@@ -148,6 +150,8 @@ final class Leader {
     switch (message) {
       case Report report -> handleReport(report, connection);
       case Register register -> handleRegister(register, connection);
+      case Propose propose when propose.proposals().isEmpty() ->
+          relayedContacts.recordContact(propose.proposer());
       case Propose propose -> {
         List<Proposal> undecided =
             propose.proposals().stream()
@@ -328,7 +332,10 @@ final class Leader {
     }
     if (state.getView().getShardCount() > 0 && !planInFlight && liveness.isWarm()) {
       startPlanning(
-          planner.prepareChanges(state.getView(), liveness::getAvailability, liveness::isRunning));
+          planner.prepareChanges(
+              state.getView(),
+              liveness::getAvailability,
+              member -> liveness.isRunning(member) || relayedContacts.isRunning(member)));
     }
   }
 

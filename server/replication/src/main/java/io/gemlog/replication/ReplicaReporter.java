@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
+import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
@@ -45,6 +46,10 @@ final class ReplicaReporter {
 
   void reportReplicas(List<Replica> replicas, long nowNanos) {
     sendReport(replicas, nowNanos);
+    if (!context.controllers().hasResponsiveLeader() && context.peers().isLeaderAvailable()) {
+      // Placement leaves a shard alone unless it knows that the primary is running.
+      context.peers().sendToAnyPeer(new Propose(context.self(), List.of()));
+    }
     gauges.updateGauges(replicas, nowNanos);
     context.metrics().set(Metric.DISK_HEADROOM_BYTES, storage.getDiskHeadroomBytes());
     context.metrics().set(Metric.LOG_INDEX_BYTES, storage.getIndexMemory().getUsedBytes());

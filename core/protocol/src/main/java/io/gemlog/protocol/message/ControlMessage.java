@@ -207,7 +207,10 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /** Independent compare-and-set requests. Another server may relay them. */
+  /**
+   * Independent compare-and-set requests. Another server may relay them. While only its peers reach
+   * the leader, a server sends an empty list every second, to show that it is running.
+   */
   record Propose(Member proposer, List<Proposal> proposals) implements ControlMessage {
 
     @Override
