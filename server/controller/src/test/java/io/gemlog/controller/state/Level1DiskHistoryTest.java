@@ -47,6 +47,18 @@ final class Level1DiskHistoryTest {
     assertThat(log.isForeignDisk(RETURNING)).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a leader of version 1 submits every registration",
+      withExceptions = AssertionError.class)
+  void rulesOfVersion1RefuseADiskOfAnotherBootstrap() {
+    Register foreign = createRequest(2, /* diskId= */ 9, /* diskIncarnation= */ 1);
+
+    log.applyEntry(log.prepareEntry(0, List.of(new Command.Request(foreign))).bytes());
+
+    assertThat(log.getState().getView().getServer(1).incarnation()).isEqualTo(2);
+  }
+
   private static Register createRequest(
       long expectedIncarnation, long diskId, long diskIncarnation) {
     return new Register(
