@@ -209,9 +209,14 @@ final class DamageRepair {
     }
 
     private void restoreFromIntervals(Map<Integer, Inventory> inventories) {
+      int serverId = context.self().serverId();
+      inventories.put(serverId, new InventoryExchange(context, replica).createInventory());
       List<StoredInterval> intervals =
           StoredInterval.listAll(
-              inventories, replica.getStorage(), replica.getConfiguration().recoveries());
+                  inventories, replica.getStorage(), replica.getConfiguration().recoveries())
+              .stream()
+              .filter(interval -> !interval.isInReplicaOf(serverId))
+              .toList();
       List<StoredInterval> cover =
           StoredInterval.selectCover(intervals, getRemainingRange(), context.loop().getRandom());
       if (cover.isEmpty()) {

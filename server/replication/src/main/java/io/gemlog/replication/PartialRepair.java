@@ -183,7 +183,14 @@ final class PartialRepair implements SegmentCallback {
     Peer peer = context.peers().findPeer(fetch.holder());
     SegmentRange segment = fetch.interval().segment();
     TransferClient transfers = context.transfers();
-    if (peer == null) {
+    if (segment != null && fetch.holder().equals(context.self())) {
+      transfers.runWhenWritable(
+          () ->
+              context
+                  .segments()
+                  .readRecords(
+                      replica.getShard(), segment, fetch.remaining().afterSequence(), this));
+    } else if (peer == null) {
       retryFetch();
     } else if (segment == null) {
       transfers.fetchChanges(peer, replica.getShard(), fetch.remaining(), this::onPage);

@@ -68,7 +68,7 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
     this.intervals =
         StoredInterval.listAll(inventories, damaged, replica.getConfiguration().recoveries())
             .stream()
-            .filter(interval -> interval.serverId() != context.self().serverId())
+            .filter(interval -> !interval.isInReplicaOf(context.self().serverId()))
             .toList();
     this.onFinished = onFinished;
     this.remaining = new ChangeRange(0, damaged.getCommitSequence(), null, null);

@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
@@ -35,10 +36,19 @@ record Retention(ReplicationContext context, Replica replica) {
   /** Returns whether members hold everything in the segments: this server, or all targets. */
   boolean areSegmentsRedundant() {
     ShardConfiguration configuration = replica.getConfiguration();
-    return (replica.isRunningMember()
+    return ((replica.isRunningMember() && !mayRepairFromSegments())
             || (!configuration.getHolders().contains(context.self().serverId())
                 && isAtFullStrength()))
         && findLostCommit() == null;
+  }
+
+  /** Until a second member has joined, a corrupt block may have its only other copy there. */
+  private boolean mayRepairFromSegments() {
+    ShardConfiguration configuration = replica.getConfiguration();
+    return configuration.members().size() == 1
+        && (!replica.getStorage().getDamagedRanges().isEmpty()
+            || (configuration.lacksCopies()
+                && context.storage().getDiskSpace() == DiskSpace.AMPLE));
   }
 
   /** Returns whether the shard is at full strength without this server. */

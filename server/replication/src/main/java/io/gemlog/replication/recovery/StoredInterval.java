@@ -59,6 +59,13 @@ public record StoredInterval(
   }
 
   /**
+   * Returns whether the replica of {@code holderId} has this interval, and not one of its segments.
+   */
+  public boolean isInReplicaOf(int holderId) {
+    return serverId == holderId && (segment == null || segment.slot() == SegmentRange.REPLICA_SLOT);
+  }
+
+  /**
    * Returns parts of {@code intervals} that cover {@code range}, or none if there is a gap. They
    * are random, so that a damaged one does not keep an intact one from being tried.
    */
