@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Checks a snapshot. The first damaged frame or difference fails with an {@link IOException}. */
 public record BackupVerification(BackupDirectory directory, Snapshot snapshot, Progress progress) {
@@ -81,18 +82,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     reader.readEntries(
         log,
         entries -> {
-          window.addRequest(
-              progress
-                  .acceptSealed(
-                      name,
-                      client.peekEntries(
-                          name,
-                          entries.getFirst().number(),
-                          entries.size(),
-                          Integer.MAX_VALUE,
-                          /* includeProperties= */ false))
-                  .thenAccept(slice -> compareEntries(name, entries, slice)),
-              Entry.getCostBytes(entries));
+          window.addRequest(compareEntries(client, name, entries), Entry.getCostBytes(entries));
           progress.addEntries(entries);
         });
   }
@@ -113,18 +103,45 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
         || (expiresAtMillis >= 0 && expiresAtMillis <= System.currentTimeMillis());
   }
 
-  /** Skips the entries that the cluster has trimmed, which {@link #compareStates} judges. */
-  private static void compareEntries(String log, List<Entry> entries, LogSlice slice) {
-    int index = 0;
-    for (Entry expected : entries) {
-      if (expected.number() >= slice.state().firstEntryNumber()
-          && (index == slice.entries().size()
-              || !LogCopier.isSameEntry(expected, slice.entries().get(index++)))) {
+  /**
+   * Repeats the read for the remaining entries, since that of a sealed log returns only one page.
+   */
+  private CompletableFuture<Void> compareEntries(
+      BackupClient client, String log, List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return progress
+        .acceptSealed(
+            log,
+            client.peekEntries(
+                log,
+                entries.getFirst().number(),
+                entries.size(),
+                Integer.MAX_VALUE,
+                /* includeProperties= */ false))
+        .thenCompose(slice -> compareEntries(client, log, comparePage(log, entries, slice)));
+  }
+
+  /**
+   * Returns the {@code entries} after {@code slice}. Skips those that the cluster has trimmed,
+   * which {@link #compareStates} judges.
+   */
+  private static List<Entry> comparePage(String log, List<Entry> entries, LogSlice slice) {
+    List<Entry> expected =
+        entries.stream()
+            .dropWhile(entry -> entry.number() < slice.state().firstEntryNumber())
+            .toList();
+    List<Entry> actual = slice.entries();
+    int comparedCount = Math.min(expected.size(), Math.max(1, actual.size()));
+    for (int index = 0; index < comparedCount; index++) {
+      if (actual.isEmpty() || !LogCopier.isSameEntry(expected.get(index), actual.get(index))) {
         throw createDifference(
             "entryNumber=%d of log=%s differs between the cluster and the backup"
-                .formatted(expected.number(), log));
+                .formatted(expected.get(index).number(), log));
       }
     }
+    return expected.subList(comparedCount, expected.size());
   }
 
   private static UncheckedIOException createDifference(String message) {
