@@ -20,6 +20,6 @@
 
 **Incomplete at first (FR2).** The boundaries applied only if the epoch before the fence was recorded. The same tester showed the bug again after a forced recovery, which skips epochs. An unrecorded primary commits only once all of its copies have a record of its epoch, so the boundaries now apply unless such a record survives.
 
-**What remains.** A salvage keeps replaced appends without a boundary: if the epoch's disks were lost before it was recorded, a forced recovery lost the record, the failover ran an earlier version, or it is older than the retained boundaries. The surviving disks then equal those of a history in which the append was acknowledged and inherited. That test is expected to fail.
+**Later change.** Writes wait for the boundary again, but reads do not. [GH2](GH2-replaced-delete-before-append.md) has the reasons, and what remains.
 
 **Tests.** `ReplacedRecordSalvageScenarioTest`, `EpochBoundariesTest`, and the model's rule `EPOCH_BOUNDARIES`.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** The lower tail at first also kept those replicas from supplying a repair of the sealed shard. They may again, if they took part or end in the tail's epoch.
 
-**Cost.** A server that was stopped or has restarted can be reported although the salvage has its entries from a segment. Listing the gaps would be exact, but the configuration has no field for them.
+**Cost.** A server that was declared lost can be reported although the salvage has its entries from a segment. Listing the gaps would be exact, but the configuration has no field for them.
 
 **Test.** `DiskAfterSalvageScenarioTest`.

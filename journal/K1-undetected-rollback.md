@@ -20,6 +20,10 @@ N5 has no evidence that K1 lacks. The controllers know that their last report is
 
 **K24** is the same choice with one disk: a shard with two copies, of which one returns. There it waits, since a single rolled-back disk is within the fault model. Witnesses make two copies rare: only while no spare server runs.
 
-**K2.** After a completed move, the replaced server deletes its replica. If all new members then lose their disks, the entries are gone although a server that acknowledged them has its disk. This is a conflict of promises. In history A, a client deletes the log after the move, and [erasure](A4-deleted-entries-stay-on-disk.md) demands that it leaves every disk. In history B, the new members lose their disks instead, and P1 demands that the replaced server has it. Only a server that keeps receiving the records can tell them apart, and then no move would ever end. Keeping the replica for `erasure-time` would only delay the loss, let a salvage return deleted logs, and keep a move from freeing a full disk. Until the move is confirmed at full strength, it is kept.
+**K2.** After a completed move, the replaced server deletes its replica. If all new members then lose their disks, the entries are gone although a server that acknowledged them has its disk. P1 names the configuration "at acknowledgment time", so this breaks its text. Any one of those servers may be the last with a disk, so P1 alone is kept only if each keeps every entry that it acknowledged, for ever. No move could then free space.
+
+P1 by itself is thus satisfiable, and the conflict is with [erasure](A4-deleted-entries-stay-on-disk.md). In history A, a client deletes the log after the move, and the new members then lose their disks. In history B, they lose them without a delete. The replaced server and the controllers are identical in both. Erasure demands that the entries leave that server in A, and P1 that they stay in B. To tell them apart, every delete and trim would have to wait for the controllers, or for every server that ever held the shard.
+
+*Attempt.* A replaced server kept its replica while its disk had ample space, and took part in salvages. The entry then survived. Among 139 related scenario tests, four others failed. A decommissioned server never erased its replicas, and `admin erase` timed out. In two, a forced recovery at feature level 1 served a stale replica, since a dropped one is its only evidence of a move. Keeping the replica only until the next erasure would delay the loss by hours, and let a salvage return deleted logs. The attempt was undone. Until the move is confirmed at full strength, the replica is kept.
 
 **Tests.** `IndistinguishableLossScenarioTest`, all expected to fail.

@@ -12,6 +12,6 @@
 
 **GS1.** An independent tester of this fix (a model) got the same loss after a forced recovery, which the status advises if the disk's view index is still the higher one. The comparison was limited to one generation, although a forced recovery skips only future epochs. It now always applies. Such a recovery needs `--lost` for the halted server.
 
-**What remains.** GS2, from the same tester: a server that was paused through the rollback never compares. No fix has been tried; it would compare each changed shard with the running view.
+A server that kept running is [GS2](GS2-running-server-after-rollback.md).
 
-**Tests.** `PartialRollbackScenarioTest`; what remains is expected to fail.
+**Tests.** `PartialRollbackScenarioTest`.

@@ -14,4 +14,6 @@
 
 **Cost.** A disk that was replaced before the last snapshot of a 0.1.0 controller is unknown, and is refused like a foreign one. Its files stay unchanged. A leader that still runs 0.1.0 checks nothing, so upgrade the controllers first.
 
-**Tests.** `Level1BootstrapScenarioTest`.
+A server cannot make up for that leader. Its disk names no bootstrap, the view has no disk ids, and the leader answers a foreign disk exactly as it answers the server's own earlier one: with a new incarnation and no trust. The first must stay out, and the second must join, since it may hold the last copy.
+
+**Tests.** `Level1BootstrapScenarioTest`. `Level1DiskHistoryTest.rulesOfVersion1RefuseADiskOfAnotherBootstrap` is expected to fail.

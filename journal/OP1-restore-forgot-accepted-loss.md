@@ -10,6 +10,6 @@
 
 **Rejected.** Storing the state at a delete would miss the lost names that nobody has touched. Applying the number to all shards would fail `appendIf(0)` on every new log of the cluster.
 
-**Cost.** One read per shard in each export. Such a manifest has version 2, which earlier builds refuse. A shard that is still sealed has no such number, so export after `accept-loss`.
+**Cost.** One read per shard in each export. Such a manifest has version 2, which earlier builds refuse. A shard that is still sealed is [OP1b](OP1b-export-of-a-sealed-shard.md).
 
 **Test.** `SalvageAfterRestoreTest`.
