@@ -10,7 +10,9 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.GemlogException;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.replication.ReplicationSettings;
@@ -25,7 +27,9 @@ import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.cluster.Topology;
 import io.gemlog.verification.trace.Trace;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -51,6 +55,8 @@ abstract class ClusterScenario {
 
   private final Trace trace =
       new Trace(simulation, Boolean.getBoolean("scenario.trace") ? System.out::println : null);
+
+  private final Set<Long> poweredOffProcessIds = new HashSet<>();
 
   /** A production client on a machine of its own. */
   record Caller(SimulatedMachine machine, GemlogClient client) {}
@@ -127,6 +133,10 @@ abstract class ClusterScenario {
   /** Cuts the power of {@code nodes} at one instant. They stay down until {@link #restart}. */
   final void powerOff(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
+      ServerInfo registered = cluster.getMonitor().getView().findServer(node.getId());
+      if (registered != null && cluster.getServers().contains(node)) {
+        poweredOffProcessIds.add(registered.processId());
+      }
       node.setDowntime(Duration.ofDays(1));
       node.getMachine().losePower();
     }
@@ -205,7 +215,15 @@ abstract class ClusterScenario {
     waitUntil(
         () ->
             cluster.getUnconvergedShards().isEmpty()
-                && awaitResult(cluster.getAdmin().getStatus()).isAtFullStrength());
+                && isAtFullStrength(awaitResult(cluster.getAdmin().getStatus())));
+  }
+
+  /** A power cut closes no connection, so {@code status} shows it only after a delay. */
+  private boolean isAtFullStrength(ClusterStatus status) {
+    return status.isAtFullStrength()
+        && status.servers().stream()
+            .filter(server -> server.memberCount() > 0)
+            .noneMatch(server -> poweredOffProcessIds.contains(server.info().processId()));
   }
 
   static byte[] encode(String text) {
