@@ -32,6 +32,7 @@ public final class DiskStorage implements Storage {
   private final SpaceMonitor space;
   private final Reclaimer reclaimer;
   private final Eraser eraser;
+  private final ReadFailureMonitor readFailures;
   private final Int2ObjectHashMap<DiskShard> shards = new Int2ObjectHashMap<>();
   private @Nullable Listener listener;
   private boolean incarnationWritten;
@@ -73,6 +74,8 @@ public final class DiskStorage implements Storage {
     recoveredState = image.disk();
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
     store = new Store(directory, workers, damage, recovery.checkpoint());
+    readFailures = new ReadFailureMonitor(context.loop(), store);
+    store.setDamageListener(readFailures::recordDamage);
     queries = new QueryExecutor(store, state.logMemory);
     entryReader = new EntryReader(context.loop(), settings, queries);
     nameCache = new NameCache(context.loop(), settings.get(StorageSettings.READ_CACHE_SIZE));
@@ -198,6 +201,11 @@ public final class DiskStorage implements Storage {
   @Override
   public long getSyncLatencyNanos() {
     return wal.getSyncLatencyNanos();
+  }
+
+  @Override
+  public boolean hasFailingReads() {
+    return readFailures.isFailing();
   }
 
   @Override

@@ -89,6 +89,9 @@ public interface Storage {
   /** Returns a moving average of the time that recent syncs took. */
   long getSyncLatencyNanos();
 
+  /** Returns whether even newly written data is unreadable, so that no repair helps. */
+  boolean hasFailingReads();
+
   /**
    * Returns whether flushing has fallen behind. The caller then adds no avoidable work. If it falls
    * further behind, the storage delays syncs, which slows the primaries that feed it.

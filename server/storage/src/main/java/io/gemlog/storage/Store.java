@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The durable checkpoint, and the queue of updates to it, run one at a time. Owned by the loop. */
 final class Store {
@@ -28,6 +29,7 @@ final class Store {
   private Checkpoint checkpoint;
   private Checkpoint outline;
   private int pendingDeletionCount;
+  private Consumer<Run> damageListener = _ -> {};
 
   Store(DataDirectory directory, Workers workers, DamageTracker damage, Checkpoint checkpoint) {
     this.directory = directory;
@@ -50,10 +52,15 @@ final class Store {
     }
   }
 
+  void setDamageListener(Consumer<Run> listener) {
+    damageListener = listener;
+  }
+
   /** Records damage, unless a compaction has replaced the run, or its replica is dropped. */
   void reportDamage(DamagedChunkException exception) {
     if (checkpoint.getFileNames().contains(exception.chunk.run().name())
         && checkpoint.image().getReplicaIds().contains(exception.chunk.section().replicaId())) {
+      damageListener.accept(exception.chunk.run());
       damage.reportDamage(exception);
       damage.pruneChunks(checkpoint);
     }

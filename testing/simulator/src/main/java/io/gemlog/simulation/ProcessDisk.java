@@ -126,6 +126,7 @@ final class ProcessDisk implements Disk {
 
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
+      disk.checkReadable();
       getOpenFile().read(offset, target);
     }
 

@@ -60,6 +60,7 @@ public final class SimulatedDisk {
   private Delay latency = Delay.ofMicros(100, 1_000);
   private Consumer<byte[]> syncObserver = _ -> {};
   private long stalledUntilNanos;
+  private boolean allReadsFailing;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private @Nullable SyncFailure nextSyncFailure;
   private @Nullable Runnable scheduledFault;
@@ -142,6 +143,17 @@ public final class SimulatedDisk {
   /** Makes every read of a file fail, until the file is replaced. */
   public void failReads(String name) {
     requireNonNull(files.get(name), name).failReads();
+  }
+
+  /** Sets whether every read fails, also of the files that are written later. */
+  public void setAllReadsFailing(boolean failing) {
+    allReadsFailing = failing;
+  }
+
+  void checkReadable() throws IOException {
+    if (allReadsFailing) {
+      throw new InjectedIOException("Input/output error (simulated)");
+    }
   }
 
   /** Returns the files as a process would read them. */

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Quarantines this server while its disk is much slower than those of its peers, or is full while
- * they have room for its replicas. Heartbeats announce the quarantine, and the other members then
- * remove the server from all of its shards.
+ * Quarantines this server while its disk is much slower than those of its peers, keeps failing
+ * reads, or is full while they have room for its replicas. Heartbeats announce the quarantine, and
+ * the other members then remove the server from all of its shards.
  *
  * <p>The server judges itself because it sees the disk directly. A peer that timed acknowledgments
  * could not tell a slow disk from a lost packet or from its own overload.
@@ -114,13 +114,16 @@ final class DiskMonitor {
     if (stalledAloneNanos >= settings.stallTimeoutNanos()
         || stalledWhileAnyAdvancesNanos >= settings.soleStallTimeoutNanos()
         || slowNanos >= SLOW_TIMEOUT_NANOS
+        || storage.hasFailingReads()
         || fullAloneNanos >= FULL_TIMEOUT_NANOS) {
       if (!quarantined) {
         LOGGER.warn(
-            "Quarantined for a slow or full disk: space={}, stallMillis={}, syncLatencyMillis={}",
+            "Quarantined for a slow, full or failing disk: space={}, stallMillis={}, syncLatencyMillis={},"
+                + " failingReads={}",
             storage.getDiskSpace(),
             TimeUnit.NANOSECONDS.toMillis(storage.getStallNanos()),
-            TimeUnit.NANOSECONDS.toMillis(storage.getSyncLatencyNanos()));
+            TimeUnit.NANOSECONDS.toMillis(storage.getSyncLatencyNanos()),
+            storage.hasFailingReads());
       }
       quarantined = true;
       backoff.recordFailing(nowNanos);
