@@ -4,4 +4,5 @@
 - **Symptom:** After all disks had stalled for 5 s, a primary removed its backups.
 - **Cause:** It had synced a record just before the stall, and they had not, so their streams counted as stalled.
 - **Fix:** A stream's stall does not grow while the primary's own disk has stalled for `stall-timeout`.
-- **Test:** `NoisyClusterScenarioTest.removesNobodyWhenOneDiskResumesFirstAfterALongStall` showed it with that timing only.
+- **Test:** `NoisyClusterScenarioTest.removesNobodyWhenOnlyThePrimarySyncsARecordBeforeASharedStall`.
+- **Measured:** On real processes, a stall of 9 s causes no reconfiguration. On 89f3e25, the primary removed both backups.

@@ -55,6 +55,7 @@ final class Liveness {
   private record ReceivedAlerts(long receivedNanos, ShardAlerts alerts) {}
 
   private final SlowServers slowServers = new SlowServers();
+  private final IsolatedServers isolatedServers = new IsolatedServers();
   private final SlowRelapses relapses = new SlowRelapses();
   private final SoleMemberGuard soleMembers = new SoleMemberGuard();
   private final EventLoop loop;
@@ -96,15 +97,26 @@ final class Liveness {
   void recordSlowPeers(SlowPeers report) {
     for (SlowServer slowServer : report.servers()) {
       ServerInfo server = state.getView().findServer(slowServer.serverId());
-      if (server != null && isRunning(server.toMember())) {
+      if (server == null || !isRunning(server.toMember())) {
+        continue;
+      }
+      if (server.toMember().equals(report.sender())) {
+        Stream<Integer> runningServerIds =
+            state.getView().getServers().stream()
+                .filter(other -> isRunning(other.toMember()))
+                .map(ServerInfo::id);
+        isolatedServers.addReport(server.id(), runningServerIds, loop.getNanoTime());
+      } else {
         slowServers.addReport(report.sender().serverId(), slowServer, loop.getNanoTime());
       }
     }
   }
 
-  /** Returns why several peers find {@code serverId} slow, or null if they do not. */
+  /** Returns why {@code serverId} is slow or unreachable for its peers, or null if it is not. */
   SlowServer.@Nullable Cause findSlowCause(int serverId) {
-    return slowServers.findCause(serverId, loop.getNanoTime());
+    return isolatedServers.isAtFault(serverId, loop.getNanoTime())
+        ? SlowServer.Cause.SILENCE
+        : slowServers.findCause(serverId, loop.getNanoTime());
   }
 
   /**

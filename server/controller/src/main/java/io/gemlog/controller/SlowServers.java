@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The servers that their peers report as slow. Owned by the loop. */
 final class SlowServers {
   /** Servers repeat a report every second. */
-  private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** One reporter may itself be at fault. */
   private static final int MIN_REPORTER_COUNT = 2;

@@ -8,6 +8,8 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,12 @@ import org.slf4j.LoggerFactory;
 public final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
 
+  private static final int MAX_SAMPLES_PER_TICK = 12;
+  private static final int MAX_SAMPLES_PER_PEER = 6;
+
+  /** The peers that are sampled for comparison with one that loses packets. */
+  private static final int REFERENCE_PEER_COUNT = 2;
+
   private final NodeContext node;
   private final Member self;
   private final Storage storage;
@@ -27,9 +35,14 @@ public final class FailureDetector {
   private final FullDisks fullDisks;
   private final int clusterIdHash;
   private final long tickNanos;
+
+  /** A longer time between two heartbeats means that one is missing. */
+  private final long maxGapNanos;
+
   private long lastTickNanos;
   private long tickCount;
   private long heartbeatCounter;
+  private int sampledPeerIndex;
 
   public FailureDetector(
       NodeContext node, ReplicationSettings settings, Member self, Storage storage, Peers peers) {
@@ -42,6 +55,7 @@ public final class FailureDetector {
     this.clusterIdHash =
         node.settings().get(NodeSettings.CLUSTER_ID).hashCode() & Integer.MAX_VALUE;
     this.tickNanos = settings.getDetectorTickNanos();
+    this.maxGapNanos = (TICKS_PER_HEARTBEAT + 1) * tickNanos;
     this.lastTickNanos = node.loop().getNanoTime();
   }
 
@@ -57,6 +71,10 @@ public final class FailureDetector {
   /** Returns how long this server's current sync has taken so far. */
   public long getDiskStallNanos() {
     return storage.getStallNanos();
+  }
+
+  public boolean hasFailingReads() {
+    return storage.hasFailingReads();
   }
 
   public boolean isQuarantined() {
@@ -76,13 +94,13 @@ public final class FailureDetector {
       PeerHealth health = peer.getHealth();
       peer.discountPause(pauseNanos, nowNanos);
       // Probing on every tick keeps a few lost datagrams from looking like a failure.
-      boolean overdue = health.getSilenceNanos(nowNanos) > (TICKS_PER_HEARTBEAT + 1) * tickNanos;
+      boolean overdue = health.getSilenceNanos(nowNanos) > maxGapNanos;
       if (overdue) {
         node.network().refreshAddress(peer.getAddress());
       }
       boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
       if (heartbeatDue || probing || pauseNanos > 0 || diskMonitor.isStalled()) {
-        sendHeartbeat(peer, overdue || peers.isSpare(peer));
+        sendHeartbeat(peer, health.getReceivedCounter(), overdue || peers.isSpare(peer));
       }
       if (heartbeatDue) {
         peer.announceView();
@@ -91,6 +109,45 @@ public final class FailureDetector {
     fullDisks.onTick(nowNanos, heartbeatDue);
     peers.latencyMonitor.onTick(nowNanos, heartbeatDue);
     peers.onTick(nowNanos);
+    if (peers.getFeatureLevel() >= 2) {
+      samplePacketLoss(nowNanos);
+    }
+  }
+
+  /** The peers that need samples get equal shares, which keeps their rates comparable. */
+  private void samplePacketLoss(long nowNanos) {
+    List<Peer> sampled = selectSampledPeers(nowNanos);
+    int sampleCount = Math.min(MAX_SAMPLES_PER_TICK, MAX_SAMPLES_PER_PEER * sampled.size());
+    for (int count = 0; count < sampleCount; count++) {
+      sampledPeerIndex = (sampledPeerIndex + 1) % sampled.size();
+      Peer peer = sampled.get(sampledPeerIndex);
+      sendHeartbeat(peer, peer.getHealth().getReceivedCounter(), /* replyRequested= */ true);
+      peer.probing.packetLoss.startSample(heartbeatCounter);
+    }
+  }
+
+  private List<Peer> selectSampledPeers(long nowNanos) {
+    int referenceCount = 0;
+    List<Peer> responsive = new ArrayList<>();
+    for (Peer peer : peers.getWatchedPeers()) {
+      if (peers.latencyMonitor.hasRecentPause(peer)) {
+        peer.probing.packetLoss.cancelSampling();
+      }
+      if (peer.getHealth().getSilenceNanos(nowNanos) <= maxGapNanos) {
+        responsive.add(peer);
+        if (peer.probing.packetLoss.needsComparison()) {
+          referenceCount = REFERENCE_PEER_COUNT;
+        }
+      }
+    }
+    for (Peer peer : responsive) {
+      if (referenceCount > 0 && !peer.probing.packetLoss.needsComparison()) {
+        referenceCount--;
+        peer.probing.packetLoss.requestSamples();
+      }
+    }
+    responsive.removeIf(peer -> !peer.probing.packetLoss.needsSamples());
+    return responsive;
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
@@ -99,24 +156,28 @@ public final class FailureDetector {
     // A higher echo is for an earlier process. It would mask all echoes until the counter passed
     // it.
     if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
-      peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
+      long nowNanos = node.loop().getNanoTime();
+      peer.getHealth().recordHeartbeat(heartbeat, nowNanos);
+      long maxEchoNanos = 2 * peer.getLatency().getRoundTripNanos() + tickNanos / 2;
+      peer.probing.packetLoss.recordArrival(heartbeat, nowNanos, maxGapNanos, maxEchoNanos);
       if (heartbeat.replyRequested()) {
-        sendHeartbeat(peer, false);
+        sendHeartbeat(peer, heartbeat.counter(), /* replyRequested= */ false);
       }
     }
   }
 
-  private void sendHeartbeat(Peer peer, boolean replyRequested) {
+  private void sendHeartbeat(Peer peer, long echoedCounter, boolean replyRequested) {
     Heartbeat heartbeat =
         new Heartbeat(
             clusterIdHash,
             self,
             ++heartbeatCounter,
-            peer.getHealth().getReceivedCounter(),
+            echoedCounter,
             replyRequested,
             TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
             TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
             diskMonitor.isQuarantined());
+    peer.probing.packetLoss.recordSend(heartbeatCounter, node.loop().getNanoTime());
     node.network().sendDatagram(peer.getAddress(), heartbeat);
   }
 }

@@ -5,6 +5,7 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,6 +113,13 @@ final class LatencyMonitor {
             paddingBytes));
   }
 
+  /** Returns whether the event loop of this server or of {@code peer} has just been held up. */
+  boolean hasRecentPause(Peer peer) {
+    LatencyProbe report = peer.probing.lastReceived;
+    long peerPauseNanos = report == null ? 0 : TimeUnit.MICROSECONDS.toNanos(report.pauseMicros());
+    return 2 * Math.max(recentPauseNanos, peerPauseNanos) >= settings.getDetectorTickNanos();
+  }
+
   /** Returns for how long this server has been paused, judging by its overdue tick. */
   private long getPauseNanos(long nowNanos) {
     return Math.max(0, nowNanos - lastTickNanos - settings.getDetectorTickNanos());
@@ -137,7 +145,8 @@ final class LatencyMonitor {
       }
       latency.setDistanceNanos(getDistanceNanos(peer));
       long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
-      latency.evaluateDelay(nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
+      latency.evaluateDelay(
+          nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos, isLossy(peer));
       if (nowNanos - peer.probing.receivedNanos > REPORT_LIFETIME_NANOS) {
         peer.probing.lastReceived = null;
       }
@@ -157,6 +166,24 @@ final class LatencyMonitor {
     }
   }
 
+  /** Returns whether {@code measured} loses far more packets than half of the sampled peers. */
+  private boolean isLossy(Peer measured) {
+    if (!measured.probing.packetLoss.isExcessive(/* otherRate= */ 0)) {
+      return false;
+    }
+    List<Peer> others =
+        peers.getWatchedPeers().stream()
+            .filter(peer -> !peer.equals(measured) && peer.getStatus() != PeerStatus.FAILED)
+            .filter(peer -> peer.probing.packetLoss.needsSamples())
+            .toList();
+    long betterCount =
+        others.stream()
+            .filter(
+                peer -> measured.probing.packetLoss.isExcessive(peer.probing.packetLoss.getRate()))
+            .count();
+    return betterCount > 0 && 2 * betterCount >= others.size();
+  }
+
   private long[] getSortedMeans() {
     long[] means = new long[peers.getWatchedPeers().size()];
     int index = 0;
@@ -174,10 +201,7 @@ final class LatencyMonitor {
     return index < 0 ? 0 : sorted[index];
   }
 
-  /**
-   * Placement asks for other zones, so the round trip to their nearest server is no fault. A peer
-   * that is alone in its zone is compared with its own shortest round trip.
-   */
+  /** Placement asks for other zones, so the round trip to their nearest server is no fault. */
   private long getDistanceNanos(Peer measured) {
     if (measured.getZone().equals(zone)) {
       return 0;
@@ -191,11 +215,33 @@ final class LatencyMonitor {
         sampleCount++;
       }
     }
-    return sampleCount > 1 ? distanceNanos : measured.getLatency().getMinRoundTripNanos();
+    return sampleCount > 1 ? distanceNanos : estimateDistanceNanos(measured);
+  }
+
+  /**
+   * A peer that is alone in its zone is compared with its own shortest round trip, plus the
+   * increase that all servers of the other remote zones share. It may also be as far as the nearest
+   * of those, for which writes wait anyway.
+   */
+  private long estimateDistanceNanos(Peer measured) {
+    long shortestNanos = measured.getLatency().getMinRoundTripNanos();
+    long estimateNanos = Long.MAX_VALUE;
+    for (Peer peer : peers.getWatchedPeers()) {
+      PeerLatency latency = peer.getLatency();
+      if (latency.getRoundTripNanos() > 0
+          && peer.isConnected()
+          && !peer.getZone().equals(zone)
+          && !peer.getZone().equals(measured.getZone())) {
+        long offsetNanos = Math.max(0, shortestNanos - latency.getMinRoundTripNanos());
+        estimateNanos = Math.min(estimateNanos, latency.getRoundTripNanos() + offsetNanos);
+      }
+    }
+    return estimateNanos == Long.MAX_VALUE ? shortestNanos : Math.max(shortestNanos, estimateNanos);
   }
 
   /** What this class keeps for each peer, besides its {@link PeerLatency}. */
   static final class ProbingState {
+    final PacketLoss packetLoss = new PacketLoss();
     @Nullable LatencyProbe lastReceived;
     private long answeredId;
     private long receivedNanos;

@@ -11,7 +11,9 @@ final class PeerHealth {
   /** The timeout allows for this multiple of the longest recent delay of a heartbeat. */
   private static final int DELAY_FACTOR = 3;
 
-  /** Each heartbeat reduces that delay by this fraction, which halves it in 9 s by default. */
+  /**
+   * Each heartbeat interval reduces that delay by this fraction, which halves it in 9 s by default.
+   */
   private static final int DELAY_DECAY_DIVISOR = 128;
 
   /** A peer that has not reported its space for this long has ample space. */
@@ -62,10 +64,10 @@ final class PeerHealth {
       // The first heartbeat may follow a start, and a silence past the timeout was a failure.
       long silenceNanos = getSilenceNanos(nowNanos);
       if (echoedCounter > 0 && silenceNanos < getTimeoutNanos()) {
-        recentDelayNanos =
-            Math.max(
-                silenceNanos - settings.getHeartbeatIntervalNanos(),
-                recentDelayNanos - recentDelayNanos / DELAY_DECAY_DIVISOR);
+        long intervalNanos = settings.getHeartbeatIntervalNanos();
+        double intervalFraction = Math.min(1, (double) silenceNanos / intervalNanos);
+        long decayNanos = (long) (recentDelayNanos * intervalFraction / DELAY_DECAY_DIVISOR);
+        recentDelayNanos = Math.max(silenceNanos - intervalNanos, recentDelayNanos - decayNanos);
       }
       echoedCounter = heartbeat.echoedCounter();
       roundTripNanos = nowNanos;

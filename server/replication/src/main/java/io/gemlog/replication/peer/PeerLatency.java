@@ -115,13 +115,16 @@ final class PeerLatency {
     return meanNanos;
   }
 
-  /** Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}. */
-  void evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos) {
+  /**
+   * Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}, or if
+   * the peer is {@code lossy}.
+   */
+  void evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos, boolean lossy) {
     long waitNanos = getWaitNanos(nowNanos) - distanceNanos;
     long delayNanos = Math.max(waitNanos, getLastDelayNanos());
     meanNanos +=
         (Math.min(delayNanos, settings.failureTimeoutNanos()) - meanNanos) / MEAN_SAMPLE_COUNT;
-    boolean overdue = delayNanos >= limitNanos;
+    boolean overdue = lossy || delayNanos >= limitNanos;
     long maxHarmNanos = settings.slowPeerTimeoutNanos();
     harmNanos =
         Math.clamp(
@@ -131,6 +134,8 @@ final class PeerLatency {
     harmful = harmNanos == maxHarmNanos || (harmful && harmNanos > 0);
     if (waitNanos >= settings.soleFailureTimeoutNanos()) {
       cause = Cause.SILENCE;
+    } else if (lossy) {
+      cause = Cause.NETWORK;
     }
   }
 

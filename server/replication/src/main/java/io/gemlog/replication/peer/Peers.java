@@ -157,9 +157,12 @@ public final class Peers {
 
   /**
    * Returns the slow peers that still send heartbeats, and the unreachable ones, which may still
-   * report to the controllers.
+   * report to the controllers. A server that reaches no peer returns itself instead.
    */
   public List<SlowServer> listSlowServers() {
+    if (areAllUnreachable()) {
+      return List.of(new SlowServer(self.serverId(), SlowServer.Cause.SILENCE));
+    }
     List<SlowServer> servers = new ArrayList<>();
     long nowNanos = getNanoTime();
     for (Peer peer : watchedPeers) {

@@ -36,6 +36,14 @@ class PeerHealthTest {
   }
 
   @Test
+  void frequentHeartbeatsDoNotShortenTheExtension() {
+    receiveHeartbeats(1, 350);
+    receiveHeartbeats(500, 2);
+
+    assertThat(getStatusAfter(750)).isEqualTo(PeerStatus.LATE);
+  }
+
+  @Test
   void silencePastTheTimeoutDoesNotExtendIt() {
     receiveHeartbeats(1, 500);
     assertSuspectedAfter(400);

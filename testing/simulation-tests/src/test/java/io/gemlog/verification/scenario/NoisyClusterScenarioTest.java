@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
@@ -15,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -42,6 +42,25 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
+  void removesNobodyWhenAllLinksLosePacketsAndOneMissesNoPeriodicHeartbeat() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 3, Settings.DEFAULTS);
+    ClusterNode third = scenario.cluster.getServer(3);
+    var lost =
+        scenario
+            .messages
+            .select(Heartbeat.class)
+            .where(_ -> scenario.simulation.getRandom().nextDouble() < 0.08);
+    lost.from(third).drop();
+    for (ClusterNode server : scenario.cluster.getServers().subList(0, 2)) {
+      lost.to(server).where(sent -> sent.replyRequested() && sent.sender().serverId() != 3).drop();
+    }
+
+    scenario.runFor(ofSeconds(20));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
   void keepsAZoneThatBecomesDistant() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 6);
     for (int serverId : List.of(3, 6)) {
@@ -58,9 +77,6 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the only server of a zone is compared with its shortest round trip",
-      withExceptions = AssertionError.class)
   void keepsTheOnlyServerOfAZoneWhenAllZonesBecomeDistant() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 5);
     for (ClusterNode source : scenario.cluster.getServers()) {
@@ -75,6 +91,14 @@ class NoisyClusterScenarioTest {
 
     assertThat(scenario.cluster.getMonitor().getShards())
         .anyMatch(shard -> shard.findMember(/* serverId= */ 3) != null);
+    assertThat(scenario.removedServerIds).isEmpty();
+
+    scenario.forEachLink(
+        scenario.cluster.getServer(3).getMachine(),
+        (source, target) -> scenario.network.setExtraDelay(source, target, ofMillis(70)));
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(scenario.removedServerIds).containsExactly(3);
   }
 
   private static TimedLoadScenario createScenarioWithThreeZones(int serverCount) {
@@ -94,9 +118,6 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "placement keeps the isolated servers as targets",
-      withExceptions = AssertionError.class)
   void twoConnectedServersOfFiveBecomeMembersOfEveryShard() {
     TimedLoadScenario scenario = new TimedLoadScenario(5, 12, Settings.DEFAULTS);
     List<ClusterNode> servers = scenario.cluster.getServers();
@@ -110,6 +131,36 @@ class NoisyClusterScenarioTest {
 
     assertThat(scenario.cluster.getMonitor().getShards())
         .allMatch(shard -> shard.isFenced() || shard.members().size() == 2);
+  }
+
+  @Test
+  void lastRunningServerNeverCountsAsSlow() {
+    TimedLoadScenario scenario = new TimedLoadScenario(3, 3, Settings.DEFAULTS);
+    ClusterNode[] others = {scenario.cluster.getServer(2), scenario.cluster.getServer(3)};
+    scenario.powerOff(others);
+    assertNoServerCountsAsSlow(scenario);
+    scenario.restart(others);
+    assertNoServerCountsAsSlow(scenario);
+  }
+
+  @Test
+  void noServerCountsAsSlowWhileAllAreIsolated() {
+    TimedLoadScenario scenario = new TimedLoadScenario(4, 4, Settings.DEFAULTS);
+    List<ClusterNode> servers = scenario.cluster.getServers();
+    for (int index = 0; index < servers.size(); index++) {
+      scenario.cutLinks(servers.get(index), servers.subList(index + 1, servers.size()));
+    }
+    assertNoServerCountsAsSlow(scenario);
+    scenario.network.healAllLinks();
+    assertNoServerCountsAsSlow(scenario);
+  }
+
+  private static void assertNoServerCountsAsSlow(TimedLoadScenario scenario) {
+    for (int count = 0; count < 50; count++) {
+      scenario.runFor(ofMillis(250));
+      assertThat(scenario.awaitResult(scenario.cluster.getAdmin().getStatus()).servers())
+          .allMatch(server -> server.slowCause() == null);
+    }
   }
 
   @Test
@@ -192,6 +243,21 @@ class NoisyClusterScenarioTest {
     scenario.runFor(ofSeconds(9));
 
     assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
+  void removesNobodyWhenOnlyThePrimarySyncsARecordBeforeASharedStall() {
+    ShardScenario scenario = new ShardScenario() {};
+    scenario.backup1.getDisk().stall(ofSeconds(12));
+    scenario.backup2.getDisk().stall(ofSeconds(12));
+    var synced = scenario.beginAppend(scenario.caller, "b");
+    scenario.runFor(ofMillis(10));
+    scenario.primary.getDisk().stall(ofSeconds(12));
+    var unsynced = scenario.beginAppend(scenario.caller, "c");
+
+    assertThat(scenario.awaitResult(synced.future()).copyCount()).isEqualTo(3);
+    assertThat(scenario.awaitResult(unsynced.future()).copyCount()).isEqualTo(3);
+    assertThat(scenario.getConfiguration().version()).isEqualTo(1);
   }
 
   @Test

@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of six servers with default settings dies silently or becomes slow. Times are simulated. */
 class SlowServerScenarioTest extends TimedLoadScenario {
@@ -106,9 +105,6 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the server is overdue for less than a sixth of the time",
-      withExceptions = AssertionError.class)
   void removesServerThatLosesFewPackets() {
     losePacketsWithFastRetransmit(0.05);
 
@@ -126,9 +122,6 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the server is overdue for less than a sixth of the time",
-      withExceptions = AssertionError.class)
   void removesServerThatLosesFewInboundPackets() {
     simulation.getMachines().forEach(source -> network.setPacketLoss(source, faulty, 0.005));
     messages
