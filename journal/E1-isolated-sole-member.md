@@ -17,3 +17,7 @@
 - **Cost:** If both peers of a server lose power together, it continues alone after about 2 s instead of 1.5 s. While three or more servers report and no two reach each other, their shards serve nothing. So does a shard whose only complete replica is isolated, while one of its witnesses and another server report.
 - **Limits:** If only two usable servers remain, or no other server with a copy runs, a server continues alone. Of two, either may win if the third machine was already unreachable.
 - **Tests:** `SoleMemberScenarioTest`, `IsolatedServerScenarioTest`. `TwoServerScenarioTest` shows that a new leader delays nothing in a cluster of two (I4).
+
+## Why the wait has no limit
+
+Two promises conflict here: that a log accepts appends while one of its servers runs, and that an acknowledged append has three copies while spare servers run. Let all links between servers be down at time T, with every server reaching the controllers. In one history they stay down. In the other, all links but those of server A recover just after T, and A's disk then fails. Every node has received the same messages by T. If A has acknowledged alone by then, the second history loses that append with one disk. That holds for any T and any choice of A, so no timeout keeps both promises. Only relaying the records through the controllers would, which puts them on the data path. The shard therefore waits, and an operator can end the wait by stopping servers.

@@ -4,7 +4,8 @@
 - **Symptom:** With the controllers down, a learner that returned and died, or a partition of 3 s, stopped shards whose members were healthy.
 - **Cause:** A proposal may have been decided unnoticed. So commits wait for a proposed joiner, and stop after a proposal to continue alone. Both were sent without a leader, or to one that had been silent for up to 3 s.
 - **Fix:** Both need a leader that has answered within 1.25 s. For a join, a peer's report of that suffices, since peers relay proposals.
-- **Open:** The controllers fail within that time after a join is proposed, and then the joiner fails. [E7](E7-undecided-proposal-to-continue-alone.md) covers the proposal to continue alone.
+- **Second fix:** That left a second in which a primary proposed a join to controllers that had already failed, or to a leader without its majority. It now first passes an empty batch of floors through the configuration log, and proposes on the reply. The wire format and the safety rules are unchanged. A join costs one more round trip, which a server's shards share.
+- **Open:** The controllers fail in the round trip between that decision and the join's, and then the joiner fails. The second remains for a shard with one member, whose join is urgent, and for a primary that reaches the controllers only through peers. [E7](E7-undecided-proposal-to-continue-alone.md) covers the proposal to continue alone.
 - **Test:** `ControllerOutageScenarioTest`, with the open case expected to fail.
 
 ## No protocol closes the rest

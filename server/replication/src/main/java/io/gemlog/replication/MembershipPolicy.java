@@ -27,6 +27,10 @@ final class MembershipPolicy {
   private final Replica replica;
   private final ReplicaSet replicaSet;
   private final long epochStartSequence;
+  private final Runnable barrierCallback = this::onBarrierDecided;
+
+  /** True only during {@link #onBarrierDecided}. */
+  private boolean barrierDecided;
 
   /** The learner whose request for a stream waits for the throttle, or null. */
   private @Nullable Peer waitingLearner;
@@ -84,7 +88,7 @@ final class MembershipPolicy {
     startWaitingStream();
     if (replicaSet.hasJoiningLearners()) {
       addLearners();
-    } else if (!avoidSlowPath() && !avoidCutPath()) {
+    } else if (!avoidFailingDisk() && !avoidSlowPath() && !avoidCutPath()) {
       moveToTargets();
     }
   }
@@ -163,11 +167,28 @@ final class MembershipPolicy {
                         && learner.getAcknowledgedSequence() >= replicaSet.getJoinSequence())
             .map(OutboundStream::getMember)
             .toList();
-    // Until the proposal is decided, commits wait for the joiners even if they fail.
-    if (!joiners.isEmpty() && context.peers().isLeaderAvailable()) {
+    if (joiners.isEmpty()) {
+      return;
+    }
+    // Until the proposal is decided, commits wait for the joiners even if they fail. So a barrier
+    // first shows that the controllers decide. Peers relay only proposals, and a second member is
+    // too urgent to wait.
+    if (context.controllers().hasLeader()
+        && replica.getConfiguration().members().size() > 1
+        && !barrierDecided) {
+      context.floors().requestBarrier(barrierCallback);
+    } else if (context.peers().isLeaderAvailable()) {
       List<Member> members =
           Stream.concat(replica.getConfiguration().members().stream(), joiners.stream()).toList();
       replica.proposeMembers(members, joiners + " caught up");
+    }
+  }
+
+  private void onBarrierDecided() {
+    if (replica.isRunningMember()) {
+      barrierDecided = true;
+      replica.evaluateMembership();
+      barrierDecided = false;
     }
   }
 
@@ -272,13 +293,25 @@ final class MembershipPolicy {
     return peer.mayBecomePrimary(nowNanos);
   }
 
+  /** Returns whether it has proposed a handoff. An only backup would not take over by itself. */
+  private boolean avoidFailingDisk() {
+    if (context.detector().hasFailingReads()) {
+      handOffToBackup("handoff from a disk that fails reads");
+    }
+    return replica.getUndecidedProposal() != null;
+  }
+
   void handOffToBackup() {
+    handOffToBackup("handoff before a shutdown");
+  }
+
+  private void handOffToBackup(String reason) {
     ShardConfiguration configuration = replica.getConfiguration();
     if (!configuration.getBackups().isEmpty()
         && areCopiesHealthy()
         && !replicaSet.hasJoiningLearners()
         && replica.getStorage().getCommitSequence() >= epochStartSequence) {
-      proposePrimary(Survivors.selectSuccessor(configuration), "handoff before a shutdown");
+      proposePrimary(Survivors.selectSuccessor(configuration), reason);
     }
   }
 

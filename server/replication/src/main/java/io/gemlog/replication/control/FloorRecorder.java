@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the floors of all shards of which this server is the sole member, one batch at a time.
+ * Records the floors of all shards of which this server is the sole member, one batch at a time. A
+ * batch passes through the configuration log even without floors, so it is also a barrier.
  */
 public final class FloorRecorder {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -29,13 +30,15 @@ public final class FloorRecorder {
     void onFloorRaised(Floor floor, long round);
   }
 
-  private record Batch(RaiseFloors command, List<Client> clients) {}
+  private record Batch(
+      RaiseFloors command, List<Client> clients, List<Runnable> barrierCallbacks) {}
 
   private final EventLoop loop;
   private final Member self;
   private final ControllerLink controllers;
   private final LongSupplier startRound;
   private final Set<Client> waitingClients = new LinkedHashSet<>();
+  private final Set<Runnable> barrierCallbacks = new LinkedHashSet<>();
   private final DeferredTask sendTask;
   private @Nullable Batch outstanding;
   private long sentNanos;
@@ -63,6 +66,12 @@ public final class FloorRecorder {
     waitingClients.remove(client);
   }
 
+  /** Runs {@code callback} once the controllers have decided a batch that is sent after now. */
+  public void requestBarrier(Runnable callback) {
+    barrierCallbacks.add(callback);
+    sendTask.request();
+  }
+
   public void onTick(long nowNanos) {
     if (nowNanos - sentNanos >= RESEND_INTERVAL_NANOS) {
       sendOutstandingBatch();
@@ -70,11 +79,16 @@ public final class FloorRecorder {
   }
 
   private void sendNextBatch() {
-    if (outstanding == null && !waitingClients.isEmpty()) {
+    if (outstanding == null && (!waitingClients.isEmpty() || !barrierCallbacks.isEmpty())) {
       List<Client> clients = List.copyOf(waitingClients);
       waitingClients.clear();
       List<Floor> floors = clients.stream().map(Client::selectFloor).toList();
-      outstanding = new Batch(new RaiseFloors(self, startRound.getAsLong(), floors), clients);
+      outstanding =
+          new Batch(
+              new RaiseFloors(self, startRound.getAsLong(), floors),
+              clients,
+              List.copyOf(barrierCallbacks));
+      barrierCallbacks.clear();
       sendOutstandingBatch();
     }
   }
@@ -99,6 +113,7 @@ public final class FloorRecorder {
         batch.clients().get(index).onFloorRaised(floor, reply.requestId());
       }
     }
+    batch.barrierCallbacks().forEach(Runnable::run);
     sendTask.request();
   }
 }

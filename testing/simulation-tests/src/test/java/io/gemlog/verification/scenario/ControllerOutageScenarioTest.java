@@ -3,8 +3,14 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A proposal that the controllers cannot decide must not block a shard with healthy members. */
@@ -24,6 +30,27 @@ final class ControllerOutageScenarioTest extends ShardScenario {
     runFor(ofSeconds(2));
     backup2.getMachine().getProcess().resume();
     runFor(ofSeconds(5));
+    powerOff(backup2);
+
+    assertServing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllersFailJustBeforeAJoinAndThenTheJoiner(boolean leaderSurvives) {
+    ClusterNode leader = findController(ControllerRole.LEADER);
+    var streamRequests = messages.select(RequestStream.class).drop();
+    removeBackup2();
+    restart(backup2);
+    runFor(ofSeconds(5));
+    streamRequests.stopDropping();
+    waitUntil(messages.select(RequestStream.class)::wasSent);
+    Stream.of(controllers)
+        .filter(controller -> !leaderSurvives || !controller.equals(leader))
+        .forEach(this::powerOff);
+    var acknowledgments = messages.select(Acknowledge.class).from(backup2);
+    runFor(ofSeconds(5));
+    assertThat(acknowledgments.wasSent()).isTrue();
     powerOff(backup2);
 
     assertServing();
