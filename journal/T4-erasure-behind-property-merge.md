@@ -10,6 +10,10 @@
 
 **Undone (F11).** Keeping free the size of all property runs let every pass end. But an independent tester of that fix (a model) showed that it exhausted the disks of an upgraded cluster, and that deletes no longer restored appends.
 
-**Undone (GS5).** Property runs are derived data, so a pass without room deleted them and reserved their size for a rebuild. A further tester (a model) restarted the server meanwhile. It forgot the reservation, overfilled its disk in 4 of 9 runs, and halted in one. A stored reservation has not been tried.
+**Undone (GS5).** Property runs are derived data, so a pass without room deleted them and reserved their size for a rebuild. A further tester (a model) restarted the server meanwhile. It forgot the reservation, overfilled its disk in 4 of 9 runs, and halted in one.
 
-**Tests.** In `FullDiskTest`: `entriesAreErasedWhileThePropertyRunsHaveNoRoomToMerge`. `erasureCompletesOnADiskThatPropertiesHaveFilled` is expected to fail.
+**Fix.** The rebuild is back. The checkpoint that drops the property runs also stores their size, so no restart can separate the two. A server of an earlier commit ignores that field. Nothing is deleted while a run is damaged, since the property runs may then hold the last copy of some properties.
+
+**Cost.** On such a disk, each pass reads all runs once, no run is rewritten meanwhile, and reading a log's properties scans its entries.
+
+**Tests.** `FullDiskTest`. One of them cuts the power after each disk operation of the pass.

@@ -2,7 +2,6 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.LogName;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -28,7 +27,7 @@ final class ErasureSearch {
     for (long replicaId : replicaIds) {
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       resets.getUnreadableRuns().forEach(run -> runsByName.put(run.name(), run));
-      List<LogName> names = resets.getSortedNames();
+      Iterable<LogName> names = resets.getSortedNames();
       for (Run run : checkpoint.runs()) {
         Run.Section section = run.footer().findSection(replicaId);
         if (section != null
@@ -52,7 +51,7 @@ final class ErasureSearch {
   }
 
   private static boolean mayHaveRemovedData(
-      Run run, Run.Section section, ResetTable resets, List<LogName> names) {
+      Run run, Run.Section section, ResetTable resets, Iterable<LogName> names) {
     RunCursor cursor = new RunCursor(run, section, RunCursor.Options.forSeeks(Set.of()));
     try {
       for (LogName name : names) {

@@ -72,6 +72,11 @@ final class ExtentWriter {
     checksummedBytes = buffer.getSize();
   }
 
+  /** Lets reads of {@link #file} see the finished extents. Later writes stay aligned to pages. */
+  void makeExtentsReadable() throws IOException {
+    file.writeUncached(writtenBytes, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize()));
+  }
+
   /** Finishes the last extent and syncs the file, but not its directory entry. */
   Extent finishFile() throws IOException {
     Extent footer = finishExtent();

@@ -128,7 +128,7 @@ final class GroupCommit {
   }
 
   boolean hasRoomForFlush() {
-    return space.hasRoomFor(memtables.memory.writes().getUsedBytes());
+    return space.hasRoomFor(memtables.estimateFlushBytes());
   }
 
   void checkMemtableSize() {

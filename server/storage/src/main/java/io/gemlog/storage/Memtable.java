@@ -29,6 +29,7 @@ final class Memtable {
   private ByteWriter currentSlab = new ByteWriter(0);
   private int currentSlabAddress;
   private long sizeBytes;
+  private long propertyBytes;
   private boolean hasReset;
   private boolean flushed;
 
@@ -60,6 +61,11 @@ final class Memtable {
     int addedBytes = HeapSize.roundLength(slab.getSize() - offset) + ChangeTable.ROW_BYTES;
     sizeBytes += addedBytes;
     chargeUntilFlushed(addedBytes);
+    if (update.changesProperties()) {
+      propertyBytes +=
+          addedBytes
+              - (change instanceof LogChange.Append append ? append.entries().encoded().length : 0);
+    }
     hasReset |= !(change instanceof LogChange.Append);
     return address;
   }
@@ -86,6 +92,11 @@ final class Memtable {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns about the size of the property run that its flush writes. */
+  long getPropertyBytes() {
+    return propertyBytes;
   }
 
   boolean hasReset() {

@@ -45,6 +45,13 @@ final class Memtables {
     return active.getChargedBytes() >= memtableBytes;
   }
 
+  /** Returns the disk space for all unflushed changes. Their properties are written twice. */
+  long estimateFlushBytes() {
+    return memory.writes().getUsedBytes()
+        + active.getPropertyBytes()
+        + frozen.stream().mapToLong(Memtable::getPropertyBytes).sum();
+  }
+
   int getFrozenCount() {
     return frozen.size();
   }

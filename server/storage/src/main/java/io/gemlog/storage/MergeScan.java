@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Reads all changes of some runs at the pace of background work. Owned by one worker. */
 final class MergeScan {
@@ -21,6 +22,7 @@ final class MergeScan {
   private final Workers workers;
   private final DataDirectory directory;
   private final RunCursor.Options options;
+  private LongSupplier extraFreeBytes = () -> 0;
   private long uncheckedBytes;
 
   MergeScan(ServerImage image, List<Run> inputs, Workers workers, DataDirectory directory) {
@@ -35,6 +37,11 @@ final class MergeScan {
             Math.ceilDiv(READ_AHEAD_BYTES, Math.max(1, inputs.size())));
   }
 
+  /** Makes the scan stop while that many more bytes are free than other background work leaves. */
+  void setExtraFreeBytes(LongSupplier extraFreeBytes) {
+    this.extraFreeBytes = extraFreeBytes;
+  }
+
   /** Returns false if it stopped early, because the disk lacks space or the storage is closing. */
   boolean readSection(long replicaId, Output output) throws IOException, DamagedChunkException {
     ChangeCursor cursor = new MergingCursor(RunCursor.openCursors(inputs, replicaId, options));
@@ -44,7 +51,8 @@ final class MergeScan {
       if (uncheckedBytes >= BackgroundPacer.STEP_BYTES) {
         uncheckedBytes = 0;
         workers.pacer.paceMerge();
-        if (workers.isStopping() || !directory.hasSpace(BackgroundPacer.STEP_BYTES)) {
+        if (workers.isStopping()
+            || !directory.hasSpace(BackgroundPacer.STEP_BYTES + extraFreeBytes.getAsLong())) {
           return false;
         }
       }

@@ -1,9 +1,13 @@
 package io.gemlog.storage;
 
+import static io.gemlog.storage.PropertyRuns.sumSizes;
+
+import io.gemlog.protocol.Limits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +20,9 @@ final class PropertyCompactor {
   private static final Logger LOG = LoggerFactory.getLogger(PropertyCompactor.class);
   private static final int MIN_MERGED_RUNS = 4;
 
+  /** A smaller obsolete fraction is not worth a merge or rebuild of all runs. */
+  private static final double MIN_OBSOLETE_FRACTION = 0.05;
+
   private final Store store;
   private final SpaceMonitor space;
   private final Workers workers;
@@ -25,6 +32,11 @@ final class PropertyCompactor {
 
   /** The runs that are to be replaced although no merge is due. */
   private Set<String> obsoleteNames = Set.of();
+
+  /** The position of the checkpoint that {@link #reclaimSpace} last sampled. */
+  private long sampledPosition = -1;
+
+  private double sampledFraction;
 
   PropertyCompactor(Store store, SpaceMonitor space, Compactor compactor) {
     this.compactor = compactor;
@@ -52,12 +64,66 @@ final class PropertyCompactor {
 
   /** Has all runs merged, which drops removed properties, and returns their names. */
   Set<String> requestFullMerge() {
-    obsoleteNames =
-        store.getCheckpoint().propertyRuns().runs().stream()
-            .map(Run::name)
-            .collect(Collectors.toSet());
+    obsoleteNames = getRunNames();
     startDueMerge();
     return obsoleteNames;
+  }
+
+  /**
+   * Frees the space of deleted and overwritten properties, if they are at least {@code fraction} of
+   * the runs.
+   */
+  void reclaimSpace(double fraction) {
+    Checkpoint checkpoint = store.getCheckpoint();
+    long position = checkpoint.image().disk().logPosition();
+    List<Run> runs = findUsableRuns();
+    if (merging
+        || workers.isStopping()
+        || runs == null
+        || runs.isEmpty()
+        || (position == sampledPosition && fraction >= sampledFraction)) {
+      return;
+    }
+    merging = true;
+    sampledPosition = position;
+    sampledFraction = fraction;
+    workers.submitTask(
+        workers.maintenance,
+        "sampling the property runs",
+        () -> sampleRuns(checkpoint),
+        onSampled -> {
+          merging = false;
+          onSampled.run();
+        });
+  }
+
+  /** Runs on a worker, and returns what the loop is to do. */
+  private Runnable sampleRuns(Checkpoint checkpoint) {
+    try {
+      long liveBytes = LivePropertyEstimator.estimateLiveBytes(checkpoint);
+      return () -> mergeIfObsolete(checkpoint, liveBytes);
+    } catch (DamagedChunkException e) {
+      return () -> reportDamage(e);
+    }
+  }
+
+  private void mergeIfObsolete(Checkpoint checkpoint, long liveBytes) {
+    List<Run> runs = checkpoint.propertyRuns().runs();
+    if (liveBytes < (1 - Math.max(sampledFraction, MIN_OBSOLETE_FRACTION)) * sumSizes(runs)) {
+      obsoleteNames =
+          Stream.concat(
+                  obsoleteNames.stream().filter(getRunNames()::contains),
+                  runs.stream().map(Run::name))
+              .collect(Collectors.toSet());
+      startMergeIfItFits(checkpoint, 0, liveBytes);
+    }
+    startDueMerge();
+  }
+
+  private Set<String> getRunNames() {
+    return store.getCheckpoint().propertyRuns().runs().stream()
+        .map(Run::name)
+        .collect(Collectors.toSet());
   }
 
   boolean isMerging() {
@@ -68,37 +134,73 @@ final class PropertyCompactor {
     if (merging || workers.isStopping()) {
       return;
     }
+    Checkpoint checkpoint = store.getCheckpoint();
     List<Run> runs = findUsableRuns();
     if (runs != null) {
-      Checkpoint checkpoint = store.getCheckpoint();
       int start = findMergeStart(runs);
-      List<Run> inputs = runs.subList(start, runs.size());
-      if (!inputs.isEmpty() && space.hasRoomFor(sumSizes(inputs))) {
-        merging = true;
-        workers.submitTask(
-            workers.maintenance,
-            "merging property runs",
-            () -> writeOutput(checkpoint, inputs, start),
-            Runnable::run);
+      if (start < runs.size()) {
+        startMergeIfItFits(checkpoint, start, sumSizes(runs.subList(start, runs.size())));
       }
-    } else if (store.damage.isEmpty() && !space.getSpace().isFull()) {
-      merging = true;
-      compactor.searchRuns(
-          checkpoint -> writeOutput(checkpoint, checkpoint.runs(), 0), Runnable::run);
+    } else if (store.damage.isEmpty()) {
+      startRebuildIfItFits(checkpoint.propertyRuns().reservedBytes());
+    }
+    // With a damaged chunk, the property runs may hold the last copy of some properties.
+    if (!merging
+        && hasObsoleteRun(checkpoint.propertyRuns().runs())
+        && store.damage.isEmpty()
+        && space.hasRoomFor(0)) {
+      deleteRuns();
     }
   }
 
-  private static long sumSizes(List<Run> runs) {
-    return runs.stream().mapToLong(Run::getSizeBytes).sum();
+  private void startMergeIfItFits(Checkpoint checkpoint, int start, long expectedBytes) {
+    if (space.hasRoomForPropertyRun(expectedBytes)) {
+      List<Run> runs = checkpoint.propertyRuns().runs();
+      List<Run> inputs = runs.subList(start, runs.size());
+      merging = true;
+      workers.submitTask(
+          workers.maintenance,
+          "merging property runs",
+          () -> writeOutput(checkpoint, inputs, start, sumSizes(inputs)),
+          Runnable::run);
+    }
   }
 
-  /** Returns the index of the oldest run that the later ones outgrow, if enough follow it. */
+  private void startRebuildIfItFits(long reservedBytes) {
+    if (reservedBytes > 0 ? space.hasRoomToRebuild() : !space.getSpace().isFull()) {
+      merging = true;
+      long maxOutputBytes = reservedBytes > 0 ? reservedBytes : Long.MAX_VALUE;
+      compactor.searchRuns(
+          checkpoint -> writeOutput(checkpoint, checkpoint.runs(), 0, maxOutputBytes),
+          Runnable::run);
+    }
+  }
+
+  /** Erases the runs when there is no room to merge them. Their rebuild reuses the space. */
+  private void deleteRuns() {
+    LOG.info("Rebuilding the property runs, since the disk has no room to merge them");
+    merging = true;
+    store.updateCheckpoint(
+        latest -> latest.withPropertyRuns(latest.propertyRuns().withoutRuns()),
+        () -> store.runAfterDeletions(() -> merging = false));
+  }
+
+  private boolean hasObsoleteRun(List<Run> runs) {
+    return runs.stream().anyMatch(run -> obsoleteNames.contains(run.name()));
+  }
+
+  /**
+   * Returns the index of the oldest run that the later ones outgrow, if enough follow it and their
+   * merge fits.
+   */
   private int findMergeStart(List<Run> runs) {
-    if (runs.stream().anyMatch(run -> obsoleteNames.contains(run.name()))) {
+    if (hasObsoleteRun(runs)) {
       return 0;
     }
     for (int start = 0; start + MIN_MERGED_RUNS <= runs.size(); start++) {
-      if (runs.get(start).getSizeBytes() <= sumSizes(runs.subList(start + 1, runs.size()))) {
+      long sizeBytes = runs.get(start).getSizeBytes();
+      long laterBytes = sumSizes(runs.subList(start + 1, runs.size()));
+      if (sizeBytes <= laterBytes && space.hasRoomForPropertyRun(sizeBytes + laterBytes)) {
         return start;
       }
     }
@@ -109,29 +211,35 @@ final class PropertyCompactor {
    * Merges {@code inputs} on a worker, to replace the property runs of {@code checkpoint} from
    * index {@code start}. Returns what the loop is to do.
    */
-  private Runnable writeOutput(Checkpoint checkpoint, List<Run> inputs, int start)
-      throws IOException {
+  private Runnable writeOutput(
+      Checkpoint checkpoint, List<Run> inputs, int start, long maxOutputBytes) throws IOException {
     PropertyRunWriter writer = new PropertyRunWriter(store.directory, /* oldest= */ start == 0);
+    MergeScan scan = new MergeScan(checkpoint.image(), inputs, workers, store.directory);
+    scan.setExtraFreeBytes(() -> space.getExtraFreeBytes(maxOutputBytes));
     try {
-      if (copyProperties(checkpoint.image(), inputs, writer)) {
+      if (copyProperties(checkpoint.image(), scan, writer)) {
         List<Run> output = writer.finishRun();
         return () -> installOutput(start, checkpoint.propertyRuns().runs().size(), output);
       }
-      writer.deleteOutput();
-      return () -> merging = false;
     } catch (DamagedChunkException e) {
       writer.deleteOutput();
       return () -> {
         merging = false;
         reportDamage(e);
       };
+    } catch (IOException e) {
+      // As in RunMerge, only the free space shows whether the disk was full.
+      if (store.directory.hasSpace(Limits.MAX_FRAME_BYTES)) {
+        throw e;
+      }
     }
+    writer.deleteOutput();
+    return () -> merging = false;
   }
 
   /** Returns false if the disk lacks space, or the storage is closing. */
-  private boolean copyProperties(ServerImage image, List<Run> inputs, PropertyRunWriter writer)
+  private static boolean copyProperties(ServerImage image, MergeScan scan, PropertyRunWriter writer)
       throws IOException, DamagedChunkException {
-    MergeScan scan = new MergeScan(image, inputs, workers, store.directory);
     for (long replicaId : image.getReplicaIds()) {
       if (!scan.readSection(replicaId, writer::addChange)) {
         return false;

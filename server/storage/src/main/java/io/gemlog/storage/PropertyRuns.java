@@ -15,11 +15,12 @@ import org.slf4j.LoggerFactory;
  *
  * @param runs oldest first
  * @param complete false if the oldest patches are missing, as after an upgrade from format 1
+ * @param reservedBytes the size of the runs that an erasure has deleted, kept free for the rebuild
  */
-record PropertyRuns(List<Run> runs, boolean complete) {
+record PropertyRuns(List<Run> runs, boolean complete, long reservedBytes) {
   private static final Logger LOG = LoggerFactory.getLogger(PropertyRuns.class);
 
-  static final PropertyRuns EMPTY = new PropertyRuns(List.of(), true);
+  static final PropertyRuns EMPTY = new PropertyRuns(List.of(), true, 0);
 
   /**
    * Opens what {@link #writeReferences} wrote, as the last field of a checkpoint. The result is
@@ -28,20 +29,37 @@ record PropertyRuns(List<Run> runs, boolean complete) {
   static PropertyRuns open(DataDirectory directory, ByteReader reader) {
     try {
       if (reader.hasRemaining()) {
-        return new PropertyRuns(Run.openAll(directory, reader), reader.readBoolean());
+        return new PropertyRuns(
+            Run.openAll(directory, reader),
+            reader.readBoolean(),
+            reader.hasRemaining() ? reader.readVarLong() : 0);
       }
     } catch (IOException e) {
       LOG.warn("Rebuilding the property runs: {}", e.getMessage());
     }
-    return new PropertyRuns(List.of(), false);
+    return new PropertyRuns(List.of(), false, 0);
   }
 
   void writeReferences(ByteWriter writer) {
     writer.writeList(runs, Run::writeReference).writeBoolean(complete);
+    if (reservedBytes > 0) {
+      writer.writeVarLong(reservedBytes);
+    }
   }
 
   PropertyRuns addRuns(List<Run> newest) {
-    return new PropertyRuns(Stream.concat(runs.stream(), newest.stream()).toList(), complete);
+    return new PropertyRuns(
+        Stream.concat(runs.stream(), newest.stream()).toList(), complete, reservedBytes);
+  }
+
+  static long sumSizes(List<Run> runs) {
+    return runs.stream().mapToLong(Run::getSizeBytes).sum();
+  }
+
+  /** Reserves nothing if the size of the missing patches is unknown. */
+  PropertyRuns withoutRuns() {
+    return new PropertyRuns(
+        List.of(), false, complete || reservedBytes > 0 ? reservedBytes + sumSizes(runs) : 0);
   }
 
   /** Replaces the runs from index {@code start} to before {@code end} by a merge's output. */
@@ -49,6 +67,6 @@ record PropertyRuns(List<Run> runs, boolean complete) {
     List<Run> updated = new ArrayList<>(runs.subList(0, start));
     updated.addAll(output);
     updated.addAll(runs.subList(end, runs.size()));
-    return new PropertyRuns(updated, true);
+    return new PropertyRuns(updated, true, 0);
   }
 }

@@ -57,6 +57,7 @@ final class Reclaimer {
     }
     if (isSpaceLow()) {
       reclaimSpace();
+
     } else {
       compactor.startDueWork(); // Reads alone can make a merge due.
     }
@@ -73,6 +74,7 @@ final class Reclaimer {
     }
     long position = store.getCheckpoint().image().disk().logPosition();
     double fraction = isSpaceLow() ? MIN_OBSOLETE_FRACTION_IF_LOW : MIN_OBSOLETE_FRACTION;
+    compactor.properties.reclaimSpace(fraction);
     if (!searching && (position > searchedPosition || fraction < searchedFraction)) {
       searching = true;
       searchedPosition = position;

@@ -3,12 +3,16 @@ package io.gemlog.storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** Writes a run, one section at a time. Owned by one worker. */
 final class RunWriter {
   /** A chunk ends once it holds this many times the block size, before compression. */
   private static final int CHUNK_BLOCKS = 64;
+
+  /** The resets follow a section's blocks. Beyond this size, they are read back from those. */
+  private static final int MAX_BUFFERED_RESET_BYTES = 1 << 20;
 
   /** {@code onWrite} receives the size of the file after each write, and may block. */
   record Options(long blockBytes, LongConsumer onWrite) {
@@ -23,7 +27,11 @@ final class RunWriter {
   private final List<Run.Section> sections = new ArrayList<>();
   private final List<Summary> chunks = new ArrayList<>();
   private final List<Summary> blocks = new ArrayList<>();
-  private ResetTable resets = new ResetTable();
+
+  /** Nothing reads the resets of a property run. */
+  private final boolean storesResets;
+
+  private ResetEncoder resets = new ResetEncoder();
   private long sectionStart;
   private long firstHash;
   private long chunkBytes;
@@ -36,6 +44,7 @@ final class RunWriter {
     output = new ExtentWriter(directory, namePrefix, options.onWrite());
     block = new BlockWriter(output);
     blockBytes = options.blockBytes();
+    storesResets = namePrefix.equals(DataDirectory.RUN_PREFIX);
   }
 
   String getName() {
@@ -51,7 +60,9 @@ final class RunWriter {
       firstHash = change.key().name().getHash();
     }
     block.addChange(change);
-    resets.addIfReset(change);
+    if (storesResets && !isResetBufferFull()) {
+      resets.addIfReset(change);
+    }
     if (block.getSizeBytes() >= blockBytes) {
       finishBlock();
       if (chunkBytes >= CHUNK_BLOCKS * blockBytes) {
@@ -65,14 +76,43 @@ final class RunWriter {
     finishBlock();
     finishChunk();
     if (!chunks.isEmpty()) {
-      resets.writeTo(output.buffer);
+      if (isResetBufferFull()) {
+        copyResetsFromBlocks(replicaId);
+      }
+      resets.completeLastRow();
+      resets.moveCompleteRowsTo(output);
       Extent resetExtent = output.finishExtent();
       long sizeBytes = resetExtent.getEndOffset() - sectionStart;
       sections.add(
           new Run.Section(replicaId, sizeBytes, firstHash, List.copyOf(chunks), resetExtent));
       sectionStart = resetExtent.getEndOffset();
       chunks.clear();
-      resets = new ResetTable();
+    }
+  }
+
+  private boolean isResetBufferFull() {
+    return resets.getSizeBytes() >= MAX_BUFFERED_RESET_BYTES;
+  }
+
+  private void copyResetsFromBlocks(long replicaId) throws IOException {
+    output.makeExtentsReadable();
+    Extent unwritten = new Extent(0, 0, 0);
+    Run.Section section = new Run.Section(replicaId, 0, firstHash, chunks, unwritten);
+    RunFooter footer = new RunFooter(unwritten, RunFooter.encode(0, List.of(section)));
+    RunCursor.Options options =
+        new RunCursor.Options(
+            Set.of(), _ -> true, new BlockBuffers(), RunCursor.MAX_READ_AHEAD_BYTES);
+    RunCursor cursor = new RunCursor(new Run(output.name, output.file, footer), section, options);
+    resets = new ResetEncoder();
+    try {
+      for (EncodedChange change = cursor.seekFirst(); change != null; change = cursor.next()) {
+        resets.addIfReset(change);
+        if (isResetBufferFull()) {
+          resets.moveCompleteRowsTo(output);
+        }
+      }
+    } catch (DamagedChunkException e) {
+      throw new IOException(e.getReason(), e);
     }
   }
 

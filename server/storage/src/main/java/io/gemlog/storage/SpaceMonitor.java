@@ -40,6 +40,9 @@ final class SpaceMonitor {
   private long unmeasuredLogBytes;
   private boolean measuring;
 
+  /** What flushes and further writes need beyond {@code minFreeBytes}. Workers read it. */
+  private volatile long writeBytes;
+
   SpaceMonitor(Store store, Memtables memtables, Settings settings) throws IOException {
     this.store = store;
     this.memtables = memtables;
@@ -66,6 +69,32 @@ final class SpaceMonitor {
   /** Returns whether background work may write {@code bytes}, using the reserve if necessary. */
   boolean hasRoomFor(long bytes) {
     return freeBytes - bytes >= minFreeBytes;
+  }
+
+  /**
+   * Returns whether a merge may write a property run of {@code bytes}. No space is kept free for
+   * it, and appends continue meanwhile, so a large one must fit without exhausting the disk.
+   */
+  boolean hasRoomForPropertyRun(long bytes) {
+    return isSmallOutput(bytes)
+        ? hasRoomFor(bytes)
+        : headroomBytes + reserveBytes - bytes >= workingBytes / 2;
+  }
+
+  /** Returns whether the space that is reserved for the rebuild of the property runs is free. */
+  boolean hasRoomToRebuild() {
+    long bytes = store.getCheckpoint().propertyRuns().reservedBytes();
+    return hasRoomFor(bytes + getExtraFreeBytes(bytes));
+  }
+
+  /** Returns what the writer of a property run must leave to appends. Any thread may call this. */
+  long getExtraFreeBytes(long outputBytes) {
+    return isSmallOutput(outputBytes) ? 0 : writeBytes;
+  }
+
+  /** Returns whether the reserve alone has room for {@code bytes} besides the work of appends. */
+  private boolean isSmallOutput(long bytes) {
+    return bytes <= workingBytes / 2;
   }
 
   long getMaxMergeBytes() {
@@ -97,7 +126,8 @@ final class SpaceMonitor {
                 directory.sumUnreferencedBytes(checkpoint.getFileNames())),
         measurement -> {
           measuring = false;
-          if (checkpoint.runs().equals(store.getCheckpoint().runs())) {
+          if (checkpoint.runs().equals(store.getCheckpoint().runs())
+              && checkpoint.propertyRuns().equals(store.getCheckpoint().propertyRuns())) {
             applyMeasurement(measurement);
           } else {
             startMeasurement();
@@ -107,10 +137,12 @@ final class SpaceMonitor {
 
   private void applyMeasurement(Measurement measurement) {
     freeBytes = measurement.freeBytes();
+    long flushBytes = memtables.estimateFlushBytes();
     long spareBytes =
         freeBytes
             + measurement.transientBytes()
-            - memtables.memory.writes().getUsedBytes()
+            - flushBytes
+            - store.getCheckpoint().propertyRuns().reservedBytes()
             - getLargestRunBytes();
     headroomBytes = spareBytes - reserveBytes;
     boolean wasFull = space.isFull();
@@ -121,6 +153,7 @@ final class SpaceMonitor {
     } else {
       space = headroomBytes < workingBytes ? DiskSpace.LOW : DiskSpace.AMPLE;
     }
+    writeBytes = space == DiskSpace.EXHAUSTED ? 0 : flushBytes + workingBytes / 2 - minFreeBytes;
     if (space.isFull() && !wasFull) {
       LOG.warn(
           "The disk is full: freeBytes={} are needed for disk-reserve={} and to rewrite largestRunBytes={}",

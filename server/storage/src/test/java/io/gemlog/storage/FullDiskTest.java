@@ -7,8 +7,11 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.runtime.Disk;
+import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.simulation.SimulatedDisk;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,11 +19,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private static final List<LogName> NAMES =
@@ -103,7 +106,6 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedToFail("nothing reserves the room to merge all property runs")
   void erasureCompletesOnADiskThatPropertiesHaveFilled() {
     fixture.disk.setCapacityBytes(4 << 20);
     fixture.simulation.runFor(Duration.ofSeconds(2));
@@ -131,9 +133,153 @@ class FullDiskTest {
     fixture.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(FileSearch.findFilesWith(fixture.machine, "doc/0/0")).isEmpty();
-    assertThat(fixture.storage.getErasureStatus().completedPass()).isZero();
-    fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
-    fixture.waitUntil(() -> fixture.storage.getErasureStatus().completedPass() == pass);
+    assertThat(fixture.storage.getErasureStatus().completedPass()).isEqualTo(pass);
+  }
+
+  @Test
+  void erasureOfPropertiesNeitherFreesNorExhaustsAFullDisk() {
+    int logCount = fillDiskWithPropertiesAndDeleteOne();
+
+    long pass = fixture.storage.requestErasure();
+    // Each step then outlasts a measurement of the free space.
+    fixture.disk.setLatency(Delay.ofMicros(100_000, 1_500_000));
+    for (int step = 0; step < 3_000; step++) {
+      fixture.simulation.runFor(Duration.ofMillis(100));
+      assertDiskIsAlmostFull();
+    }
+
+    assertThat(fixture.storage.getErasureStatus().completedPass()).isEqualTo(pass);
+    assertOnlyTheDeletedPropertyIsErased(logCount);
+  }
+
+  @Test
+  void powerLossAtAnyMomentOfThatErasureKeepsItsSpaceReserved() {
+    int logCount = fillDiskWithPropertiesAndDeleteOne();
+    fixture.stop();
+    SimulatedDisk.Snapshot full = fixture.disk.takeSnapshot();
+    boolean interrupted = true;
+    for (int operationCount = 0; interrupted; operationCount++) {
+      fixture.machine.losePower();
+      fixture.disk.restoreSnapshot(full);
+      fixture.start();
+      fixture.disk.injectAfterOperations(operationCount, fixture.machine::losePower);
+      eraseWhileAlmostFull();
+      interrupted = !fixture.machine.isRunning();
+      fixture.disk.cancelFaults();
+
+      fixture.restartAfterPowerLoss();
+      eraseWhileAlmostFull();
+
+      assertOnlyTheDeletedPropertyIsErased(logCount);
+    }
+  }
+
+  /** Every log, or every second, is deleted. Only in the first case the merged properties fit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void deletesFreeTheSpaceOfTheirPropertiesOnAFullDisk(int stride) {
+    int logCount = fillDiskWithProperties(4 << 20);
+
+    for (int index = 0; index < logCount; index += stride) {
+      fixture.commitOperation(LogName.of("property/" + index), new WriteOperation.Delete());
+      fixture.sync();
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+
+    long propertyBytes =
+        fixture.listFiles(DataDirectory.PROPERTIES_PREFIX).stream()
+            .mapToLong(fixture.disk::getFileSize)
+            .sum();
+    // A disk with ample space keeps up to a quarter of obsolete bytes.
+    assertThat(propertyBytes * 3 / 4).isLessThanOrEqualTo(2_100L * (logCount - logCount / stride));
+    assertThat(fixture.storage.getDiskSpace()).isEqualTo(DiskSpace.AMPLE);
+  }
+
+  /** Flushes continue during a merge of property runs, whose output counts as free space. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void propertiesFillADiskWithoutAFailedWrite(int capacityMebibytes) {
+    fillDiskWithProperties(capacityMebibytes << 20);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.machine.getProcess().getFailure()).isNull();
+  }
+
+  /** The merge starts while it fits, and another writer then takes the space. */
+  @Test
+  void propertyMergeThatRunsOutOfSpaceIsAbandoned() {
+    AtomicBoolean shrinkDisk = new AtomicBoolean();
+    fixture.diskWrapper =
+        disk ->
+            (Disk)
+                Proxy.newProxyInstance(
+                    Disk.class.getClassLoader(),
+                    new Class<?>[] {Disk.class},
+                    (_, method, arguments) -> {
+                      if (method.getName().equals("openFile")
+                          && arguments[0].toString().startsWith(DataDirectory.PROPERTIES_PREFIX)
+                          && shrinkDisk.getAndSet(false)) {
+                        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + (200 << 10));
+                      }
+                      return method.invoke(disk, arguments);
+                    });
+    IntStream.range(0, 110).forEach(this::createLogWithProperty);
+    fixture.stop();
+    fixture.start();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    shrinkDisk.set(true);
+    long pass = fixture.storage.requestErasure();
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(shrinkDisk).isFalse();
+    assertThat(fixture.machine.getProcess().getFailure()).isNull();
+    assertThat(fixture.storage.getErasureStatus().completedPass()).isEqualTo(pass);
+  }
+
+  private void eraseWhileAlmostFull() {
+    fixture.storage.requestErasure();
+    for (int step = 0; step < 500 && fixture.machine.isRunning(); step++) {
+      assertDiskIsAlmostFull();
+      fixture.simulation.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  private void assertDiskIsAlmostFull() {
+    assertThat(fixture.storage.getDiskSpace()).isIn(DiskSpace.LOW, DiskSpace.FULL);
+  }
+
+  private void assertOnlyTheDeletedPropertyIsErased(int logCount) {
+    assertThat(FileSearch.findFilesWith(fixture.machine, "secret!")).isEmpty();
+    assertThat(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX))
+        .anyMatch(file -> fixture.disk.getFileSize(file) > 2_000L * logCount);
+    fixture.restartAfterPowerLoss();
+    ShardStorage shard = fixture.storage.openShard(0);
+    LogName kept =
+        fixture.runQuery(callback -> shard.loadProperties(LogName.of("property/0"), callback));
+    assertThat(shard.findProperties(kept)).isNotNull().isNotEqualTo(LogProperties.EMPTY);
+  }
+
+  /** Returns the number of remaining logs. */
+  private int fillDiskWithPropertiesAndDeleteOne() {
+    LogName deleted = LogName.of("deleted");
+    fixture.commitOperation(
+        deleted,
+        new WriteOperation.Append(EntryBatch.EMPTY, LogProperties.of(Map.of("key", "secret!"))));
+    int logCount = fillDiskWithProperties(4 << 20);
+    fixture.commitOperation(deleted, new WriteOperation.Delete());
+    return logCount;
+  }
+
+  /** Returns the number of logs. */
+  private int fillDiskWithProperties(int capacityBytes) {
+    fixture.disk.setCapacityBytes(capacityBytes);
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    int logCount = 0;
+    while (!fixture.storage.getDiskSpace().isFull()) {
+      createLogWithProperty(logCount++);
+    }
+    return logCount;
   }
 
   private void createLogWithProperty(int index) {
