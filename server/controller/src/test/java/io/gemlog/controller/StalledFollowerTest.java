@@ -35,6 +35,24 @@ class StalledFollowerTest {
   }
 
   @Test
+  void rejoinsIfTheLogTakesFiveSecondsToArrive() {
+    SimulatedGroup group = new SimulatedGroup(1, 3).bootstrapCluster(5_000);
+    group.awaitFullGroup();
+    int followerIndex = (group.getLeaderIndex() + 1) % 3;
+    group.machines.get(followerIndex).crash();
+    group.decideAllShards();
+    long logBytes = group.machines.get(group.getLeaderIndex()).getDisk().getFileSize(LOG_FILE);
+    for (SimulatedMachine machine : group.machines) {
+      group.simulation.getNetwork().limitBandwidth(machine, logBytes / 5);
+    }
+
+    group.startController(followerIndex);
+    group.simulation.runFor(Duration.ofMinutes(2));
+
+    group.awaitFullGroup();
+  }
+
+  @Test
   void catchesUpAfterCopyingANewerSnapshotThanTheLeaders() {
     SimulatedGroup group = new SimulatedGroup(1, 5).bootstrapCluster(5_000);
     // Among equal logs a starting controller copies the first, which must not be the leader's.

@@ -76,7 +76,16 @@ final class SettingsLoaderTest {
   void unexpandedTextIsRefusedInFlagsAndWithinVariables() {
     assertThatThrownBy(() -> LOADER.loadSettings(Map.of("zone", "~/a"), Map.of(), null))
         .hasMessageContaining("not expanded");
-    for (String value : List.of("a/${HOSTNAME}", " \"a\"")) {
+    for (String value :
+        List.of(
+            "a/${HOSTNAME}",
+            " \"a\"",
+            "a/$HOSTNAME",
+            "a/$(hostname)",
+            "a# SSD",
+            "a // SSD",
+            "a;",
+            "a\"")) {
       assertThatThrownBy(() -> LOADER.loadSettings(Map.of(), Map.of("GEMLOG_ZONE", value), null))
           .hasMessageContaining("not expanded");
     }

@@ -6,6 +6,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ControllerId;
 import io.gemlog.protocol.message.ControllerMessage.Probe;
 import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
+import io.gemlog.protocol.message.ControllerMessage.RaftEnvelope;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
@@ -35,8 +36,11 @@ final class PeerDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(PeerDirectory.class);
   private static final long RESULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_TRANSFER_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(3);
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final int TRANSFER_TIMEOUT_FACTOR = 8;
   private static final int MAX_PEER_COUNT = 64;
+  private static final int LARGE_MESSAGE_BYTES = 256 << 10;
   private static final int MAX_QUEUED_BYTES = 8 << 20;
 
   private final EventLoop loop;
@@ -116,8 +120,30 @@ final class PeerDirectory {
     if (peer != null
         && peer.connection != null
         && peer.connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      boolean large =
+          message instanceof RaftEnvelope envelope
+              && envelope.payload().length > LARGE_MESSAGE_BYTES;
+      if (large && peer.isTransferring() && peer.findRecentResult() == null) {
+        return; // Raft repeats the message that is still in transit.
+      }
       peer.connection.send(message);
+      if (large) {
+        peer.sendTransferProbe(/* includeLog= */ false);
+      }
     }
+  }
+
+  /** Asks {@code source} for its log, unless a transfer is outstanding. */
+  void requestLog(ControllerId source) {
+    Peer peer = findPeer(source);
+    if (peer != null && peer.connection != null && !peer.isTransferring()) {
+      peer.sendTransferProbe(/* includeLog= */ true);
+    }
+  }
+
+  boolean isTransferring(ControllerId source) {
+    Peer peer = findPeer(source);
+    return peer != null && peer.isTransferring();
   }
 
   private @Nullable Peer findPeer(ControllerId controller) {
@@ -136,6 +162,14 @@ final class PeerDirectory {
     private long connectNanos;
     private String refusal = "";
 
+    // The results on a connection answer its probes in order.
+    private long probeCount;
+    private long resultCount;
+    private long transferProbeNumber;
+
+    /** A log or batch is one message, so this follows the duration of the last attempt. */
+    private long transferTimeoutNanos = RECONNECT_TIMEOUT_NANOS;
+
     Peer(Address address) {
       this.address = address;
     }
@@ -148,17 +182,41 @@ final class PeerDirectory {
       return recent ? result : null;
     }
 
+    /** Sends a probe whose result marks the end of a large transfer. */
+    void sendTransferProbe(boolean includeLog) {
+      requireNonNull(connection).send(new Probe(ownAddress, includeLog));
+      transferProbeNumber = ++probeCount;
+    }
+
+    boolean isTransferring() {
+      return connection != null && resultCount < transferProbeNumber;
+    }
+
+    private void updateTransferTimeout(long elapsedNanos) {
+      transferTimeoutNanos =
+          Math.clamp(
+              TRANSFER_TIMEOUT_FACTOR * elapsedNanos,
+              RECONNECT_TIMEOUT_NANOS,
+              MAX_TRANSFER_TIMEOUT_NANOS);
+    }
+
     void sendProbe() {
-      if (loop.getNanoTime() - Math.max(connectNanos, resultNanos) > RECONNECT_TIMEOUT_NANOS) {
+      long silenceNanos = loop.getNanoTime() - Math.max(connectNanos, resultNanos);
+      if (silenceNanos > (isTransferring() ? transferTimeoutNanos : RECONNECT_TIMEOUT_NANOS)) {
+        if (isTransferring()) {
+          updateTransferTimeout(silenceNanos);
+        }
         disconnect();
       }
       if (connection == null) {
         connectNanos = loop.getNanoTime();
         remoteHello = null;
+        resultCount = probeCount;
         connection = network.connect(address, this);
         connection.send(hello.withBootstrapId(bootstrapId.getAsLong()));
       }
       connection.send(new Probe(ownAddress, false));
+      probeCount++;
     }
 
     void disconnect() {
@@ -178,6 +236,9 @@ final class PeerDirectory {
         disconnect();
       } else if (message instanceof ProbeResult answer) {
         result = answer;
+        if (++resultCount == transferProbeNumber) {
+          updateTransferTimeout(loop.getNanoTime() - resultNanos);
+        }
         resultNanos = loop.getNanoTime();
         listener.accept(answer);
       } else if (message instanceof Goodbye goodbye && !goodbye.reason().equals(refusal)) {

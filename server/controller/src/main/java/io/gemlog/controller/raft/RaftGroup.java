@@ -46,7 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftGroup<R> {
   private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long LOG_FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final Address address;
@@ -59,7 +58,6 @@ public final class RaftGroup<R> {
   private final StallDetector stallDetector = new StallDetector();
   private @Nullable RaftReplica<R> replica;
   private RecoveryRule.@Nullable Adopt pendingAdoption;
-  private long adoptionNanos;
   private long lastProgressNanos;
   private String waitReason = "starting";
   private boolean stopped;
@@ -256,7 +254,7 @@ public final class RaftGroup<R> {
     ProbeResult result = leader == null ? null : peers.findResult(leader);
     if (stallDetector.detectStall(getLogEnd(), result, loop.getNanoTime())) {
       LOG.warn("Replication has stalled at {}; copying the log of {}", getLogEnd(), leader);
-      peers.sendMessage(requireNonNull(leader), new Probe(address, true));
+      peers.requestLog(requireNonNull(leader));
     }
   }
 
@@ -295,7 +293,7 @@ public final class RaftGroup<R> {
 
   private void continueRecovery() {
     boolean fetching =
-        pendingAdoption != null && loop.getNanoTime() - adoptionNanos < LOG_FETCH_TIMEOUT_NANOS;
+        pendingAdoption != null && peers.isTransferring(pendingAdoption.source().sender());
     if (stopped || replica != null || fetching || !store.getFile().isDurable()) {
       return;
     }
@@ -324,8 +322,7 @@ public final class RaftGroup<R> {
     } else {
       waitReason = "copying the log of " + source;
       pendingAdoption = adoption;
-      adoptionNanos = loop.getNanoTime();
-      peers.sendMessage(source, new Probe(address, true));
+      peers.requestLog(source);
     }
   }
 
