@@ -8,6 +8,6 @@
 
 **Fix.** The server reports a full disk or log index before it tests the order. A final refusal raises the credit as a result does, up to the initial credit.
 
-**Limit.** An append that exceeds the limit of properties still costs a round trip, because an earlier write may remove some.
+The limit of properties needed [another fix](JC3b-excess-properties-in-a-pipeline.md).
 
 **Tests.** `FullDiskScenarioTest.deleteSucceedsBehindAStreamOfRefusedAppends` and `IndexCapacityScenarioTest`.

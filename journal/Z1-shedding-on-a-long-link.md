@@ -24,10 +24,25 @@ Rejected appends to one log on real processes, behind a proxy whose round trip g
 | 400 ms, 10 MB/s; of 25,000 | 0 | 22,361 | 18,578 |
 | Then 1 MB/s; of 800 | 0 | 645 | 11 |
 
-The third row is a real queue: a shard's [credit](flow-control.md) is at most half of `write-window`, or 1 MiB per round trip. `2684925` had no credit.
+The third row was a real queue: a shard's [credit](flow-control.md) was at most half of `write-window`, or 1 MiB per round trip. `2684925` had no credit.
 
 **Cost.** Each time that a server's rate halves in an overload, the latency can double, up to half the timeout. A round trip that grows gradually by over 750 ms within seconds still looks like a queue.
 
-**Still open.** Besides that credit, an overload with a timeout of 1 s or less ends mostly as unknown, because requests time out before shedding begins.
+**Second fix.** The credit is meant to bound what the server holds, but also counted the bytes on the link. `WriteCredit` now adds the bytes that were acknowledged within one round trip. That is measured by pings, which pass the server's write queues: the latency of requests would let a queue raise its own limit.
 
-**Tests.** `DistantClientScenarioTest` and `LoadShedderRoundTripTest`. Two of the former show the open cases, and are expected to fail.
+**Third fix.** With a timeout of 1 s or less, requests timed out before shedding began. Each timeout freed credit for a write that was about to time out too, so most ended as unknown. After a sent write has timed out with others waiting, the queue now rejects those that have waited for a quarter of their timeout and have under 750 ms left. A write that was sent in time and still timed out also lowers the credit.
+
+**Failed attempt.** Lowering the credit at every such timeout left 2,175 of 24,000 simulated appends successful instead of 16,327, with a round trip of 300 ms and a timeout of 500 ms.
+
+Appends of 4 KB to one log on real processes, on four cores of a busy machine; one run each:
+
+| Timeout; round trip; rate | `3182dba`: succeeded; unknown | Fixed: succeeded; unknown |
+|---|--:|--:|
+| 10 s; 400 ms; 2,500 a second | 6,227; 0 | 25,000; 0 |
+| 500 ms; 100 ms; 4,000 | 2,174; 21,826 | 24,000; 0 |
+| 500 ms; 100 ms; 30,000 | 1,238; 125,802 | 92,658; 5 |
+| 1 s; no delay; 40,000 | 107,988; 11,993 | 119,035; 55 |
+
+**Their cost.** One ping a second while a shard waits for credit. A primary that stalls can receive 16 credits from a distant client, and refuses what exceeds its memory. A write can be rejected 750 ms before its timeout.
+
+**Tests.** `DistantClientScenarioTest` and `LoadShedderRoundTripTest`.

@@ -12,6 +12,7 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
@@ -77,6 +78,7 @@ final class ServerConnection implements ConnectionHandler {
   private final Address address;
   private final Backoff backoff;
   private final Alarm openAlarm;
+  private final PingTimer pingTimer = new PingTimer();
   private @Nullable Connection socket;
   private boolean ready;
   private boolean followed;
@@ -278,6 +280,9 @@ final class ServerConnection implements ConnectionHandler {
       } else {
         timeoutTicks = MIN_TIMEOUT_TICKS;
       }
+      if (message instanceof Pong) {
+        pingTimer.recordPong(pool.loop.getNanoTime());
+      }
       pool.listener.onMessage(this, message);
     }
   }
@@ -387,6 +392,17 @@ final class ServerConnection implements ConnectionHandler {
     }
   }
 
+  /** Updates {@link #getRoundTripNanos} later, unless that is recent. */
+  void measureRoundTrip(long nowNanos) {
+    if (ready && pingTimer.tryStartMeasurement(nowNanos)) {
+      send(new Ping());
+    }
+  }
+
+  long getRoundTripNanos() {
+    return pingTimer.getRoundTripNanos();
+  }
+
   /** Detects a stale DNS answer. The address of a load balancer is in no view, and passes. */
   private boolean reachesWrongServer() {
     ServerInfo reached = pool.view.findServer(serverId);
@@ -438,6 +454,7 @@ final class ServerConnection implements ConnectionHandler {
       }
     }
     writeScheduler.clear();
+    pingTimer.cancelMeasurement();
     socket = null;
     relayed = false;
     ready = false;

@@ -3,11 +3,14 @@ package io.gemlog.client;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -20,19 +23,19 @@ import org.jspecify.annotations.Nullable;
  * behind it too, so the queue sends nothing until all have been answered, and then starts again
  * from its head.
  *
- * <p>Each result carries the primary's credit, which bounds the bytes of the current attempts. The
- * other writes wait here, where they delay no other shard. The queue approaches that credit by
- * doubling per round trip, and halves it after a refusal, which keeps the wasted attempts
- * proportional to the useful ones.
+ * <p>{@link WriteCredit} bounds the bytes of the current attempts. The other writes wait here,
+ * where they delay no other shard.
  */
 final class WriteQueue extends RequestQueue {
-  /** What a client may send to a primary before its first result. */
-  static final int INITIAL_CREDIT_BYTES = 256 << 10;
-
+  private final EventLoop loop;
+  private final WriteCredit credit = new WriteCredit();
   private final RequestList<WriteRequest> writes = new RequestList<>();
 
   /** Writes that completed without a success, and whose outcome a queued successor depends on. */
   private final SortedSet<Long> failedPredecessorIds = new TreeSet<>();
+
+  /** The logs whose properties a refused write may free when it is repeated. */
+  private final Set<LogName> logsWithRefusedUpdates = new HashSet<>();
 
   private @Nullable WriteRequest nextToSend;
 
@@ -44,13 +47,13 @@ final class WriteQueue extends RequestQueue {
 
   private int attemptCount;
   private long attemptBytes;
-  private long creditBytes = INITIAL_CREDIT_BYTES;
 
   /** Whether the queue is waiting for the remaining answers after a refusal. */
   private boolean draining;
 
   WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
+    this.loop = loop;
   }
 
   void addWrite(WriteRequest write) {
@@ -91,7 +94,7 @@ final class WriteQueue extends RequestQueue {
 
   private boolean canSend() {
     return nextToSend != null
-        && attemptBytes <= creditBytes
+        && credit.admitsAttempt(attemptBytes)
         && !nextToSend.awaitsDependency()
         && !draining
         && !isBackingOff()
@@ -105,17 +108,23 @@ final class WriteQueue extends RequestQueue {
       turn = null;
       if (canSend()) {
         WriteRequest first = requireNonNull(nextToSend);
+        long nowNanos = loop.getNanoTime();
         if (first.isDatedTooEarly()) {
           first.abort(Reason.TIMEOUT, "a retry could overtake an earlier write of unknown outcome");
+        } else if (credit.isTooLate(first, nowNanos)) {
+          credit.extendOverload(nowNanos);
+          first.abort(
+              Reason.BUFFER_FULL,
+              "the shard is overloaded, and the write would not complete within its timeout");
         } else {
-          sendWrites(attemptCount + maxCount);
+          sendWrites(attemptCount + maxCount, nowNanos);
         }
         sendWaitingRequests();
       }
     }
   }
 
-  private void sendWrites(int attemptLimit) {
+  private void sendWrites(int attemptLimit, long nowNanos) {
     ServerConnection primary = getPrimary();
     long oldestRetainedId = requireNonNull(writes.getFirst()).id;
     if (!failedPredecessorIds.isEmpty()) {
@@ -126,6 +135,7 @@ final class WriteQueue extends RequestQueue {
       WriteRequest write = requireNonNull(nextToSend);
       nextToSend = writes.getNext(write);
       attemptCount++;
+      write.sentAtNanos = nowNanos;
       attemptBytes += write.getSizeBytes();
       // The refusals of two attempts on one connection are indistinguishable.
       write.inDoubt |= primary.equals(write.abandonedConnection);
@@ -134,16 +144,22 @@ final class WriteQueue extends RequestQueue {
         && !nextToSend.isDatedTooEarly()
         && !nextToSend.awaitsDependency()
         && attemptCount < attemptLimit
-        && attemptBytes <= creditBytes
+        && credit.admitsAttempt(attemptBytes)
+        && !credit.isTooLate(nextToSend, nowNanos)
         && primary.writeScheduler.hasCapacity());
+    if (!credit.admitsAttempt(attemptBytes)) {
+      primary.measureRoundTrip(nowNanos);
+    }
   }
 
   @Override
   void handleResult(Request request, ClientMessage result) {
     if (result instanceof WriteResult writeResult) {
       recordSuccess();
-      creditBytes = Math.min(creditBytes + request.getSizeBytes(), writeResult.creditBytes());
-      ((WriteRequest) request).complete(writeResult);
+      WriteRequest write = (WriteRequest) request;
+      credit.recordResult(
+          write, writeResult.creditBytes(), getPrimary().getRoundTripNanos(), loop.getNanoTime());
+      write.complete(writeResult);
       // Before its completion, the write would count as a backlog.
       recordResult(request);
     }
@@ -154,7 +170,8 @@ final class WriteQueue extends RequestQueue {
     WriteRequest write = (WriteRequest) request;
     if (!draining) {
       draining = true;
-      creditBytes = attemptBytes / 2;
+      logsWithRefusedUpdates.clear();
+      credit.recordFirstRefusal(attemptBytes);
     }
     write.inDoubt |= refusal.code() == RefusalCode.INTERRUPTED;
     endAttempt(write);
@@ -165,11 +182,23 @@ final class WriteQueue extends RequestQueue {
         return;
       }
     }
-    if (abortIfFinal(write, refusal)) {
-      // Each one costs the queue a round trip, and is no sign of overload.
+    if (abortIfFinal(write, resolveRefusal(write, refusal))) {
       recordSuccess();
-      creditBytes += creditBytes < INITIAL_CREDIT_BYTES ? write.getSizeBytes() : 0;
+      credit.recordFinalRefusal(write);
+    } else if (write.mayFreeProperties()) {
+      logsWithRefusedUpdates.add(write.getName());
     }
+  }
+
+  /**
+   * Makes a refusal final if the retry would be, which would cost all later writes a round trip.
+   */
+  private Refusal resolveRefusal(WriteRequest write, Refusal refusal) {
+    return refusal.code() == RefusalCode.OUT_OF_ORDER
+            && refusal.value() == 1
+            && !logsWithRefusedUpdates.contains(write.getName())
+        ? new Refusal(refusal.requestId(), RefusalCode.INVALID, 0, refusal.message())
+        : refusal;
   }
 
   private void endAttempt(WriteRequest write) {
@@ -189,7 +218,7 @@ final class WriteQueue extends RequestQueue {
   void abandonAttempts() {
     draining = false;
     turn = null;
-    creditBytes = Math.max(creditBytes, INITIAL_CREDIT_BYTES);
+    credit.resetLimits();
     for (WriteRequest write = writes.getFirst();
         write != null && attemptCount > 0;
         write = writes.getNext(write)) {
@@ -202,6 +231,11 @@ final class WriteQueue extends RequestQueue {
   @Override
   void removeRequest(Request request) {
     WriteRequest write = (WriteRequest) request;
+    if (write.connection != null
+        && nextToSend != null
+        && write.deadlineNanos <= loop.getNanoTime()) {
+      credit.recordAttemptTimeout(write, loop.getNanoTime());
+    }
     endAttempt(write);
     WriteRequest next = writes.getNext(write);
     if (write.equals(nextToSend)) {

@@ -55,6 +55,9 @@ final class WriteRequest extends Request {
 
   boolean applied;
 
+  /** The start of the latest attempt. */
+  long sentAtNanos;
+
   /**
    * The highest creation time of the earlier writes to the shard that were reported as unknown. A
    * later write supersedes them only while the shard keeps the client's session, so the session
@@ -119,6 +122,16 @@ final class WriteRequest extends Request {
   @Override
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  LogName getName() {
+    return name;
+  }
+
+  boolean mayFreeProperties() {
+    return operation instanceof WriteOperation.Delete
+        || (operation instanceof WriteOperation.Append append
+            && !append.propertyUpdates().isEmpty());
   }
 
   boolean mayHaveEarlierEffect() {

@@ -98,7 +98,7 @@ class WriteTest {
       client.append("hot", new byte[100_000]);
     }
     cluster.awaitResult(client.append("other", DATA));
-    assertThat(countWrites("hot")).isEqualTo(WriteQueue.INITIAL_CREDIT_BYTES / 100_000 + 1);
+    assertThat(countWrites("hot")).isEqualTo(WriteCredit.INITIAL_CREDIT_BYTES / 100_000 + 1);
 
     answerHotWrites(/* creditBytes= */ 150_000);
     assertThat(

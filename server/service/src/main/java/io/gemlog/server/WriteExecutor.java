@@ -179,13 +179,36 @@ final class WriteExecutor {
                     instanceof LogChange.Append append
             ? services.admission.findExhaustedCapacity(primary, append, state)
             : null;
-    return exhaustion != null
-        ? new Refusal(write.requestId(), RefusalCode.STORAGE_FULL, 0, exhaustion)
+    if (exhaustion != null) {
+      return new Refusal(write.requestId(), RefusalCode.STORAGE_FULL, 0, exhaustion);
+    }
+    String excess = findExcessProperties(write);
+    return excess != null
+        ? new Refusal(write.requestId(), RefusalCode.OUT_OF_ORDER, 1, excess)
         : new Refusal(
             write.requestId(),
             RefusalCode.OUT_OF_ORDER,
             0,
             "an earlier write of this client has not been processed");
+  }
+
+  /**
+   * Returns why {@code write} would exceed the limit of properties if it were the next, or null.
+   */
+  private @Nullable String findExcessProperties(Write write) {
+    LogState state = findWriteState(write);
+    return state != null
+            && write.operation() instanceof WriteOperation.Append
+            && write.condition().isSatisfiedBy(state)
+            && write.operation().isApplicableTo(state)
+            && !expiry.isExpired(write.name(), state)
+            && write.operation().toChange(write.name(), state, 0) instanceof LogChange.Append append
+        ? LogLimits.findExcessProperties(
+            append,
+            state.properties(),
+            append.applyTo(state).properties(),
+            services.view.getFeatureLevel())
+        : null;
   }
 
   private void executeWrite(ClientSession session, Write write, long clockMillis) {

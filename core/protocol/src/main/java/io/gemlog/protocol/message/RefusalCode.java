@@ -18,7 +18,10 @@ public enum RefusalCode {
   OVERLOADED,
   /** The shard has too few members, or the data awaits repair. Retry after a delay. */
   UNAVAILABLE,
-  /** The primary has not processed the write's {@code previousId}. Resend the writes in order. */
+  /**
+   * The primary has not processed the write's {@code previousId}. Resend the writes in order. The
+   * value is 1 if the write is {@link #INVALID} unless an earlier one frees properties of its log.
+   */
   OUT_OF_ORDER,
   /**
    * The write's {@code createdMillis} is outside the deduplication horizon, so the shard cannot

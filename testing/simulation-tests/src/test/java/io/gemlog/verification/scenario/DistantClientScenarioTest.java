@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The requests in flight on a long link say nothing about the capacity of a server. */
 final class DistantClientScenarioTest extends ShardScenario {
@@ -49,9 +48,6 @@ final class DistantClientScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the credit does not grow with the round trip",
-      withExceptions = AssertionError.class)
   void idleClusterAcceptsFourMegabytesPerRoundTrip() {
     setRoundTrip(400);
 
@@ -59,9 +55,6 @@ final class DistantClientScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "requests time out before shedding begins",
-      withExceptions = AssertionError.class)
   void overloadWithAShortTimeoutLeavesFewOutcomesUnknown() {
     setRoundTrip(100);
 
@@ -69,6 +62,19 @@ final class DistantClientScenarioTest extends ShardScenario {
 
     assertThat(failures.stream().filter(OutcomeUnknownException.class::isInstance).count())
         .isLessThan(LOAD_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000})
+  void saturatedLinkWithAShortTimeoutLeavesFewOutcomesUnknown(int timeoutMillis) {
+    setRoundTrip(100);
+    network.limitBandwidth(distant.machine(), 4_000_000);
+
+    List<Throwable> failures = collectFailures(ofMillis(timeoutMillis), 4000, 4);
+
+    long successCount = 4 * LOAD_MILLIS - failures.size();
+    assertThat(failures.stream().filter(OutcomeUnknownException.class::isInstance).count())
+        .isLessThan(successCount / 2);
   }
 
   private List<Throwable> collectFailures(Duration timeout, int entryBytes, int appendsPerMilli) {

@@ -1,0 +1,113 @@
+package io.gemlog.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The bytes of writes that may be unacknowledged at one shard. The primary's credit bounds what it
+ * holds, so the limit is that credit plus the bytes on the link. The credit approaches the limit by
+ * doubling per round trip, and halves after a refusal, which keeps the wasted attempts proportional
+ * to the useful ones. Owned by the loop. See journal/Z1-shedding-on-a-long-link.md.
+ */
+final class WriteCredit {
+  /** What a client may send to a primary before its first result. */
+  static final int INITIAL_CREDIT_BYTES = 256 << 10;
+
+  /** The bytes on the link reach a primary that stalls, so they stay within this many credits. */
+  private static final long MAX_LINK_CREDITS = 15;
+
+  /** A round trip above this share of the timeout may be a queue in the network, and is cut. */
+  private static final int ROUND_TRIP_TIMEOUT_DIVISOR = 4;
+
+  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An overload ends after this long without a timeout or a rejection. */
+  private static final long OVERLOAD_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** In an overload, a write that has waited for this share of its timeout is rejected. */
+  private static final int WAIT_TIMEOUT_DIVISOR = 4;
+
+  /** A write with this much time left is always sent. */
+  private static final long SUFFICIENT_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  private static final int OVERLOAD_GROWTH_DIVISOR = 16;
+
+  private long creditBytes = INITIAL_CREDIT_BYTES;
+
+  // The acknowledged bytes of the current round trip, and those per round trip before it.
+  private long periodStartNanos;
+  private long periodBytes;
+  private long previousPeriodBytes;
+
+  private long overloadEndNanos = Long.MIN_VALUE;
+
+  /** Whether the credit has proved too high in the latest overload. */
+  private boolean congested;
+
+  boolean admitsAttempt(long attemptBytes) {
+    return attemptBytes <= creditBytes;
+  }
+
+  void recordResult(WriteRequest write, int primaryCreditBytes, long pingNanos, long nowNanos) {
+    long maxRoundTripNanos =
+        Math.min(MAX_ROUND_TRIP_NANOS, getTimeoutNanos(write) / ROUND_TRIP_TIMEOUT_DIVISOR);
+    long roundTripNanos = Math.min(pingNanos, maxRoundTripNanos);
+    long elapsedNanos = nowNanos - periodStartNanos;
+    if (elapsedNanos > roundTripNanos) {
+      previousPeriodBytes = (long) ((double) periodBytes * roundTripNanos / elapsedNanos);
+      periodStartNanos = nowNanos;
+      periodBytes = 0;
+    }
+    periodBytes += write.getSizeBytes();
+    long linkBytes =
+        Math.min(Math.max(periodBytes, previousPeriodBytes), MAX_LINK_CREDITS * primaryCreditBytes);
+    long growthBytes =
+        write.getSizeBytes()
+            / (congested && nowNanos < overloadEndNanos ? OVERLOAD_GROWTH_DIVISOR : 1);
+    creditBytes = Math.min(creditBytes + growthBytes, primaryCreditBytes + linkBytes);
+  }
+
+  void recordFirstRefusal(long attemptBytes) {
+    creditBytes = attemptBytes / 2;
+  }
+
+  /** A final refusal costs the queue a round trip, and is no sign of overload. */
+  void recordFinalRefusal(WriteRequest write) {
+    creditBytes += creditBytes < INITIAL_CREDIT_BYTES ? write.getSizeBytes() : 0;
+  }
+
+  /** Notes that an attempt timed out while other writes were waiting. */
+  void recordAttemptTimeout(WriteRequest write, long nowNanos) {
+    extendOverload(nowNanos);
+    if (!isLate(write, write.sentAtNanos)) {
+      // It timed out in a queue of the link or the primary, which this credit had permitted.
+      congested = true;
+      creditBytes =
+          Math.max(Math.min(creditBytes, INITIAL_CREDIT_BYTES), creditBytes - write.getSizeBytes());
+    }
+  }
+
+  void extendOverload(long nowNanos) {
+    congested &= nowNanos < overloadEndNanos;
+    overloadEndNanos = nowNanos + OVERLOAD_LIFETIME_NANOS;
+  }
+
+  /** Returns whether an attempt would probably time out, and leave its outcome unknown. */
+  boolean isTooLate(WriteRequest write, long nowNanos) {
+    return nowNanos < overloadEndNanos && !write.mayHaveEarlierEffect() && isLate(write, nowNanos);
+  }
+
+  private static boolean isLate(WriteRequest write, long sendNanos) {
+    return write.deadlineNanos - sendNanos < SUFFICIENT_REMAINING_NANOS
+        && sendNanos - write.queuedAtNanos > getTimeoutNanos(write) / WAIT_TIMEOUT_DIVISOR;
+  }
+
+  /** Prepares for another primary or connection. */
+  void resetLimits() {
+    creditBytes = Math.max(creditBytes, INITIAL_CREDIT_BYTES);
+    overloadEndNanos = Long.MIN_VALUE;
+  }
+
+  private static long getTimeoutNanos(WriteRequest write) {
+    return Math.max(0, write.deadlineNanos - write.queuedAtNanos);
+  }
+}
