@@ -273,6 +273,21 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
     assertThat(recorder.completion.exceptionNow()).isInstanceOf(ConflictException.class);
   }
 
+  @Test
+  void continuesAfterADelayedRequestOnAnEarlierConnection() {
+    network.stallStreams(reader.machine(), primary.getMachine(), ofSeconds(10));
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 1, PRESENT);
+    runFor(ofSeconds(8));
+    assertThat(decode(recorder.entries)).as("entries through a relay").containsExactly("a");
+
+    runFor(ofSeconds(2));
+    append("b");
+    runFor(ofSeconds(1));
+
+    assertThat(recorder.completion).isNotDone();
+    assertThat(decode(recorder.entries)).containsExactly("a", "b");
+  }
+
   private void trimAndCompact(long beforeEntryNumber) {
     awaitResult(client.trim(LOG, beforeEntryNumber));
     compactLogs();
