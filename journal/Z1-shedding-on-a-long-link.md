@@ -28,7 +28,7 @@ The third row was a real queue: a shard's [credit](flow-control.md) was at most 
 
 **Cost.** Each time that a server's rate halves in an overload, the latency can double, up to half the timeout. A round trip that grows gradually by over 750 ms within seconds still looks like a queue.
 
-**Second fix.** The credit is meant to bound what the server holds, but also counted the bytes on the link. `WriteCredit` now adds the bytes that were acknowledged within one round trip. That is measured by pings, which pass the server's write queues: the latency of requests would let a queue raise its own limit.
+**Second fix.** The credit is meant to bound what the server holds, but also counted the bytes on the link. `WriteCredit` now adds the bytes that were acknowledged within one round trip. That is measured by pings, which pass the server's write queues: the latency of requests would let a queue raise its own limit. A round trip under 15 ms adds nothing; without that threshold, a local flood had three credits in flight.
 
 **Third fix.** With a timeout of 1 s or less, requests timed out before shedding began. Each timeout freed credit for a write that was about to time out too, so most ended as unknown. After a sent write has timed out with others waiting, the queue now rejects those that have waited for a quarter of their timeout and have under 750 ms left. A write that was sent in time and still timed out also lowers the credit.
 

@@ -20,6 +20,9 @@ final class WriteCredit {
 
   private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A shorter round trip can be the primary's own input queue, which its credit must bound. */
+  private static final long MIN_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   /** An overload ends after this long without a timeout or a rejection. */
   private static final long OVERLOAD_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -48,6 +51,18 @@ final class WriteCredit {
   }
 
   void recordResult(WriteRequest write, int primaryCreditBytes, long pingNanos, long nowNanos) {
+    long linkBytes =
+        pingNanos < MIN_ROUND_TRIP_NANOS
+            ? 0
+            : Math.min(
+                updateLinkBytes(write, pingNanos, nowNanos), MAX_LINK_CREDITS * primaryCreditBytes);
+    long growthBytes =
+        write.getSizeBytes()
+            / (congested && nowNanos < overloadEndNanos ? OVERLOAD_GROWTH_DIVISOR : 1);
+    creditBytes = Math.min(creditBytes + growthBytes, primaryCreditBytes + linkBytes);
+  }
+
+  private long updateLinkBytes(WriteRequest write, long pingNanos, long nowNanos) {
     long maxRoundTripNanos =
         Math.min(MAX_ROUND_TRIP_NANOS, getTimeoutNanos(write) / ROUND_TRIP_TIMEOUT_DIVISOR);
     long roundTripNanos = Math.min(pingNanos, maxRoundTripNanos);
@@ -58,12 +73,7 @@ final class WriteCredit {
       periodBytes = 0;
     }
     periodBytes += write.getSizeBytes();
-    long linkBytes =
-        Math.min(Math.max(periodBytes, previousPeriodBytes), MAX_LINK_CREDITS * primaryCreditBytes);
-    long growthBytes =
-        write.getSizeBytes()
-            / (congested && nowNanos < overloadEndNanos ? OVERLOAD_GROWTH_DIVISOR : 1);
-    creditBytes = Math.min(creditBytes + growthBytes, primaryCreditBytes + linkBytes);
+    return Math.max(periodBytes, previousPeriodBytes);
   }
 
   void recordFirstRefusal(long attemptBytes) {

@@ -72,7 +72,7 @@ final class DistantClientScenarioTest extends ShardScenario {
 
     List<Throwable> failures = collectFailures(ofMillis(timeoutMillis), 4000, 4);
 
-    long successCount = 4 * LOAD_MILLIS - failures.size();
+    long successCount = 4L * LOAD_MILLIS - failures.size();
     assertThat(failures.stream().filter(OutcomeUnknownException.class::isInstance).count())
         .isLessThan(successCount / 2);
   }
