@@ -1,7 +1,9 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangeRange;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Consecutive blocks of a section, followed by their directory. It is the unit of repair. */
 record Chunk(Run run, Run.Section section, int index) {
@@ -14,13 +16,27 @@ record Chunk(Run run, Run.Section section, int index) {
     return new ChunkId(run.name(), getSummary().extent().offset());
   }
 
+  /** Returns the size of the blocks and the directory. */
+  long getSizeBytes() {
+    long startOffset =
+        index == 0
+            ? section.resets().getEndOffset() - section.sizeBytes()
+            : section.chunks().get(index - 1).extent().getEndOffset();
+    return getSummary().extent().getEndOffset() - startOffset;
+  }
+
+  /** Returns the last key of the previous chunk, or null if there is none. */
+  @Nullable ChangeKey findPreviousKey() {
+    return index == 0 ? null : section.chunks().get(index - 1).lastKey().toChangeKey();
+  }
+
   /** Returns a range that includes every change of this chunk. */
   ChangeRange getRange() {
     Summary summary = getSummary();
     return new ChangeRange(
         summary.minSequence() - 1,
         summary.maxSequence(),
-        index == 0 ? null : section.chunks().get(index - 1).lastKey().toChangeKey(),
+        findPreviousKey(),
         summary.lastKey().toChangeKey());
   }
 

@@ -1,5 +1,8 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.shard.ChangeKey;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A chunk is unreadable or fails a checksum. Unlike other disk errors, it does not stop the node.
  */
@@ -8,9 +11,20 @@ final class DamagedChunkException extends Exception {
 
   final transient Chunk chunk;
 
-  DamagedChunkException(Chunk chunk, Exception cause) {
+  /** The last key before the damaged block or directory, or null at the start of the section. */
+  private final transient @Nullable ChangeKey previousKey;
+
+  DamagedChunkException(Chunk chunk, @Nullable ChangeKey previousKey, Exception cause) {
     super("damaged data in file=" + chunk.run().name() + ": " + cause.getMessage(), cause);
     this.chunk = chunk;
+    this.previousKey = previousKey;
+  }
+
+  /** Returns whether every change from the damage on certainly follows {@code key}. */
+  boolean startsAfter(ChangeKey key) {
+    return previousKey == null
+        ? Long.compareUnsigned(key.name().getHash(), chunk.section().firstHash()) < 0
+        : key.compareTo(previousKey) <= 0;
   }
 
   String getReason() {

@@ -37,6 +37,7 @@ final class GarbageEstimator {
       double minObsoleteFraction,
       boolean detectsTombstones) {
     int maxSampledChunks = (int) (SAMPLES_PER_FRACTION / minObsoleteFraction);
+    Set<ChunkId> repairedChunks = Set.copyOf(checkpoint.image().repairedChunks());
     double[] liveBytes = new double[runs.size()];
     for (long replicaId : checkpoint.image().getReplicaIds()) {
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
@@ -44,7 +45,7 @@ final class GarbageEstimator {
         Run.Section section = runs.get(index).footer().findSection(replicaId);
         if (section != null) {
           liveBytes[index] +=
-              section.sizeBytes()
+              (section.sizeBytes() - sumRepairedBytes(runs.get(index), section, repairedChunks))
                   * estimateLiveFraction(
                       runs.get(index), section, resets, maxSampledChunks, detectsTombstones);
           liveBytes[index] -=
@@ -58,6 +59,17 @@ final class GarbageEstimator {
             i -> liveBytes[i] <= (1 - minObsoleteFraction) * runs.get(i).footer().extent.offset())
         .mapToObj(i -> new Compactor.Rewrite(runs.get(i), (long) Math.max(0, liveBytes[i])))
         .toList();
+  }
+
+  private static long sumRepairedBytes(Run run, Run.Section section, Set<ChunkId> repairedChunks) {
+    if (repairedChunks.isEmpty()) {
+      return 0;
+    }
+    return IntStream.range(0, section.chunks().size())
+        .mapToObj(index -> new Chunk(run, section, index))
+        .filter(chunk -> repairedChunks.contains(chunk.getId()))
+        .mapToLong(Chunk::getSizeBytes)
+        .sum();
   }
 
   private static double estimateLiveFraction(

@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.shard.ChangeKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,7 +8,10 @@ import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Merges cursors, and yields a key only once: a repair may store a second copy of a change. */
+/**
+ * Merges cursors, and yields a key only once: a repair may store a second copy of a change. Damage
+ * in one cursor fails the merge only at the first key that it may hide.
+ */
 final class MergingCursor implements ChangeCursor {
   private record Head(EncodedChange change, ChangeCursor cursor) implements Comparable<Head> {
     @Override
@@ -16,7 +20,15 @@ final class MergingCursor implements ChangeCursor {
     }
   }
 
+  private interface Move {
+    @Nullable EncodedChange moveCursor(ChangeCursor cursor) throws DamagedChunkException;
+  }
+
   private final List<ChangeCursor> unpositioned;
+  private final @Nullable ChangeKey throughKey;
+
+  /** What has ended some of the cursors. */
+  private final List<DamagedChunkException> deferredDamage = new ArrayList<>();
 
   /** The lowest head. It stays out of the queue, since its successor is usually the next lowest. */
   private @Nullable Head lowest;
@@ -24,20 +36,27 @@ final class MergingCursor implements ChangeCursor {
   private final PriorityQueue<Head> otherHeads = new PriorityQueue<>();
 
   MergingCursor(List<? extends ChangeCursor> cursors) {
+    this(cursors, /* throughKey= */ null);
+  }
+
+  /** Ignores damage after {@code throughKey}, and so may omit changes after that key. */
+  MergingCursor(List<? extends ChangeCursor> cursors, @Nullable ChangeKey throughKey) {
     unpositioned = new ArrayList<>(cursors);
+    this.throughKey = throughKey;
   }
 
   @Override
   public @Nullable EncodedChange seek(Predicate<StoreKey> isBefore) throws DamagedChunkException {
+    Move seek = cursor -> cursor.seek(isBefore);
     while (!unpositioned.isEmpty()) {
       ChangeCursor cursor = unpositioned.removeLast();
       if (lowest != null) {
         otherHeads.add(lowest);
       }
-      replaceLowest(cursor.seek(isBefore), cursor);
+      advanceCursor(cursor, seek);
     }
     while (lowest != null && isBefore.test(lowest.change.key())) {
-      replaceLowest(lowest.cursor.seek(isBefore), lowest.cursor);
+      advanceCursor(lowest.cursor, seek);
     }
     return loadLowest();
   }
@@ -46,14 +65,30 @@ final class MergingCursor implements ChangeCursor {
   public @Nullable EncodedChange next() throws DamagedChunkException {
     StoreKey key = Objects.requireNonNull(lowest).change.key();
     while (lowest != null && isSameChange(lowest.change.key(), key)) {
-      replaceLowest(lowest.cursor.next(), lowest.cursor);
+      advanceCursor(lowest.cursor, ChangeCursor::next);
     }
     return loadLowest();
   }
 
   /** Only the key of a waiting head stays valid, since cursors may share an array. */
   private @Nullable EncodedChange loadLowest() throws DamagedChunkException {
+    for (DamagedChunkException damage : deferredDamage) {
+      if (lowest == null || !damage.startsAfter(lowest.change.key().toChangeKey())) {
+        throw damage;
+      }
+    }
     return lowest == null ? null : lowest.cursor.seekFirst();
+  }
+
+  private void advanceCursor(ChangeCursor cursor, Move move) {
+    try {
+      replaceLowest(move.moveCursor(cursor), cursor);
+    } catch (DamagedChunkException e) {
+      if (throughKey == null || !e.startsAfter(throughKey)) {
+        deferredDamage.add(e);
+      }
+      replaceLowest(null, cursor);
+    }
   }
 
   /** Two logs can share a sequence: that of a reset which a second salvage has added. */

@@ -114,7 +114,15 @@ final class PageReader {
       ShardStorage.Callback<List<StoredChange>> callback) {
     MissingChangeSearch search =
         new MissingChangeSearch(changes, store.damage.getUnrepairedChunks(logs.replicaId));
-    queries.submitQuery(store.workers.transfer, logs, search, callback);
+    queries.submitQuery(
+        store.workers.transfer,
+        logs,
+        search,
+        callback.<MissingChangeSearch.Result>withResultHandler(
+            result -> {
+              result.newDamage().forEach(store::reportDamage);
+              callback.onResult(result.missing());
+            }));
   }
 
   /** Returns what resumes the idle scan of {@code key}, or else opens one, on the worker. */

@@ -141,12 +141,23 @@ final class RunCursor implements ChangeCursor {
         return current;
       } catch (IOException | MalformedDataException e) {
         if (!chunkAbandoned) {
-          throw new DamagedChunkException(new Chunk(run, section, chunkIndex), e);
+          throw createDamageException(e);
         }
         current = null;
         blockReader.skipBlock();
       }
     }
+  }
+
+  /** After the failure of a directory, {@link #blockIndex} is at the end of the previous one. */
+  private DamagedChunkException createDamageException(Exception cause) {
+    Chunk chunk = new Chunk(run, section, chunkIndex);
+    return new DamagedChunkException(
+        chunk,
+        blockIndex > 0 && blockIndex < blocks.size()
+            ? blocks.get(blockIndex - 1).lastKey().toChangeKey()
+            : chunk.findPreviousKey(),
+        cause);
   }
 
   /** Notes that another cursor is about to overwrite the shared array. */

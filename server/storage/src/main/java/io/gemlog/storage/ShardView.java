@@ -45,7 +45,11 @@ record ShardView(
   /** Returns a cursor that yields at least the changes of one log through {@code lastSequence}. */
   ChangeCursor openLogCursor(LogName name, long lastSequence, BlockBuffers blockBuffers) {
     return mergeSources(
-        new SequenceRange(0, lastSequence), hash -> hash == name.getHash(), blockBuffers, NO_SCAN);
+        new SequenceRange(0, lastSequence),
+        hash -> hash == name.getHash(),
+        new ChangeKey(name, lastSequence),
+        blockBuffers,
+        NO_SCAN);
   }
 
   ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
@@ -56,7 +60,7 @@ record ShardView(
     ChangeCursor cursor =
         openCursorFrom(
             afterKey == null ? null : afterKey.name(),
-            throughKey == null ? null : throughKey.name(),
+            throughKey,
             new SequenceRange(range.afterSequence(), range.throughSequence()),
             scanBuffers.blocks(),
             Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runCount)));
@@ -69,7 +73,7 @@ record ShardView(
     ChangeCursor cursor =
         openCursorFrom(
             afterName,
-            /* lastName= */ null,
+            /* throughKey= */ null,
             new SequenceRange(0, Long.MAX_VALUE),
             new BlockBuffers(),
             NO_SCAN);
@@ -91,22 +95,23 @@ record ShardView(
 
   private ChangeCursor openCursorFrom(
       @Nullable LogName firstName,
-      @Nullable LogName lastName,
+      @Nullable ChangeKey throughKey,
       SequenceRange sequences,
       BlockBuffers blockBuffers,
       int scanReadBytes) {
     long minHash = firstName == null ? 0 : firstName.getHash();
-    long maxHash = lastName == null ? -1L : lastName.getHash();
+    long maxHash = throughKey == null ? -1L : throughKey.name().getHash();
     LongPredicate hashFilter =
         hash ->
             Long.compareUnsigned(hash, minHash) >= 0 && Long.compareUnsigned(hash, maxHash) <= 0;
-    return mergeSources(sequences, hashFilter, blockBuffers, scanReadBytes);
+    return mergeSources(sequences, hashFilter, throughKey, blockBuffers, scanReadBytes);
   }
 
   /** Returns a cursor that yields at least the changes which match the arguments. */
   private ChangeCursor mergeSources(
       SequenceRange sequences,
       LongPredicate hashFilter,
+      @Nullable ChangeKey throughKey,
       BlockBuffers blockBuffers,
       int scanReadBytes) {
     List<ChangeCursor> cursors = new ArrayList<>();
@@ -120,6 +125,6 @@ record ShardView(
     RunCursor.Options options =
         new RunCursor.Options(repairedChunks, filter, blockBuffers, scanReadBytes);
     cursors.addAll(RunCursor.openCursors(runs.reversed(), replicaId, options));
-    return new MergingCursor(cursors);
+    return new MergingCursor(cursors, throughKey);
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,6 +71,22 @@ final class RepairSpaceScenarioTest extends ShardScenario {
     assertThat(wasLogged("Several replicas and segments supplied the repair")).isTrue();
     assertThat(getRunBytes()).isLessThan(initialRunBytes * 5 / 4);
     snapshots.stopDropping();
+    assertBackup2HoldsEveryEntry();
+  }
+
+  /** Each repair meets the damage of the other runs, which no query may have found yet. */
+  @Test
+  void repairsOfEveryRunStoreEachChangeOnceAndFreeTheRetiredChunks() {
+    transferShardToBackup2();
+    long initialRunBytes = getRunBytes();
+
+    listRuns(backup2).forEach(run -> backup2.getDisk().flipBit(run, 8 * 100));
+    for (int step = 0; step < 700; step++) {
+      runFor(ofMillis(100));
+      assertThat(getRunBytes()).isLessThan(initialRunBytes * 9 / 4);
+    }
+
+    assertThat(getRunBytes()).isLessThan(initialRunBytes * 5 / 4);
     assertBackup2HoldsEveryEntry();
   }
 
