@@ -2,7 +2,6 @@ package io.gemlog.controller;
 
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ClusterState;
-import io.gemlog.controller.state.OperatorRules;
 import io.gemlog.controller.state.ServerDetails;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
@@ -10,18 +9,15 @@ import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers requests for the status. In a large cluster, a scan of all shards on the event loop could
@@ -72,26 +68,24 @@ final class StatusReporter {
             .map(ServerInfo::toMember)
             .filter(liveness::isRunning)
             .collect(Collectors.toSet());
+    BlockedShardSearch search = new BlockedShardSearch(view, runningMembers, state, liveness);
     worker.execute(
         () -> {
           ShardCounts counts = new ShardCounts(view, runningMembers);
-          loop.execute(() -> finishScan(counts, recipients));
+          List<BlockedShard> blocked = search.findBlockedShards(counts);
+          loop.execute(() -> finishScan(counts, blocked, recipients));
         });
   }
 
-  private void finishScan(ShardCounts counts, List<Connection> recipients) {
-    StatusResult result = new StatusResult(buildStatus(counts));
+  private void finishScan(
+      ShardCounts counts, List<BlockedShard> blocked, List<Connection> recipients) {
+    StatusResult result = new StatusResult(buildStatus(counts, blocked));
     recipients.forEach(connection -> connection.send(result));
     scanning = false;
     startScan();
   }
 
-  private ClusterStatus buildStatus(ShardCounts counts) {
-    Stream<BlockedShard> blocked =
-        counts.degraded.stream()
-            .filter(shard -> shard.runningMemberCount() == 0)
-            .map(shard -> findBlockedShard(state.getView().getShard(shard.shard())))
-            .filter(Objects::nonNull);
+  private ClusterStatus buildStatus(ShardCounts counts, List<BlockedShard> blocked) {
     return new ClusterStatus(
         counts.view.getIndex(),
         state.getView().getFeatureLevel(),
@@ -104,7 +98,7 @@ final class StatusReporter {
         group.getArbiters(),
         counts.view.getServers().stream().map(server -> describeServer(server, counts)).toList(),
         counts.degraded,
-        Stream.concat(blocked, liveness.getAlerts().stream()).toList(),
+        Stream.concat(blocked.stream(), liveness.getAlerts().stream()).toList(),
         state.getHistory());
   }
 
@@ -120,61 +114,5 @@ final class StatusReporter {
         counts.learnerCounts.getOrDefault(server.id(), 0),
         counts.witnessCounts.getOrDefault(server.id(), 0),
         liveness.findSlowCause(server.id()));
-  }
-
-  /** Returns null if {@code shard} has a running member by now, or its recovery can proceed. */
-  private @Nullable BlockedShard findBlockedShard(ShardConfiguration shard) {
-    String salvageReason = OperatorRules.findSalvageReason(state, shard);
-    if (salvageReason != null) {
-      return BlockedShard.ofSalvage(shard.shard(), salvageReason);
-    }
-    if (!shard.isFenced() && shard.members().stream().anyMatch(liveness::isRunning)) {
-      return null;
-    }
-    ClusterView view = state.getView();
-    long restartedCount =
-        shard.members().stream()
-            .filter(
-                member ->
-                    state.hasDiskOf(member)
-                        && liveness.isRunning(view.getServer(member.serverId()).toMember()))
-            .count();
-    List<Integer> absent =
-        shard.getHolders().stream()
-            .map(serverId -> view.getServer(serverId).toMember())
-            .filter(latest -> state.hasDiskOf(latest) && !liveness.isRunning(latest))
-            .map(Member::serverId)
-            .toList();
-    if (view.getFeatureLevel() < 2 && restartedCount < 2 && absent.isEmpty()) {
-      return findLevel1Refusal(shard);
-    }
-    boolean needsAllHolders = shard.fence() != null && !shard.fence().floorExact();
-    if ((restartedCount > 1 && !needsAllHolders) || absent.isEmpty()) {
-      return null;
-    }
-    String reason =
-        "waiting for the disk of %s: start it"
-            .formatted(String.join(" or ", absent.stream().map(ServerInfo::formatId).toList()));
-    // After a power cut, the servers return by themselves, and the shard then reopens.
-    return absent.stream().allMatch(liveness::isAbsentForRepairDelay)
-        ? new BlockedShard(
-            shard.shard(),
-            reason + ", unless that disk is destroyed",
-            "gemlog admin declare-lost " + ServerInfo.formatId(absent.getFirst()))
-        : new BlockedShard(shard.shard(), reason, BlockedShard.WAIT_COMMAND);
-  }
-
-  /** Feature level 1 recovers a shard only from its members' disks, and has no salvage. */
-  private @Nullable BlockedShard findLevel1Refusal(ShardConfiguration shard) {
-    String refusal =
-        shard.members().stream().anyMatch(state::hasDiskOf)
-            ? state.getIncompleteReason(shard.shard())
-            : "the disks of all members=" + shard.members() + " are lost";
-    return refusal.isEmpty()
-        ? null
-        : new BlockedShard(
-            shard.shard(),
-            refusal + ": upgrade every node, since a recovery or salvage needs featureLevel=2",
-            "gemlog admin status");
   }
 }

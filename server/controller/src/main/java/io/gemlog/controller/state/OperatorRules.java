@@ -80,12 +80,13 @@ public final class OperatorRules {
   }
 
   /** Returns why the shard cannot recover by itself, or null if it may. */
-  public static @Nullable String findSalvageReason(ClusterState state, ShardConfiguration current) {
+  public static @Nullable String findSalvageReason(
+      ClusterView view, ShardConfiguration current, String incompleteReason) {
     if (current.hasFenceState(Fence.State.INCOMPLETE)) {
-      return state.getShardDetails(current.shard()).incompleteReason;
+      return incompleteReason;
     }
     return current.getServerIds().stream()
-            .map(state.getView()::getServer)
+            .map(view::getServer)
             .noneMatch(server -> server.hasDiskOf(server.toMember()))
         ? "the disks of all of its servers are declared lost"
         : null;
@@ -99,7 +100,9 @@ public final class OperatorRules {
               .formatted(request.shard(), request.expectedVersion()));
     }
     boolean hasDamagedSoleMember = damaged && !current.isFenced() && current.members().size() == 1;
-    if (!hasDamagedSoleMember && findSalvageReason(state, current) == null) {
+    if (!hasDamagedSoleMember
+        && findSalvageReason(state.getView(), current, state.getIncompleteReason(current.shard()))
+            == null) {
       return AdminResult.ofRefusal(
           "shard=%d needs no salvage while %s may recover it: start them, or declare their disks lost"
               .formatted(

@@ -1,0 +1,109 @@
+package io.gemlog.controller;
+
+import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.OperatorRules;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the shards that need an operator. The loop copies its inputs, and a worker runs it. */
+final class BlockedShardSearch {
+  private final ClusterView view;
+  private final Set<Member> runningMembers;
+
+  /** The servers that have not reported for {@code repair-delay}. */
+  private final Set<Integer> longAbsentIds;
+
+  /** By shard. */
+  private final List<String> incompleteReasons;
+
+  /** {@code view} is a copy of that of {@code state}. */
+  BlockedShardSearch(
+      ClusterView view, Set<Member> runningMembers, ClusterState state, Liveness liveness) {
+    this.view = view;
+    this.runningMembers = runningMembers;
+    longAbsentIds =
+        view.getServers().stream()
+            .map(ServerInfo::id)
+            .filter(liveness::isAbsentForRepairDelay)
+            .collect(Collectors.toSet());
+    incompleteReasons =
+        IntStream.range(0, view.getShardCount()).mapToObj(state::getIncompleteReason).toList();
+  }
+
+  List<BlockedShard> findBlockedShards(ShardCounts counts) {
+    return counts.degraded.stream()
+        .filter(shard -> shard.runningMemberCount() == 0)
+        .map(shard -> findBlockedShard(view.getShard(shard.shard())))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns null if {@code shard} has a running member, or its recovery can proceed. */
+  private @Nullable BlockedShard findBlockedShard(ShardConfiguration shard) {
+    String salvageReason =
+        OperatorRules.findSalvageReason(view, shard, incompleteReasons.get(shard.shard()));
+    if (salvageReason != null) {
+      return BlockedShard.ofSalvage(shard.shard(), salvageReason);
+    }
+    if (!shard.isFenced() && shard.members().stream().anyMatch(runningMembers::contains)) {
+      return null;
+    }
+    long restartedCount =
+        shard.members().stream()
+            .filter(
+                member ->
+                    hasDiskOf(member)
+                        && runningMembers.contains(view.getServer(member.serverId()).toMember()))
+            .count();
+    List<Integer> absent =
+        shard.getHolders().stream()
+            .map(serverId -> view.getServer(serverId).toMember())
+            .filter(latest -> hasDiskOf(latest) && !runningMembers.contains(latest))
+            .map(Member::serverId)
+            .toList();
+    if (view.getFeatureLevel() < 2 && restartedCount < 2 && absent.isEmpty()) {
+      return findLevel1Refusal(shard);
+    }
+    boolean needsAllHolders = shard.fence() != null && !shard.fence().floorExact();
+    if ((restartedCount > 1 && !needsAllHolders) || absent.isEmpty()) {
+      return null;
+    }
+    String reason =
+        "waiting for the disk of %s: start it"
+            .formatted(String.join(" or ", absent.stream().map(ServerInfo::formatId).toList()));
+    // After a power cut, the servers return by themselves, and the shard then reopens.
+    return absent.stream().allMatch(longAbsentIds::contains)
+        ? new BlockedShard(
+            shard.shard(),
+            reason + ", unless that disk is destroyed",
+            "gemlog admin declare-lost " + ServerInfo.formatId(absent.getFirst()))
+        : new BlockedShard(shard.shard(), reason, BlockedShard.WAIT_COMMAND);
+  }
+
+  /** Feature level 1 recovers a shard only from its members' disks, and has no salvage. */
+  private @Nullable BlockedShard findLevel1Refusal(ShardConfiguration shard) {
+    String refusal =
+        shard.members().stream().anyMatch(this::hasDiskOf)
+            ? incompleteReasons.get(shard.shard())
+            : "the disks of all members=" + shard.members() + " are lost";
+    return refusal.isEmpty()
+        ? null
+        : new BlockedShard(
+            shard.shard(),
+            refusal + ": upgrade every node, since a recovery or salvage needs featureLevel=2",
+            "gemlog admin status");
+  }
+
+  private boolean hasDiskOf(Member member) {
+    return view.getServer(member.serverId()).hasDiskOf(member);
+  }
+}
