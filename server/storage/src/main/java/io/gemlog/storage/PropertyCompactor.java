@@ -6,6 +6,8 @@ import io.gemlog.protocol.Limits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ final class PropertyCompactor {
   private final Compactor compactor;
   private boolean merging;
   private boolean damaged;
+
+  /** False after a rebuild has run out of space. Its repetition would starve the compactions. */
+  private BooleanSupplier mayRebuild = () -> true;
 
   /** The runs that are to be replaced although no merge is due. */
   private Set<String> obsoleteNames = Set.of();
@@ -65,6 +70,7 @@ final class PropertyCompactor {
   /** Has all runs merged, which drops removed properties, and returns their names. */
   Set<String> requestFullMerge() {
     obsoleteNames = getRunNames();
+    mayRebuild = () -> true;
     startDueMerge();
     return obsoleteNames;
   }
@@ -77,6 +83,10 @@ final class PropertyCompactor {
     Checkpoint checkpoint = store.getCheckpoint();
     long position = checkpoint.image().disk().logPosition();
     List<Run> runs = findUsableRuns();
+    if (runs == null && !mayRebuild.getAsBoolean()) {
+      // No query reads the runs that flushes add until the rebuild.
+      obsoleteNames = getRunNames();
+    }
     if (merging
         || workers.isStopping()
         || runs == null
@@ -141,7 +151,7 @@ final class PropertyCompactor {
       if (start < runs.size()) {
         startMergeIfItFits(checkpoint, start, sumSizes(runs.subList(start, runs.size())));
       }
-    } else if (store.damage.isEmpty()) {
+    } else if (store.damage.isEmpty() && mayRebuild.getAsBoolean()) {
       startRebuildIfItFits(checkpoint.propertyRuns().reservedBytes());
     }
     // With a damaged chunk, the property runs may hold the last copy of some properties.
@@ -161,7 +171,9 @@ final class PropertyCompactor {
       workers.submitTask(
           workers.maintenance,
           "merging property runs",
-          () -> writeOutput(checkpoint, inputs, start, sumSizes(inputs)),
+          () ->
+              writeOutput(
+                  checkpoint, inputs, start, () -> space.getExtraFreeBytes(sumSizes(inputs))),
           Runnable::run);
     }
   }
@@ -169,9 +181,13 @@ final class PropertyCompactor {
   private void startRebuildIfItFits(long reservedBytes) {
     if (reservedBytes > 0 ? space.hasRoomToRebuild() : !space.getSpace().isFull()) {
       merging = true;
-      long maxOutputBytes = reservedBytes > 0 ? reservedBytes : Long.MAX_VALUE;
+      mayRebuild = () -> true;
+      LongSupplier extraFreeBytes =
+          reservedBytes > 0
+              ? () -> space.getExtraFreeBytes(reservedBytes)
+              : space::getFullThresholdBytes;
       compactor.searchRuns(
-          checkpoint -> writeOutput(checkpoint, checkpoint.runs(), 0, maxOutputBytes),
+          checkpoint -> writeOutput(checkpoint, checkpoint.runs(), 0, extraFreeBytes),
           Runnable::run);
     }
   }
@@ -180,6 +196,9 @@ final class PropertyCompactor {
   private void deleteRuns() {
     LOG.info("Rebuilding the property runs, since the disk has no room to merge them");
     merging = true;
+    if (store.getCheckpoint().propertyRuns().complete()) {
+      mayRebuild = () -> true;
+    }
     store.updateCheckpoint(
         latest -> latest.withPropertyRuns(latest.propertyRuns().withoutRuns()),
         () -> store.runAfterDeletions(() -> merging = false));
@@ -212,10 +231,11 @@ final class PropertyCompactor {
    * index {@code start}. Returns what the loop is to do.
    */
   private Runnable writeOutput(
-      Checkpoint checkpoint, List<Run> inputs, int start, long maxOutputBytes) throws IOException {
+      Checkpoint checkpoint, List<Run> inputs, int start, LongSupplier extraFreeBytes)
+      throws IOException {
     PropertyRunWriter writer = new PropertyRunWriter(store.directory, /* oldest= */ start == 0);
     MergeScan scan = new MergeScan(checkpoint.image(), inputs, workers, store.directory);
-    scan.setExtraFreeBytes(() -> space.getExtraFreeBytes(maxOutputBytes));
+    scan.setExtraFreeBytes(extraFreeBytes);
     try {
       if (copyProperties(checkpoint.image(), scan, writer)) {
         List<Run> output = writer.finishRun();
@@ -234,7 +254,12 @@ final class PropertyCompactor {
       }
     }
     writer.deleteOutput();
-    return () -> merging = false;
+    return () -> {
+      merging = false;
+      if (findUsableRuns() == null) {
+        mayRebuild = space.createGrowthCondition();
+      }
+    };
   }
 
   /** Returns false if the disk lacks space, or the storage is closing. */

@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.runtime.Settings;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,9 @@ final class SpaceMonitor {
 
   /** What flushes and further writes need beyond {@code minFreeBytes}. Workers read it. */
   private volatile long writeBytes;
+
+  /** The free space beyond {@code minFreeBytes} at which the disk is full. Workers read it. */
+  private volatile long fullThresholdBytes;
 
   SpaceMonitor(Store store, Memtables memtables, Settings settings) throws IOException {
     this.store = store;
@@ -90,6 +94,17 @@ final class SpaceMonitor {
   /** Returns what the writer of a property run must leave to appends. Any thread may call this. */
   long getExtraFreeBytes(long outputBytes) {
     return isSmallOutput(outputBytes) ? 0 : writeBytes;
+  }
+
+  /** Returns what a writer must leave if its output replaces nothing. Any thread may call this. */
+  long getFullThresholdBytes() {
+    return fullThresholdBytes;
+  }
+
+  /** Returns a condition that holds once the headroom is clearly larger than now. */
+  BooleanSupplier createGrowthCondition() {
+    long expectedBytes = headroomBytes + Math.max(workingBytes / 2, headroomBytes / MERGE_DIVISOR);
+    return () -> headroomBytes > expectedBytes;
   }
 
   /** Returns whether the reserve alone has room for {@code bytes} besides the work of appends. */
@@ -154,6 +169,7 @@ final class SpaceMonitor {
       space = headroomBytes < workingBytes ? DiskSpace.LOW : DiskSpace.AMPLE;
     }
     writeBytes = space == DiskSpace.EXHAUSTED ? 0 : flushBytes + workingBytes / 2 - minFreeBytes;
+    fullThresholdBytes = flushBytes + getLargestRunBytes() + reserveBytes - minFreeBytes;
     if (space.isFull() && !wasFull) {
       LOG.warn(
           "The disk is full: freeBytes={} are needed for disk-reserve={} and to rewrite largestRunBytes={}",

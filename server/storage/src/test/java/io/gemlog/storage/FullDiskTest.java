@@ -195,6 +195,38 @@ class FullDiskTest {
     assertThat(fixture.storage.getDiskSpace()).isEqualTo(DiskSpace.AMPLE);
   }
 
+  /** Nothing is reserved for this rebuild, as for that after an upgrade. */
+  @Test
+  void rebuildOfUnknownSizeKeepsTheReserveAndWaitsForMoreSpace() {
+    IntStream.range(0, 500).forEach(this::createLogWithProperty);
+    fixture.stop();
+    String damaged = fixture.listFiles(DataDirectory.PROPERTIES_PREFIX).getFirst();
+    fixture.disk.flipBit(damaged, 8 * fixture.disk.getFileSize(damaged) - 1);
+    long largestRunBytes =
+        fixture.listFiles(DataDirectory.RUN_PREFIX).stream()
+            .mapToLong(fixture.disk::getFileSize)
+            .max()
+            .orElseThrow();
+    fixture.disk.setCapacityBytes(fixture.getRunBytes() + largestRunBytes + (700 << 10));
+    ReadCounter counter = new ReadCounter();
+    fixture.diskWrapper = counter::wrapDisk;
+
+    fixture.start();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    counter.readCount.set(0);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.storage.getDiskSpace().isFull()).isFalse();
+    assertThat(counter.readCount).hasValue(0);
+    IntStream.range(500, 520).forEach(this::createLogWithProperty);
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX)).isEmpty();
+    fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX))
+        .anyMatch(file -> fixture.disk.getFileSize(file) > 2_000L * 500);
+  }
+
   /** Flushes continue during a merge of property runs, whose output counts as free space. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9, 10, 11, 12})

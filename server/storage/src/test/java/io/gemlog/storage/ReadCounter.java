@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.DiskFile;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,7 +31,12 @@ final class ReadCounter {
           if (method.getName().equals("readUncached")) {
             uncachedBytes.addAndGet(((ByteBuffer) arguments[1]).remaining());
           }
-          Object result = method.invoke(target, arguments);
+          Object result;
+          try {
+            result = method.invoke(target, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
           return result instanceof DiskFile file ? wrapTarget(DiskFile.class, file) : result;
         };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));

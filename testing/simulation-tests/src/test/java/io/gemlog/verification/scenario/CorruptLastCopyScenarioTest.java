@@ -15,10 +15,13 @@ import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.witness.Segment;
+import io.gemlog.storage.DiskStorage;
 import io.gemlog.storage.ShardStorage;
+import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.durability.DiskImage;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
@@ -168,6 +172,35 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
 
   @Test
   void salvageKeepsTheLastEntryBeforeAFailoverAfterManyRestarts() {
+    failOverAndRestartManyTimes();
+
+    salvageFirstBlockOf(backup1);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  /** The survivor's checkpoint loses that epoch, and then equals one after an upgrade. */
+  @Test
+  @ExpectedToFail(
+      value = "version 0.1.0 stored no epoch of a committed record",
+      withExceptions = AssertionError.class)
+  void salvageKeepsTheLastEntryBeforeAFailoverUnderAnEarlierVersion() throws IOException {
+    failOverAndRestartManyTimes();
+    powerOff(backup1);
+    Storage storage =
+        DiskStorage.open(backup1.getMachine().startProcess().createContext(backup1.getSettings()));
+    storage.openShard(0).getSessions().dropOldEpochs();
+    storage.requestErasure();
+    waitUntil(() -> storage.getErasureStatus().completedPass() > 0);
+    powerOff(backup1);
+    restart(backup1);
+
+    salvageFirstBlockOf(backup1);
+
+    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+  }
+
+  private void failOverAndRestartManyTimes() {
     appendEntries(LOG, 1);
     continueAloneOn(backup1);
     appendEntries(LOG, 40);
@@ -177,9 +210,6 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
       restart(backup1);
       appendEntries(LOG, 1);
     }
-    salvageFirstBlockOf(backup1);
-
-    assertThat(readSurvivingNumbers(LOG)).contains(2L);
   }
 
   @Test
