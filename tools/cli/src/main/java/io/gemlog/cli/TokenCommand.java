@@ -55,9 +55,12 @@ final class TokenCommand {
   static final class AddKeyCommand extends KeyFileCommand {
     @Override
     void useKeyFile(StandardStreams streams) throws IOException {
-      TokenKeys keys =
-          Files.exists(keyFile) ? TokenKeys.readFrom(keyFile).withNewKey() : TokenKeys.generate();
-      keys.writeTo(keyFile);
+      TokenKeys keys;
+      try (var _ = KeyFileLock.acquireLock(keyFile)) {
+        keys =
+            Files.exists(keyFile) ? TokenKeys.readFrom(keyFile).withNewKey() : TokenKeys.generate();
+        keys.writeTo(keyFile);
+      }
       streams.printLine(keys.getNewestId());
     }
   }
@@ -79,7 +82,9 @@ final class TokenCommand {
 
     @Override
     void useKeyFile(StandardStreams streams) throws IOException {
-      TokenKeys.readFrom(keyFile).withoutKey(keyId).writeTo(keyFile);
+      try (var _ = KeyFileLock.acquireLock(keyFile)) {
+        TokenKeys.readFrom(keyFile).withoutKey(keyId).writeTo(keyFile);
+      }
     }
   }
 
