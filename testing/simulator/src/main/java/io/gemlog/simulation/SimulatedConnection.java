@@ -43,6 +43,7 @@ final class SimulatedConnection implements Connection {
   private final Deque<Frame> inboundFrames = new ArrayDeque<>();
   private @Nullable ConnectionHandler handler;
   private long inboundBytes;
+  private long readBytes;
   private boolean inboundEnded;
   private boolean deliveryPending;
   private boolean readEnabled = true;
@@ -105,6 +106,14 @@ final class SimulatedConnection implements Connection {
   @Override
   public long getQueuedBytes() {
     return Math.max(0, peer.inboundBytes - network.getSocketBufferBytes());
+  }
+
+  @Override
+  public long getReceivedBytes() {
+    Frame next = inboundFrames.peekFirst();
+    return next == null || !network.isReachable(peer.machine, machine)
+        ? readBytes
+        : readBytes + network.estimateArrivedBytes(machine, next.bytes.length, next.arrivalNanos);
   }
 
   @Override
@@ -245,6 +254,7 @@ final class SimulatedConnection implements Connection {
         && inboundFrames.getFirst().arrivalNanos <= simulation.getNowNanos()) {
       Frame frame = inboundFrames.remove();
       inboundBytes -= frame.bytes.length;
+      readBytes += frame.bytes.length;
       if (frame.type == FrameType.CLOSE || frame.type == FrameType.REFUSE) {
         markClosed();
         boolean refused = frame.type == FrameType.REFUSE;

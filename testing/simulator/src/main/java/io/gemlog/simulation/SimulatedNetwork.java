@@ -38,7 +38,7 @@ public final class SimulatedNetwork {
     double lossProbability;
   }
 
-  /** The bandwidth that all links from one machine share. */
+  /** The bandwidth that all links from one machine, or to one, share. */
   private static final class Uplink {
     final long bytesPerSecond;
     long idleNanos;
@@ -55,6 +55,7 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private final List<Runnable> blockedDeliveries = new ArrayList<>();
   private final Map<SimulatedMachine, Uplink> uplinks = new HashMap<>();
+  private final Map<SimulatedMachine, Uplink> downlinks = new HashMap<>();
   private MessageFilter filter = (_, _, _) -> false;
   private Delay delay = Delay.ofMicros(50, 250);
   private int socketBufferBytes = 256 << 10;
@@ -101,6 +102,20 @@ public final class SimulatedNetwork {
     uplinks.put(source, new Uplink(bytesPerSecond));
   }
 
+  /** Limits the stream data that {@code target} receives from all sources without a limit. */
+  public void limitInboundBandwidth(SimulatedMachine target, long bytesPerSecond) {
+    downlinks.put(target, new Uplink(bytesPerSecond));
+  }
+
+  /** Returns how much of a frame has passed the inbound limit of {@code target}, if it has one. */
+  long estimateArrivedBytes(SimulatedMachine target, int sizeBytes, long arrivalNanos) {
+    Uplink downlink = downlinks.get(target);
+    double remainingSeconds = (arrivalNanos - simulation.getNowNanos()) / 1e9;
+    return downlink == null
+        ? 0
+        : Math.clamp(sizeBytes - (long) (remainingSeconds * downlink.bytesPerSecond), 0, sizeBytes);
+  }
+
   public void removeBandwidthLimit(SimulatedMachine source) {
     uplinks.remove(source);
   }
@@ -142,6 +157,7 @@ public final class SimulatedNetwork {
   public void healAllLinks() {
     links.clear();
     uplinks.clear();
+    downlinks.clear();
     retransmitBlockedFrames();
   }
 
@@ -188,7 +204,7 @@ public final class SimulatedNetwork {
   long drawFrameArrivalNanos(SimulatedMachine source, SimulatedMachine target, int sizeBytes) {
     Link link = getLink(source, target);
     long sentNanos = simulation.getNowNanos();
-    Uplink uplink = uplinks.get(source);
+    Uplink uplink = uplinks.getOrDefault(source, downlinks.get(target));
     if (uplink != null) {
       sentNanos =
           Math.max(sentNanos, uplink.idleNanos)

@@ -144,6 +144,8 @@ public sealed interface PeerMessage extends Message {
 
   /** Shows, through the preceding {@link ViewMarker}, that the sender knows of no later epoch. */
   record Confirmation(long round) implements PeerMessage {
+    /** Confirms no round. It shows that a large message of the receiver is still arriving. */
+    public static final Confirmation PROGRESS = new Confirmation(0);
 
     @Override
     public void writeTo(ByteWriter writer) {

@@ -33,6 +33,7 @@ public final class Peer {
   private static final long PASSIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   final LatencyMonitor.ProbingState probing = new LatencyMonitor.ProbingState();
+  final TransferProgress transferProgress = new TransferProgress();
 
   private final Peers peers;
   private final Member member;
@@ -57,6 +58,10 @@ public final class Peer {
 
   private boolean slow;
   private boolean linksStalled;
+
+  /** Whether the links were kept for a transfer when the peer failed. */
+  private boolean disconnectDeferred;
+
   private long requestedRound;
   private long requestNanos;
   private long watchedNanos;
@@ -173,13 +178,34 @@ public final class Peer {
     }
   }
 
-  /** Closes all links, because they seem to deliver nothing. */
+  /** Closes all links, because they seem to deliver nothing, unless a transfer shows otherwise. */
   public void markLinksStalled() {
-    linksStalled = true;
-    disconnect();
+    if (!hasTransferProgress()) {
+      linksStalled = true;
+      disconnect();
+    }
+  }
+
+  /**
+   * Returns whether one message has been arriving since the previous tick, and tells the peer of
+   * its progress. Each tick calls this while a request of a transfer awaits its reply.
+   */
+  public boolean pollTransferProgress(long nowNanos) {
+    long receivedBytes = links.stream().mapToLong(PeerLink::getReceivedBytes).sum();
+    if (transferProgress.pollInput(receivedBytes, nowNanos)) {
+      transferProgress.recordProgress(nowNanos);
+      send(Confirmation.PROGRESS);
+    }
+    return transferProgress.isReceiving(nowNanos);
+  }
+
+  public boolean hasTransferProgress() {
+    return transferProgress.isRecent(peers.getNanoTime());
   }
 
   void disconnect() {
+    disconnectDeferred = false;
+    transferProgress.clearProgress();
     links.forEach(PeerLink::close);
     links.clear();
     cancelDial();
@@ -260,7 +286,9 @@ public final class Peer {
             Math.max(confirmationWaitNanos, latency.getWaitNanos(nowNanos)),
             timeoutNanos,
             nowNanos);
-    if (linkStalled && isConnected() && nowNanos - connectedNanos >= timeoutNanos) {
+    boolean disconnectDue =
+        disconnectDeferred || (linkStalled && nowNanos - connectedNanos >= timeoutNanos);
+    if (disconnectDue && isConnected() && !hasTransferProgress()) {
       // TCP's retransmission backoff would delay the recovery of a link that stays stalled.
       disconnect();
     }
@@ -292,7 +320,8 @@ public final class Peer {
     } else {
       LOGGER.debug("Peer {} is now {}", member, status);
     }
-    if (status == PeerStatus.FAILED && isConnected()) {
+    disconnectDeferred = status == PeerStatus.FAILED && hasTransferProgress();
+    if (status == PeerStatus.FAILED && isConnected() && !disconnectDeferred) {
       // After a long partition, TCP's retransmission backoff would delay these links for much
       // longer.
       disconnect();
@@ -398,6 +427,8 @@ public final class Peer {
         answeredRound = Math.max(answeredRound, request.round());
         send(new Confirmation(answeredRound));
       }
+      case Confirmation confirmation when confirmation.equals(Confirmation.PROGRESS) ->
+          transferProgress.recordProgress(peers.getNanoTime());
       case Confirmation confirmation -> {
         if (confirmation.round() > confirmedRound) {
           confirmedRound = confirmation.round();

@@ -112,6 +112,10 @@ final class PeerLink implements ConnectionHandler {
     return connection.getQueuedBytes();
   }
 
+  long getReceivedBytes() {
+    return connection.getReceivedBytes();
+  }
+
   void requestClockReading() {
     ClusterClock.requestReading(connection);
   }
@@ -134,6 +138,9 @@ final class PeerLink implements ConnectionHandler {
 
   @Override
   public void onMessage(Message message) {
+    if (peer != null) {
+      peer.transferProgress.recordMessage();
+    }
     if (message instanceof SessionMessage sessionMessage) {
       onSessionMessage(sessionMessage);
     } else if (established && message instanceof LatencyProbe) {

@@ -42,7 +42,11 @@ public final class TransferClient {
   /** The wait after a page that exceeded the free memory. */
   private static final long REFETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Request(Peer source, long sentNanos, Consumer<@Nullable Message> onReply) {}
+  private record Request(Peer source, long sentNanos, Consumer<@Nullable Message> onReply) {
+    Request discountTime(long nanos) {
+      return new Request(source, sentNanos + nanos, onReply);
+    }
+  }
 
   private final EventLoop loop;
   private final Storage storage;
@@ -50,6 +54,7 @@ public final class TransferClient {
   private final int pageBytes;
   private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
   private long lastRequestId;
+  private long lastTickNanos;
 
   private long receivedBytes;
 
@@ -190,7 +195,8 @@ public final class TransferClient {
   }
 
   private static boolean isUnreachable(Peer source) {
-    return !source.isConnected() || source.getStatus() == PeerStatus.FAILED;
+    return !source.isConnected()
+        || (source.getStatus() == PeerStatus.FAILED && !source.hasTransferProgress());
   }
 
   public void onReply(long requestId, Message reply) {
@@ -207,8 +213,15 @@ public final class TransferClient {
   }
 
   public void onTick(long nowNanos) {
+    // A repeated request would only queue another copy behind the message that is arriving.
+    requests.replaceAll(
+        (_, request) ->
+            request.source().pollTransferProgress(nowNanos)
+                ? request.discountTime(nowNanos - Math.max(lastTickNanos, request.sentNanos()))
+                : request);
+    lastTickNanos = nowNanos;
     long expiredNanos = nowNanos - timeoutNanos;
-    if (!requests.isEmpty() && requests.firstEntry().getValue().sentNanos() <= expiredNanos) {
+    if (requests.values().stream().anyMatch(request -> request.sentNanos() <= expiredNanos)) {
       setTimeout(TIMEOUT_FACTOR * timeoutNanos);
     }
     failRequests(request -> request.sentNanos() <= expiredNanos || isUnreachable(request.source()));
