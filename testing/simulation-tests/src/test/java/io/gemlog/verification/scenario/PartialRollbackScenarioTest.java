@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.control.ViewStore;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.simulation.SimulatedProcess;
@@ -40,6 +41,24 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     startPrimary();
 
     assertPrimaryStaysOut();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskWithReusedEpochsAndADamagedViewStaysOut(boolean readFails) {
+    rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
+    passViewIndexOfPrimary();
+    passSequenceOfPrimary();
+    if (readFails) {
+      primary.getDisk().failReads(ViewStore.FILE_NAME);
+    } else {
+      primary.getDisk().flipBit(ViewStore.FILE_NAME, /* bitIndex= */ 100);
+    }
+
+    var process = startPrimary();
+
+    assertPrimaryStaysOut();
+    assertThat(process.getFailure()).hasMessageContaining("rolled back");
   }
 
   @Test
