@@ -7,7 +7,9 @@ import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * peers. Like {@link Survivors}, it runs while appends wait, and avoids streams and lambdas.
  */
 record WitnessSelector(ReplicationContext context, ShardConfiguration configuration) {
+  /** Each restart of a witness adds a segment to each shard. So many take about 27 MiB of heap. */
+  private static final int MAX_SEGMENTS_PER_SERVER = 1 << 14;
+
+  private static final int MIN_INCARNATION_LIMIT = 4;
+
   /** Returns whether a healthy server could become a further witness. */
   boolean hasCandidate() {
     return findCandidate(configuration.getCopySet(), List.of()) != null;
@@ -85,7 +92,8 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       if (includesServer(copySet, member)
           || removed.contains(member)
           || (isDraining(member) && !configuration.targets().contains(member.serverId()))
-          || (full && copySet.size() >= context.settings().minReplicas())) {
+          || (copySet.size() >= context.settings().minReplicas()
+              && (full || hasReachedIncarnationLimit(member)))) {
         continue;
       }
       boolean responsive =
@@ -102,6 +110,28 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       }
     }
     return best;
+  }
+
+  /** Returns whether the server of {@code member} must catch up before it adds another copy. */
+  private boolean hasReachedIncarnationLimit(Member member) {
+    long limit =
+        Math.max(
+            MIN_INCARNATION_LIMIT,
+            (long) MAX_SEGMENTS_PER_SERVER
+                * context.view().getServerCount()
+                / context.view().getShardCount());
+    if (configuration.formerCopySets().size() + 1 < limit) {
+      return false;
+    }
+    Set<Member> incarnations = new HashSet<>();
+    for (List<Member> copySet : configuration.getCopySets()) {
+      for (Member holder : copySet) {
+        if (holder.serverId() == member.serverId() && !holder.equals(member)) {
+          incarnations.add(holder);
+        }
+      }
+    }
+    return incarnations.size() >= limit;
   }
 
   private boolean isReliable(Peer peer) {

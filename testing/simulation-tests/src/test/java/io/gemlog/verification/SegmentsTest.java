@@ -68,6 +68,21 @@ class SegmentsTest {
   }
 
   @Test
+  void nextAppointmentReplacesOnlyAnEmptySegment() throws IOException {
+    Segments segments = loadSegments();
+    Position tail = createSegment(segments, Position.ZERO, RECORDS).getRange().tail();
+
+    for (int witnessVersion = 2; witnessVersion < 6; witnessVersion++) {
+      segments.openSegment(
+          new StartStream(SHARD, /* epoch= */ 3, /* streamId= */ 1, tail, witnessVersion));
+    }
+
+    assertThat(segments.getRanges(SHARD))
+        .extracting(SegmentRange::start)
+        .containsExactly(Position.ZERO, tail);
+  }
+
+  @Test
   void storageThatRefusesQueriesIsNotDamaged() throws IOException {
     Storage storage = DiskStorage.open(machine.startProcess().createContext(SETTINGS));
     Segments segments = new Segments(storage, /* pageBytes= */ 1 << 20);

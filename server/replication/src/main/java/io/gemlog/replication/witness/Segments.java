@@ -3,6 +3,7 @@ package io.gemlog.replication.witness;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.storage.RecordLog;
 import io.gemlog.storage.Storage;
@@ -102,8 +103,16 @@ public final class Segments {
       return null;
     }
     Segment segment = Segment.create(storage, slot, stream);
+    if (!segments.isEmpty() && isEmptyAt(segments.getLast().getRange(), stream.commitPosition())) {
+      storage.dropShard(segments.removeLast().getKey());
+    }
     addSegment(segment);
     return segment;
+  }
+
+  /** Such a segment proves nothing that a new one at {@code start} does not. */
+  private static boolean isEmptyAt(SegmentRange range, Position start) {
+    return range.start().equals(start) && range.tail().equals(start);
   }
 
   /** Releases the memory of the segments of all appointments but {@code witnessVersion}. */

@@ -1,0 +1,9 @@
+# HD4: the segments of a restarting witness exhausted its heap
+
+- **Found by:** an independent tester of recorded histories (a model).
+- **Symptom:** With 16,000 shards on three servers, each restart before the catch-up added 17 to 29 MiB of heap. After 20, the servers ran out of memory at every start.
+- **Cause:** A shard below two copies appointed each new incarnation at once. Each appointment added a segment and a copy set, and nothing removed them before the server was a member.
+- **Fix:** A new segment replaces an empty one with the same start. A shard also stops appointing a server of which its copy sets name too many incarnations: 4 in that cluster, and 409 with 240 shards on six servers.
+- **Cost:** Past that limit, a shard without another spare server acknowledges with one copy fewer until the server has caught up.
+- **What remains:** `min-replicas` overrides the limit, since a learner joins only after a commit. Shards that are written between all restarts then still gain a segment each time.
+- **Tests:** `RestartingWitnessScenarioTest`, `SegmentsTest.nextAppointmentReplacesOnlyAnEmptySegment`.
