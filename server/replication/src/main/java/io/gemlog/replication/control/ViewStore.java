@@ -24,8 +24,13 @@ public final class ViewStore {
   /** Keeps one damaged file from hiding that this disk has missed a rollback. */
   private static final String COPY_FILE_NAME = "view-copy";
 
+  /** A recovery follows at least the first epoch and a fence, so it reuses no earlier one. */
+  private static final long MIN_RECOVERY_EPOCH = 3;
+
   private final ViewTracker views;
-  private final List<ViewFile> files;
+  private final ViewFile file;
+  private final ViewFile copyFile;
+  private boolean needsCopy;
 
   /** The stored view, if it has feature level 2, until the controllers accept this server. */
   private @Nullable ClusterView unconfirmedView;
@@ -34,8 +39,8 @@ public final class ViewStore {
   public ViewStore(
       NodeContext node, ViewTracker views, ControllerLink controllers, Storage storage) {
     this.views = views;
-    this.files =
-        List.of(new ViewFile(node, views, FILE_NAME), new ViewFile(node, views, COPY_FILE_NAME));
+    this.file = new ViewFile(node, views, FILE_NAME);
+    this.copyFile = new ViewFile(node, views, COPY_FILE_NAME);
     ViewFile.Contents original = ViewFile.readContents(node.disk(), FILE_NAME);
     ClusterView latest =
         selectLatestView(original, ViewFile.readContents(node.disk(), COPY_FILE_NAME));
@@ -68,8 +73,17 @@ public final class ViewStore {
   public void startWriting() {
     unconfirmedView = null;
     views.setStoredView(null);
-    views.addListener(_ -> files.forEach(ViewFile::writeChanges));
-    files.forEach(ViewFile::writeChanges);
+    views.addListener(this::writeChanges);
+    writeChanges(views.getView().getDeltaAfter(0));
+  }
+
+  private void writeChanges(ClusterDelta delta) {
+    file.writeChanges();
+    needsCopy =
+        needsCopy || delta.shards().stream().anyMatch(shard -> shard.epoch() >= MIN_RECOVERY_EPOCH);
+    if (needsCopy) {
+      copyFile.writeChanges();
+    }
   }
 
   private void checkHistory(ClusterDelta delta) {
