@@ -47,10 +47,12 @@ final class EpochRecorder {
               : null;
     }
     // At full strength, the proposal would release the former holders before a commit.
+    // Members need no boundary, since the epoch's first commit removes their replaced records.
     pending =
         epochStart != null
             && (pending || storage.getCommitPosition().epoch() < configuration.epoch())
             && !configuration.formerCopySets().isEmpty()
+            && configuration.getHolders().size() > configuration.members().size()
             && !configuration.getLearners().isEmpty()
             && !configuration
                 .recoveries()

@@ -64,6 +64,10 @@ final class Replica {
   private long installedViewIndex;
   private long installedNanos;
   private long nextFenceNanos;
+  private final Runnable barrierCallback = this::onBarrierDecided;
+
+  /** True only during {@link #onBarrierDecided}. */
+  private boolean barrierDecided;
 
   /** The replica has no role until {@link #installConfiguration} is called. */
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
@@ -366,8 +370,9 @@ final class Replica {
   }
 
   /**
-   * Returns what this backup inherits if the primary has certainly stopped, so that one decision
-   * records it too. A silent primary may resume, and then needs further acknowledgments.
+   * Returns what this backup inherits if the primary has restarted or refuses connections, so that
+   * one decision records it too. A silent primary may resume, and then needs further
+   * acknowledgments.
    */
   private @Nullable RecoveryPoint findTakeoverStart() {
     Peer primary = context.peers().findPeer(configuration.getPrimary());
@@ -436,6 +441,15 @@ final class Replica {
         new WitnessSelector(context, configuration).selectWitnesses(members, removed);
     boolean alone = members.size() + witnesses.size() == 1;
     Proposal proposal = createProposal(kind, members, witnesses, recovery, reason);
+    boolean recordsTakeover = recovery != null && roleType == ReplicaRole.Type.BACKUP;
+    if (recordsTakeover
+        && !alone
+        && !barrierDecided
+        && context.peers().findPeer(configuration.getPrimary()) != null) {
+      // A firewall also refuses connections, so the controllers must first show that they decide.
+      context.floors().requestBarrier(barrierCallback);
+      return;
+    }
     // Going alone caps acknowledgments until the controllers answer, even if the others return.
     if (!alone || (context.controllers().hasResponsiveLeader() && dryRun.tryComplete(proposal))) {
       LOGGER.debug(
@@ -447,12 +461,20 @@ final class Replica {
       undecidedProposal = proposal;
       if (alone) {
         proposedFloor = proposal.durablePosition();
-      } else if (recovery != null && roleType == ReplicaRole.Type.BACKUP) {
+      } else if (recordsTakeover) {
         // A salvage omits the records after the tail that this takeover records.
-        proposedFloor = recovery.tail();
+        proposedFloor = storage.getLastPosition();
       }
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
       context.proposals().sendUntilDecided(proposal);
+    }
+  }
+
+  private void onBarrierDecided() {
+    if (roleType == ReplicaRole.Type.BACKUP) {
+      barrierDecided = true;
+      role.evaluateMembership();
+      barrierDecided = false;
     }
   }
 
