@@ -9,6 +9,7 @@ import io.gemlog.runtime.Settings;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerHealthTest {
   private final ReplicationSettings settings = ReplicationSettings.from(Settings.DEFAULTS);
@@ -32,6 +33,26 @@ class PeerHealthTest {
     receiveHeartbeats(1, 350);
     assertSuspectedAfter(850);
     receiveHeartbeats(200, 100);
+    assertSuspectedAfter(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server discounts its own pause, and so misses the overload of its peers",
+      withExceptions = AssertionError.class)
+  void pauseThatBothServersShareExtendsTheTimeout() {
+    pauseBothServers(300);
+
+    assertThat(getStatusAfter(900)).isEqualTo(PeerStatus.LATE);
+
+    receiveHeartbeats(200, 100);
+    assertSuspectedAfter(400);
+  }
+
+  @Test
+  void ownPausePastTheTimeoutDoesNotExtendIt() {
+    pauseBothServers(2_000);
+
     assertSuspectedAfter(400);
   }
 
@@ -64,6 +85,13 @@ class PeerHealthTest {
 
     assertThat(getStatusAfter(1874)).isEqualTo(PeerStatus.SUSPECTED);
     assertThat(getStatusAfter(1875)).isEqualTo(PeerStatus.FAILED);
+  }
+
+  private void pauseBothServers(long pauseMillis) {
+    long pauseNanos = TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+    nowNanos += pauseNanos;
+    health.discountPause(pauseNanos, nowNanos);
+    receiveHeartbeats(1, 100);
   }
 
   private void receiveHeartbeats(int count, long intervalMillis) {
