@@ -169,11 +169,18 @@ test.each([
 );
 
 /** Gives each loaded subdocument a provider, as the manual says. */
+function providePages(client: GemlogClient, doc: Y.Doc): void {
+  doc.on("subdocs", ({ loaded }) =>
+    loaded.forEach((page) => {
+      openEditor(client, page.guid, {}, page);
+      providePages(client, page);
+    }),
+  );
+}
+
 async function loadPages(client: GemlogClient, log: string) {
   const doc = new Y.Doc();
-  doc.on("subdocs", ({ loaded }) =>
-    loaded.forEach((page) => openEditor(client, page.guid, {}, page)),
-  );
+  providePages(client, doc);
   return loadEditor(client, log, {}, doc);
 }
 
@@ -207,4 +214,70 @@ test("unsaved edits of a deleted subdocument are saved if it returns", async () 
 
   const reader = await loadEditor(openClient(url), "moved/page");
   expect(reader.getText()).toBe("edit");
+});
+
+test("a pending flush follows a subdocument to another parent", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadPages(client, "reparented");
+  const parent = doc
+    .getMap<Y.Doc>("parents")
+    .set("parent", new Y.Doc({ guid: "reparented/parent" }));
+  proxy.setOnline(false);
+  addSubdocument(doc, "reparented/page").getText().insert(0, "edit");
+  const flushed = provider.flush();
+
+  addSubdocument(parent, "reparented/page");
+  doc.getMap("pages").clear();
+  proxy.setOnline(true);
+  await flushed;
+
+  const reader = await loadEditor(openClient(url), "reparented/page");
+  expect(reader.getText()).toBe("edit");
+});
+
+test("the nested subdocuments of a moved one get providers", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadEditor(client, "nested-move");
+  providePages(client, doc);
+  proxy.setOnline(false);
+  addSubdocument(addSubdocument(doc, "nested-move/outer"), "nested-move/inner")
+    .getText()
+    .insert(0, "edit");
+
+  addSubdocument(doc, "nested-move/outer");
+  proxy.setOnline(true);
+  await provider.flush();
+
+  const reader = await loadEditor(openClient(url), "nested-move/inner");
+  expect(reader.getText()).toBe("edit");
+});
+
+test("the flush of a subdocument waits until its deleted parent is stored again", async () => {
+  const { provider, subdocument } = await loadParent("deleted-parent");
+  const page = await loadEditor(
+    provider.client,
+    subdocument.guid,
+    {},
+    subdocument,
+  );
+  await page.saveText("before");
+  await fetch(`${url}/v1/stream/deleted-parent`, { method: "DELETE" });
+
+  await page.saveText("after");
+  provider.client.close();
+
+  const root = await loadEditor(openClient(url), "deleted-parent");
+  expect([...root.doc.getSubdocGuids()]).toEqual([subdocument.guid]);
+});
+
+test("the awareness of a subdocument has its clientID", () => {
+  const page = addSubdocument(new Y.Doc(), "awareness/page");
+  const { awareness } = openEditor(
+    openClient(url),
+    page.guid,
+    {},
+    page,
+  ).provider;
+  expect(awareness.clientID).toBe(page.clientID);
+  expect([...awareness.getStates().keys()]).toEqual([page.clientID]);
 });

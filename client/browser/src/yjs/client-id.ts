@@ -1,4 +1,5 @@
 import { uint32 } from "lib0/random";
+import type { Awareness } from "y-protocols/awareness";
 import type * as Y from "yjs";
 
 /**
@@ -10,6 +11,22 @@ export function replaceInheritedClientId(doc: Y.Doc): void {
     if (parent.clientID === doc.clientID) {
       doc.clientID = uint32();
     }
+  }
+}
+
+/** Editor bindings recognize the local cursor by the document's `clientID`. */
+export function updateAwarenessClientId(
+  awareness: Awareness,
+  previousClientId: number,
+): void {
+  if (
+    awareness.clientID === previousClientId &&
+    awareness.doc.clientID !== previousClientId
+  ) {
+    const state = awareness.getLocalState();
+    awareness.setLocalState(null);
+    awareness.clientID = awareness.doc.clientID;
+    awareness.setLocalState(state);
   }
 }
 

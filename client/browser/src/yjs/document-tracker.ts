@@ -12,6 +12,8 @@ interface ProviderCallbacks {
   /** Follows each change of the subdocuments' state. */
   onChange: () => void;
   checkDeletion: () => void;
+  /** Resolves once the requested checks have ended, and a deleted log has been stored again. */
+  awaitRestoration: () => Promise<void>;
 }
 
 const trackers = new WeakMap<Y.Doc, DocumentTracker>();
@@ -36,6 +38,7 @@ export class DocumentTracker {
   private changed: boolean;
   /** In a root, the states of deleted descendants with unsaved changes, by guid. An undo or move returns them. */
   private readonly retainedUpdates = new Map<string, Uint8Array[]>();
+  private retained = false;
   private transaction?: Y.Transaction;
   private missingProviderError?: Error;
 
@@ -55,8 +58,12 @@ export class DocumentTracker {
     doc.on("subdocs", ({ added, removed }) => {
       removed.forEach((child) => this.retainUnsavedChanges(child));
       [...added, ...removed].forEach((child) => this.trackChild(child));
-      if (removed.size > 0 && this.getRoot().retainedUpdates.size > 0) {
-        doc.subdocs.forEach((child) => this.restoreUnsavedChanges(child));
+      const root = this.getRoot();
+      if (root.retainedUpdates.size > 0) {
+        // The application's listeners must see a subdocument before its content.
+        doc.once("afterAllTransactions", () =>
+          root.restoreUnsavedChanges(root.doc),
+        );
       }
     });
     doc.subdocs.forEach((child) => this.trackChild(child));
@@ -85,6 +92,13 @@ export class DocumentTracker {
       this.parent.checkLog();
       this.parent.checkAncestorLogs();
     }
+  }
+
+  async awaitAncestorLogs(): Promise<void> {
+    for (const { awaitRestoration } of this.parent?.providers.values() ?? []) {
+      await awaitRestoration();
+    }
+    await this.parent?.awaitAncestorLogs();
   }
 
   checkDescendantLogs(): void {
@@ -116,9 +130,11 @@ export class DocumentTracker {
   async flushSubdocuments(): Promise<void> {
     await Promise.all(
       [...this.iterateUnsavedChildren()].map((child) =>
-        child.flushDocument().catch((error: unknown) => {
-          // A deleted subdocument ends its provider, and needs no saving.
-          if (this.doc.getSubdocGuids().has(child.doc.guid)) {
+        child.flushDocument().catch(async (error: unknown) => {
+          // A deleted subdocument ends its provider, and needs saving only if it has returned.
+          if (child.retained) {
+            await this.getRoot().flushSubdocuments();
+          } else if (this.doc.getSubdocGuids().has(child.doc.guid)) {
             throw error;
           }
         }),
@@ -130,7 +146,6 @@ export class DocumentTracker {
     const child = getTracker(doc);
     child.parent = this;
     replaceInheritedClientId(doc);
-    this.restoreUnsavedChanges(doc);
     child.notifyAncestors();
   }
 
@@ -142,6 +157,7 @@ export class DocumentTracker {
   private retainUnsavedChanges(doc: Y.Doc): void {
     if (!doc.isDestroyed && getTracker(doc).hasUnsavedChanges()) {
       const { retainedUpdates } = this.getRoot();
+      getTracker(doc).retained = true;
       retainedUpdates.set(doc.guid, [
         ...(retainedUpdates.get(doc.guid) ?? []),
         Y.encodeStateAsUpdate(doc),
@@ -150,13 +166,15 @@ export class DocumentTracker {
     }
   }
 
-  private restoreUnsavedChanges(child: Y.Doc): void {
-    const { retainedUpdates } = this.getRoot();
-    const updates = retainedUpdates.get(child.guid);
-    if (updates && this.doc.subdocs.has(child)) {
-      retainedUpdates.delete(child.guid);
-      updates.forEach((update) => Y.applyUpdate(child, update));
-      child.load();
+  private restoreUnsavedChanges(parent: Y.Doc): void {
+    for (const child of parent.subdocs) {
+      const updates = this.retainedUpdates.get(child.guid);
+      if (updates) {
+        this.retainedUpdates.delete(child.guid);
+        child.load();
+        updates.forEach((update) => Y.applyUpdate(child, update));
+      }
+      this.restoreUnsavedChanges(child);
     }
   }
 

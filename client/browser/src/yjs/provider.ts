@@ -4,6 +4,7 @@ import type * as Y from "yjs";
 import type { GemlogClient } from "../client.js";
 import { checkInteger, RejectedError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
+import { updateAwarenessClientId } from "./client-id.js";
 import type { Context } from "./context.js";
 import { DocumentSync } from "./document-sync.js";
 import { getTracker, type DocumentTracker } from "./document-tracker.js";
@@ -32,7 +33,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private finalError?: Error;
   /** Whether a local transaction or its observers are running, which precede its update event. */
   private inTransaction = false;
-  private gapCount = 0;
+  /** Resolves once the document has been stored again after the latest gap in its log. */
+  private restoration?: Promise<void>;
   private eventsScheduled = false;
   private emitted: Pick<
     GemlogProvider,
@@ -64,10 +66,16 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (doc.store.clients.size > 0) {
       this.progress.recordChange();
     }
+    const { clientID } = doc;
     this.tracker = getTracker(doc);
+    updateAwarenessClientId(this.awareness, clientID);
     this.tracker.addProvider(this, {
       onChange: () => this.scheduleOwnEvents(),
       checkDeletion: () => this.connection?.sync.deletionCheck.requestCheck(),
+      awaitRestoration: async () => {
+        await this.awaitDeletionCheck();
+        await this.restoration;
+      },
     });
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterTransaction", this.redundantMarks.recordTransaction);
@@ -139,8 +147,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       signal: controller.signal,
       onStateChange: () => this.scheduleEvents(),
       onGap: () => {
-        this.gapCount++;
         this.progress.recordChange();
+        this.restoration = this.progress.waitUntilSaved().catch(() => {});
         this.tracker.checkDescendantLogs();
       },
       onError: (error) => queueMicrotask(() => this.emit("error", [error])),
@@ -165,13 +173,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (this.finalError) {
       throw this.finalError;
     }
-    const { gapCount } = this;
+    const { restoration } = this;
     await Promise.all([
       this.progress.waitUntilSaved(),
-      this.connection?.sync.deletionCheck.progress.waitUntilSaved(),
+      this.awaitDeletionCheck(),
+      this.tracker.awaitAncestorLogs(),
       this.tracker.flushSubdocuments(),
     ]);
-    if (this.gapCount !== gapCount) {
+    if (this.restoration !== restoration) {
       await this.flush();
     }
   }
@@ -228,6 +237,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.scheduleEvents();
     }
   };
+
+  private async awaitDeletionCheck(): Promise<void> {
+    await this.connection?.sync.deletionCheck.progress.waitUntilSaved();
+  }
 
   private hasOwnChanges(): boolean {
     return this.inTransaction || this.progress.hasUnsavedChanges();

@@ -152,6 +152,36 @@ final class HttpLimitsAcceptanceTest {
   }
 
   @Test
+  void streamsMayShareASteadyConnectionWindow() throws Exception {
+    assertThat(sendAppend("x".repeat(20_000)).statusCode()).isEqualTo(204);
+    try (var connection = new RawHttp2Connection(api.baseUrl(), 1)) {
+      List<Integer> streamIds = new ArrayList<>();
+      for (int count = 0; count < 90; count++) {
+        streamIds.add(connection.sendHeaders("GET", path, true));
+      }
+
+      for (int count = 0; count < 60; count++) {
+        connection.extendWindow(0, 5_000);
+        int grantedBytes = 65_536 + 5_000 * count;
+        connection.readUntil(
+            0,
+            _ ->
+                streamIds.stream()
+                        .map(connection::getResponse)
+                        .mapToInt(response -> response.reset ? 20_000 : response.body.length())
+                        .sum()
+                    >= grantedBytes);
+        Thread.sleep(100);
+      }
+      connection.extendWindow(0, 1 << 30);
+
+      for (int streamId : streamIds) {
+        assertThat(connection.readResponse(streamId).complete).isTrue();
+      }
+    }
+  }
+
+  @Test
   void steadyUploadMayOutlastTheTransferTimeout() throws IOException, InterruptedException {
     byte[] part = new byte[64 << 10];
     Socket socket = sendText(formatPostHeaders(12L * part.length));

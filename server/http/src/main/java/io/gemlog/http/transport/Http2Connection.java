@@ -34,6 +34,7 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
   private long deadlineNanos;
 
   private long goAwayNanos;
+  private long windowDeadlineNanos;
 
   /**
    * Installs the codec at the end of the channel's pipeline. With an {@code admissionRefusal}, the
@@ -46,6 +47,7 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
     this.flushTask = worker.createDeferredTask(channel::flush);
     this.deadlineNanos =
         worker.getNanoTime() + (admissionRefusal == null ? worker.idleTimeoutNanos : LINGER_NANOS);
+    this.windowDeadlineNanos = worker.getNanoTime();
     codec.connection().addListener(this);
   }
 
@@ -100,6 +102,19 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
       exchange.consumeWindow(receivedBytes);
     }
     return 0;
+  }
+
+  @Override
+  public void onWindowUpdateRead(ChannelHandlerContext unused, int streamId, int increment) {
+    if (streamId == 0) {
+      windowDeadlineNanos = worker.getNanoTime() + worker.transferTimeoutNanos;
+    }
+  }
+
+  /** Returns whether the window that all streams share is exhausted, and not being extended. */
+  boolean isWindowStalled() {
+    return codec.encoder().flowController().windowSize(codec.connection().connectionStream()) <= 0
+        && worker.getNanoTime() >= windowDeadlineNanos;
   }
 
   @Override

@@ -307,9 +307,8 @@ final class Http2Exchange extends Exchange {
   }
 
   private boolean isWaitingForSendBuffer() {
-    var flowController = connection.codec.encoder().flowController();
-    return flowController.windowSize(stream) > 0
-        && flowController.windowSize(connection.codec.connection().connectionStream()) > 0
+    return connection.codec.encoder().flowController().windowSize(stream) > 0
+        && !connection.isWindowStalled()
         && worker.permitsSendBufferToDrain(channel);
   }
 
