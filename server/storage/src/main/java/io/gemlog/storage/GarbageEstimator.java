@@ -14,6 +14,9 @@ final class GarbageEstimator {
   /** One obsolete log of the minimum fraction of a section is sampled this many times. */
   private static final int SAMPLES_PER_FRACTION = 2;
 
+  /** Deletes that are more changes apart are a negligible part of a run. */
+  private static final int MAX_DELETE_DISTANCE = 64;
+
   private GarbageEstimator() {}
 
   /** Returns the runs of which at least {@code minObsoleteFraction} is obsolete. */
@@ -109,9 +112,30 @@ final class GarbageEstimator {
     if (!resets.isTrimmed(key) || (obsolete && !detectsTombstones)) {
       return resets.isTrimmed(key);
     }
-    EncodedChange change =
-        new RunCursor(run, section, RunCursor.Options.forSeeks(Set.of()))
-            .seek(other -> other.compareTo(key) < 0);
-    return change != null && (obsolete ? !Tombstones.isTombstone(change) : change.entryCount() > 0);
+    RunCursor cursor = new RunCursor(run, section, RunCursor.Options.forSeeks(Set.of()));
+    EncodedChange change = cursor.seek(other -> other.compareTo(key) < 0);
+    if (change == null || !obsolete) {
+      return change != null && change.entryCount() > 0;
+    }
+    return Tombstones.isDelete(change)
+        ? precedesObsoleteDelete(key, cursor, resets)
+        : !Tombstones.isTombstone(change);
+  }
+
+  /** Returns whether a merge keeps a later delete instead of the one at {@code cursor}. */
+  private static boolean precedesObsoleteDelete(StoreKey key, RunCursor cursor, ResetTable resets)
+      throws DamagedChunkException {
+    for (int count = 0; count < MAX_DELETE_DISTANCE; count++) {
+      EncodedChange later = cursor.next();
+      if (later == null
+          || !later.key().name().equals(key.name())
+          || !resets.isObsolete(later.key(), later.entryCount() > 0)) {
+        return false;
+      }
+      if (Tombstones.isDelete(later)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

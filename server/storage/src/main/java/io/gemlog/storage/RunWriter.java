@@ -76,12 +76,10 @@ final class RunWriter {
     finishBlock();
     finishChunk();
     if (!chunks.isEmpty()) {
-      if (isResetBufferFull()) {
-        copyResetsFromBlocks(replicaId);
-      }
+      boolean complete = !isResetBufferFull() || tryCopyResetsFromBlocks(replicaId);
       resets.completeLastRow();
       resets.moveCompleteRowsTo(output);
-      Extent resetExtent = output.finishExtent();
+      Extent resetExtent = complete ? output.finishExtent() : finishUnreadableTable();
       long sizeBytes = resetExtent.getEndOffset() - sectionStart;
       sections.add(
           new Run.Section(replicaId, sizeBytes, firstHash, List.copyOf(chunks), resetExtent));
@@ -94,7 +92,15 @@ final class RunWriter {
     return resets.getSizeBytes() >= MAX_BUFFERED_RESET_BYTES;
   }
 
-  private void copyResetsFromBlocks(long replicaId) throws IOException {
+  /** A table that fails its checksum only keeps obsolete changes, until an erasure rewrites it. */
+  private Extent finishUnreadableTable() throws IOException {
+    output.buffer.writeByte(0);
+    Extent table = output.finishExtent();
+    return new Extent(table.offset(), table.length(), ~table.checksum());
+  }
+
+  /** Returns false after a read error. */
+  private boolean tryCopyResetsFromBlocks(long replicaId) throws IOException {
     output.makeExtentsReadable();
     Extent unwritten = new Extent(0, 0, 0);
     Run.Section section = new Run.Section(replicaId, 0, firstHash, chunks, unwritten);
@@ -111,8 +117,9 @@ final class RunWriter {
           resets.moveCompleteRowsTo(output);
         }
       }
-    } catch (DamagedChunkException e) {
-      throw new IOException(e.getReason(), e);
+      return true;
+    } catch (DamagedChunkException _) {
+      return false;
     }
   }
 

@@ -33,7 +33,7 @@ final class Tombstones {
     return isDelete(change) || marksErasedUpdates(change);
   }
 
-  private static boolean isDelete(EncodedChange change) {
+  static boolean isDelete(EncodedChange change) {
     return !change.isAppend()
         && change.decodeChange() instanceof LogChange.Reset reset
         && !reset.state().exists();

@@ -11,6 +11,7 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.simulation.SimulatedDisk;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private static final List<LogName> NAMES =
@@ -193,6 +195,41 @@ class FullDiskTest {
     // A disk with ample space keeps up to a quarter of obsolete bytes.
     assertThat(propertyBytes * 3 / 4).isLessThanOrEqualTo(2_100L * (logCount - logCount / stride));
     assertThat(fixture.storage.getDiskSpace()).isEqualTo(DiskSpace.AMPLE);
+  }
+
+  /** The summaries of deleted logs stand for the properties in index files of format 1. */
+  @Test
+  @ExpectedToFail(
+      value = "an index merge needs room for all of its inputs",
+      withExceptions = AssertionError.class)
+  void erasureCompletesIfOnlyTheMergedIndexFits() throws IOException {
+    fixture.settings = fixture.settings.with(StorageSettings.MEMTABLE_SIZE, "8MiB");
+    fixture.restartAfterPowerLoss();
+    LogProperties summary = LogProperties.of(Map.of("media-type-parameters", "x".repeat(250)));
+    for (WriteOperation operation :
+        List.of(
+            new WriteOperation.Append(EntryBatch.EMPTY, summary), new WriteOperation.Delete())) {
+      IntStream.range(0, 3_000)
+          .forEach(index -> fixture.commitOperation(LogName.of("log/" + index), operation));
+      fixture.stop();
+      fixture.start();
+    }
+    // The segments are empty. Otherwise the erasure would gain their space.
+    fixture.machine.losePower();
+    Disk disk = fixture.machine.startProcess().getDisk();
+    for (String segment : fixture.listFiles(DataDirectory.WAL_PREFIX)) {
+      disk.deleteFile(segment);
+    }
+    disk.syncDirectory();
+    fixture.restartAfterPowerLoss();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + (500 << 10));
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    long pass = fixture.storage.requestErasure();
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.storage.getErasureStatus().completedPass()).isEqualTo(pass);
   }
 
   /** Nothing is reserved for this rebuild, as for that after an upgrade. */

@@ -7,14 +7,19 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.runtime.Disk;
+import io.gemlog.runtime.DiskFile;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.FileSearch;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +56,60 @@ class ResetTableTest {
     for (int index = 0; index < logCount; index += 100) {
       fixture.assertEntries(0, createName(index), 1, 1);
     }
+  }
+
+  @Test
+  void flushThatCannotReadItsBlocksBackLeavesTheTableToARewrite() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.MEMTABLE_SIZE, "8MiB"));
+    fixture.appendEntries(0, LogName.of("removed"), 1);
+    fixture.commitOperation(LogName.of("removed"), new WriteOperation.Delete());
+    for (int index = 0; index < 3_000; index++) {
+      fixture.commitReset(createName(index), LogState.NEVER_WRITTEN);
+    }
+    fixture.stop();
+    fixture.diskWrapper =
+        disk ->
+            (Disk)
+                Proxy.newProxyInstance(
+                    Disk.class.getClassLoader(),
+                    new Class<?>[] {Disk.class},
+                    (_, method, arguments) -> {
+                      Object result = method.invoke(disk, arguments);
+                      if (result instanceof DiskFile
+                          && fixture
+                              .listFiles(DataDirectory.RUN_PREFIX)
+                              .equals(List.of(arguments[0].toString()))) {
+                        fixture.disk.failReads(arguments[0].toString());
+                      }
+                      return result;
+                    });
+
+    fixture.restartAfterPowerLoss();
+
+    fixture.machine.losePower();
+    // The copies of the files are readable.
+    fixture.disk.restoreSnapshot(fixture.disk.takeSnapshot());
+    fixture.diskWrapper = UnaryOperator.identity();
+    fixture.start();
+    long pass = fixture.storage.requestErasure();
+    fixture.waitUntil(() -> fixture.storage.getErasureStatus().completedPass() == pass);
+    assertThat(FileSearch.findFilesWith(fixture.machine, "removed/0")).isEmpty();
+  }
+
+  @Test
+  void runOfSupersededDeletesIsRewritten() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1, StorageFixture.SMALL_SETTINGS.with(StorageSettings.MEMTABLE_SIZE, "8MiB"));
+    for (int index = 0; index < 3_000; index++) {
+      fixture.commitReset(LogName.of("log/" + index % 3), LogState.NEVER_WRITTEN);
+    }
+
+    fixture.runBackgroundWork();
+
+    assertThat(fixture.getRunBytes()).isBetween(1L, 2_000L);
   }
 
   @Test
