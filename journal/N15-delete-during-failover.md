@@ -22,7 +22,7 @@
 
 **Its cost.** Up to two small changes per trimmed or deleted log and run, and a second sample before a run is rewritten, since a run of tombstones must not look like garbage. The error also ends a subscription whose missed update concerned another key.
 
-**Limits,** by reasoning. A merge by an earlier version leaves no tombstone. A learner lacks one if its source compacts the log during a round, the tombstone lies beyond the end of that round, and another server supplies the rest.
+**Limits,** by reasoning. A merge by an earlier version leaves no tombstone. A learner lacks one if its source compacts the log during a round, the tombstone lies beyond the end of that round, and another server supplies the rest. During an upgrade, an HTTP server of an earlier version passes the new error to a long-poll as status 400.
 
 **Related bug.** After `accept-loss`, a subscription tested its expected last entry number against the stored state of a reopened name, not the reported one. The right number conflicted, and 0 passed. Found by reading; see `SealedLogScenarioTest`.
 
