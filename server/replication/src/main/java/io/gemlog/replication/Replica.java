@@ -269,6 +269,10 @@ final class Replica {
    */
   void installConfiguration(ShardConfiguration next) {
     ShardConfiguration previous = configuration;
+    if (next.version() <= previous.version()
+        && next.recoveries().lineage().branchId() != previous.recoveries().lineage().branchId()) {
+      throw createRollbackFailure("version=" + previous.version());
+    }
     if (next.version() == previous.version()) {
       return;
     }
@@ -309,10 +313,14 @@ final class Replica {
     Position commit =
         transfer == null ? storage.getCommitPosition() : transfer.snapshot().position();
     if (configuration.recoveries().lineage().omitsCommit(commit) && isUsable()) {
-      throw new NodeFailureException(
-          "the cluster was rolled back without this disk, and has recovered shard=%d without its commit=%s: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
-              .formatted(getShard(), commit));
+      throw createRollbackFailure("commit=" + commit);
     }
+  }
+
+  private NodeFailureException createRollbackFailure(String omittedState) {
+    return new NodeFailureException(
+        "the cluster was rolled back without this disk, and has recovered shard=%d without its %s: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
+            .formatted(getShard(), omittedState));
   }
 
   private ReplicaRole.Type selectRoleType() {

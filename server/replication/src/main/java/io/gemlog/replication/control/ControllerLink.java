@@ -90,6 +90,8 @@ public final class ControllerLink {
   /** The cluster may have been rolled back during an outage, which no later delta need show. */
   private boolean needsWholeView;
 
+  private long leaderContactCount;
+
   public ControllerLink(NodeContext node, ViewTracker views) {
     this.node = node;
     this.views = views;
@@ -190,7 +192,6 @@ public final class ControllerLink {
     long nowNanos = node.loop().getNanoTime();
     if (nowNanos - lastContactNanos > LEADER_TIMEOUT_NANOS) {
       logOutage();
-      needsWholeView = views.getView().getFeatureLevel() >= 2;
       lastContactNanos = nowNanos;
       reopenChannels();
     }
@@ -264,6 +265,11 @@ public final class ControllerLink {
     }
     lastContactNanos = node.loop().getNanoTime();
     everAccepted = true;
+    // A rollback restarts the controllers, so none has occurred if this connection is older than
+    // the last contact.
+    needsWholeView |=
+        channel.initialContactCount == leaderContactCount && views.getView().getFeatureLevel() >= 2;
+    leaderContactCount++;
     failures.clear();
     outageLogged = false;
     if (!channel.equals(leader) || term != leaderTerm) {
@@ -279,6 +285,7 @@ public final class ControllerLink {
     private final Address address;
     private final Connection connection;
     private final @Nullable Address relay;
+    private final long initialContactCount = leaderContactCount;
     private boolean established;
     private boolean wholeViewRequested;
     private long lastMessageNanos;

@@ -122,6 +122,33 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     assertPrimaryStaysOut();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void primaryWhoseClockStoppedDuringTheRollbackHalts(boolean reachesOnlyPeers) {
+    rollBackWithoutPrimary(
+        List.of(backup2),
+        () -> {
+          passViewIndexOfPrimary();
+          runFor(ofSeconds(1));
+          primary.getMachine().getProcess().pause();
+          primary.getMachine().getClock().setRate(1e-6);
+        });
+    passViewIndexOfPrimary();
+    passViewIndexOfPrimary();
+    var process = primary.getMachine().getProcess();
+    primary.endSupervision();
+
+    cutLinks(primary, reachesOnlyPeers ? cluster.getControllers() : List.of(backup1, backup2));
+    primary.getMachine().getClock().synchronize();
+    process.resume();
+    runFor(ofSeconds(2));
+    network.healAllLinks();
+    runFor(ofSeconds(10));
+
+    assertThat(process.getFailure()).hasMessageContaining("rolled back");
+    assertPrimaryStaysOut();
+  }
+
   /** Two handoffs raise the epoch as far as the recovery after the rollback does. */
   private void handOffTwice() {
     for (int count = 0; count < 2; count++) {
