@@ -289,5 +289,6 @@ final class RunCursor implements ChangeCursor {
     } else {
       run.file().read(bufferOffset, target);
     }
+    StallTimer.recordRead(bufferLength);
   }
 }

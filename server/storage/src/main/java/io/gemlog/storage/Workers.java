@@ -106,7 +106,10 @@ final class Workers {
     }
     executor.execute(
         () -> {
-          Runnable completion = runTask(operation, task, onResult);
+          Runnable completion =
+              timer == null
+                  ? runTask(operation, task, onResult)
+                  : timer.runTask(() -> runTask(operation, task, onResult));
           loop.execute(
               () -> {
                 if (timer != null) {

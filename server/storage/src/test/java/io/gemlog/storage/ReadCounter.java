@@ -13,6 +13,7 @@ final class ReadCounter {
   final AtomicLong readCount = new AtomicLong();
   final AtomicLong cachedReadCount = new AtomicLong();
   final AtomicLong uncachedBytes = new AtomicLong();
+  volatile Runnable readListener = () -> {};
 
   Disk wrapDisk(Disk disk) {
     return wrapTarget(Disk.class, disk);
@@ -24,6 +25,7 @@ final class ReadCounter {
         (_, method, arguments) -> {
           if (method.getName().startsWith("read")) {
             readCount.incrementAndGet();
+            readListener.run();
           }
           if (method.getName().equals("read")) {
             cachedReadCount.incrementAndGet();
