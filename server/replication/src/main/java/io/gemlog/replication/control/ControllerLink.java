@@ -75,6 +75,10 @@ public final class ControllerLink {
   private long leaderTerm;
   private long pushedIndex;
   private long lastContactNanos;
+
+  /** When a part of a long message from the leader last arrived. Its answers wait behind that. */
+  private long lastProgressNanos = Long.MIN_VALUE;
+
   private boolean everAccepted;
   private boolean registered;
   private long incarnation;
@@ -190,7 +194,10 @@ public final class ControllerLink {
 
   private void maintainChannels() {
     long nowNanos = node.loop().getNanoTime();
-    if (nowNanos - lastContactNanos > LEADER_TIMEOUT_NANOS) {
+    if (leader != null && leader.pollPartialMessage()) {
+      lastProgressNanos = nowNanos;
+    }
+    if (nowNanos - Math.max(lastContactNanos, lastProgressNanos) > LEADER_TIMEOUT_NANOS) {
       logOutage();
       lastContactNanos = nowNanos;
       reopenChannels();
@@ -289,6 +296,8 @@ public final class ControllerLink {
     private boolean established;
     private boolean wholeViewRequested;
     private long lastMessageNanos;
+    private long polledMessageNanos;
+    private long polledBytes;
 
     Channel(Address address, @Nullable Address relay) {
       this.address = address;
@@ -299,6 +308,15 @@ public final class ControllerLink {
       }
       connection.send(
           handshake.createHello(incarnation).withBootstrapId(clusterFile.getBootstrapId()));
+    }
+
+    /** Returns whether bytes have arrived since the last call, but have completed no message. */
+    boolean pollPartialMessage() {
+      boolean partial =
+          connection.getReceivedBytes() != polledBytes && lastMessageNanos == polledMessageNanos;
+      polledBytes = connection.getReceivedBytes();
+      polledMessageNanos = lastMessageNanos;
+      return partial;
     }
 
     boolean isResponding() {
