@@ -114,6 +114,10 @@ final class WriteCredit {
   /** Prepares for another primary or connection. */
   void resetLimits() {
     creditBytes = Math.max(creditBytes, INITIAL_CREDIT_BYTES);
+    endOverload();
+  }
+
+  void endOverload() {
     overloadEndNanos = Long.MIN_VALUE;
   }
 

@@ -159,6 +159,10 @@ final class WriteQueue extends RequestQueue {
       WriteRequest write = (WriteRequest) request;
       credit.recordResult(
           write, writeResult.creditBytes(), getPrimary().getRoundTripNanos(), loop.getNanoTime());
+      if (nextToSend == null && !draining) {
+        // No write waits. Otherwise the rejections of each burst would renew the overload.
+        credit.endOverload();
+      }
       write.complete(writeResult);
       // Before its completion, the write would count as a backlog.
       recordResult(request);

@@ -77,6 +77,24 @@ final class DistantClientScenarioTest extends ShardScenario {
         .isLessThan(successCount / 2);
   }
 
+  @Test
+  void burstsAreAcceptedAgainAfterAnOverload() {
+    awaitResult(distant.client().append(LOG, encode("b")));
+    GemlogClient writer = distant.client().withTimeout(ofSeconds(1));
+    List<CompletableFuture<Acknowledgment>> burst = new ArrayList<>();
+    for (int burstIndex = 0; burstIndex < 8; burstIndex++) {
+      network.limitBandwidth(distant.machine(), burstIndex == 1 ? 1_250_000 : 12_500_000);
+      burst.clear();
+      while (burst.size() < 1400) {
+        burst.add(writer.append(LOG, new byte[4000]));
+      }
+      runFor(ofMillis(800));
+    }
+    runFor(ofSeconds(1));
+
+    assertThat(burst.stream().filter(CompletableFuture::isCompletedExceptionally).count()).isZero();
+  }
+
   private List<Throwable> collectFailures(Duration timeout, int entryBytes, int appendsPerMilli) {
     awaitResult(distant.client().append(LOG, encode("b")));
     GemlogClient writer = distant.client().withTimeout(timeout);
