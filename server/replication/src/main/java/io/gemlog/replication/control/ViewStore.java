@@ -92,14 +92,16 @@ public final class ViewStore {
     }
   }
 
-  /** Fails the start if a read error, which may be transient, hides the only stored view. */
+  /** Fails the start if a read error, which may be transient, hides a view that needed a copy. */
   private static ClusterView selectLatestView(ViewFile.Contents original, ViewFile.Contents copy) {
     ClusterView latest =
         copy.view().getIndex() > original.view().getIndex() ? copy.view() : original.view();
     IOException readError = original.readError() == null ? copy.readError() : original.readError();
-    if (latest.getIndex() == 0 && readError != null) {
+    if (latest.getIndex() == 0 && readError != null && !copy.intact()) {
       throw new NodeFailureException(
-          "can read neither file=%s nor file=%s".formatted(FILE_NAME, COPY_FILE_NAME), readError);
+          "can read neither file=%s nor file=%s: repair the disk, or delete both files if the cluster was not rolled back without this disk"
+              .formatted(FILE_NAME, COPY_FILE_NAME),
+          readError);
     }
     return latest;
   }

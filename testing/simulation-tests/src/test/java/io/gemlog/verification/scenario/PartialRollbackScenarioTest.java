@@ -62,6 +62,15 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
+  void serverWithAnUnreadableViewAndNoCopyJoins() {
+    powerOff(primary);
+    primary.getDisk().failReads(ViewStore.FILE_NAME);
+
+    assertThat(startPrimary().getFailure()).isNull();
+    assertThat(getMembers()).contains(primary);
+  }
+
+  @Test
   void pausedServerWithReusedEpochsStaysOut() {
     rollBackWithoutPrimary(
         List.of(),
