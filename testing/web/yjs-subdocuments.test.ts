@@ -1,5 +1,5 @@
-import type { GemlogClient } from "@gemlog/client";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { RejectedError, type GemlogClient } from "@gemlog/client";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import * as Y from "yjs";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
@@ -253,21 +253,13 @@ test("the nested subdocuments of a moved one get providers", async () => {
 });
 
 test("the flush of a subdocument waits until its deleted parent is stored again", async () => {
-  const { provider, subdocument } = await loadParent("deleted-parent");
-  const page = await loadEditor(
-    provider.client,
-    subdocument.guid,
-    {},
-    subdocument,
-  );
-  await page.saveText("before");
-  await fetch(`${url}/v1/stream/deleted-parent`, { method: "DELETE" });
+  const page = await loadOrphanedPage("deleted-parent");
 
   await page.saveText("after");
-  provider.client.close();
+  page.provider.client.close();
 
   const root = await loadEditor(openClient(url), "deleted-parent");
-  expect([...root.doc.getSubdocGuids()]).toEqual([subdocument.guid]);
+  expect([...root.doc.getSubdocGuids()]).toEqual([page.doc.guid]);
 });
 
 test("the awareness of a subdocument has its clientID", () => {
@@ -281,3 +273,92 @@ test("the awareness of a subdocument has its clientID", () => {
   expect(awareness.clientID).toBe(page.clientID);
   expect([...awareness.getStates().keys()]).toEqual([page.clientID]);
 });
+
+test("the nested edits of a moved subdocument are saved although it is not loaded", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadPages(client, "lazy");
+  proxy.setOnline(false);
+  addSubdocument(addSubdocument(doc, "lazy/outer"), "lazy/inner")
+    .getText()
+    .insert(0, "edit");
+
+  doc
+    .getMap("pages")
+    .set("page", new Y.Doc({ guid: "lazy/outer", shouldLoad: false }));
+  proxy.setOnline(true);
+  await provider.flush();
+
+  const reader = await loadEditor(openClient(url), "lazy/inner");
+  expect(reader.getText()).toBe("edit");
+});
+
+/** Returns the editor of a saved subdocument whose parent's log has been deleted. */
+async function loadOrphanedPage(log: string) {
+  const { provider, subdocument } = await loadParent(log);
+  const page = await loadEditor(
+    provider.client,
+    subdocument.guid,
+    {},
+    subdocument,
+  );
+  await page.saveText("before");
+  await fetch(`${url}/v1/stream/${log}`, { method: "DELETE" });
+  return page;
+}
+
+function forbidAppends(client: GemlogClient, forbiddenLog: string): void {
+  const append = client.append.bind(client);
+  vi.spyOn(client, "append").mockImplementation((log, ...rest) =>
+    log === forbiddenLog
+      ? Promise.reject(new RejectedError("forbidden", "the token is read-only"))
+      : append(log, ...rest),
+  );
+}
+
+test("the flush of a subdocument ends if its deleted parent is read-only", async () => {
+  const page = await loadOrphanedPage("read-only");
+  forbidAppends(page.provider.client, "read-only");
+
+  await page.saveText("after");
+
+  const reader = await loadEditor(openClient(url), page.doc.guid);
+  expect(reader.getText()).toContain("after");
+}, 30_000);
+
+test.fails("a subdocument is not saved before its deleted parent", async () => {
+  const { provider, text } = await loadOrphanedPage("unreachable");
+  const append = provider.client.append.bind(provider.client);
+  vi.spyOn(provider.client, "append").mockImplementation((log, ...rest) =>
+    log === "unreachable" ? new Promise<never>(() => {}) : append(log, ...rest),
+  );
+
+  text.insert(0, "after");
+  const savedEarly = await vi
+    .waitUntil(() => provider.saveState === "saved", 30_000)
+    .catch(() => false);
+
+  expect(savedEarly).toBe(false);
+});
+
+test.fails(
+  "a flush saves the edits of a subdocument that moved to an unloaded parent",
+  async () => {
+    const { provider, doc } = await loadPages(openClient(url), "unloaded");
+    addSubdocument(doc, "unloaded/page").getText().insert(0, "edit");
+
+    doc.getMap("pages").clear(); // This is all that the editor sees of such a move.
+    await provider.flush();
+
+    const reader = await loadEditor(openClient(url), "unloaded/page");
+    expect(reader.getText()).toBe("edit");
+  },
+);
+
+test.fails(
+  "the awareness follows the clientID of a subdocument that is inserted later",
+  () => {
+    const { provider, doc } = openEditor(openClient(url), "inserted-later");
+    new Y.Doc().getMap("pages").set("page", doc);
+    expect(provider.awareness.clientID).toBe(doc.clientID);
+  },
+);

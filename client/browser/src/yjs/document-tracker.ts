@@ -59,7 +59,7 @@ export class DocumentTracker {
       removed.forEach((child) => this.retainUnsavedChanges(child));
       [...added, ...removed].forEach((child) => this.trackChild(child));
       const root = this.getRoot();
-      if (root.retainedUpdates.size > 0) {
+      if (root.retainedUpdates.size > 0 && !doc.isDestroyed) {
         // The application's listeners must see a subdocument before its content.
         doc.once("afterAllTransactions", () =>
           root.restoreUnsavedChanges(root.doc),

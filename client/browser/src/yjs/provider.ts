@@ -2,7 +2,7 @@ import { ObservableV2 } from "lib0/observable";
 import { Awareness } from "y-protocols/awareness";
 import type * as Y from "yjs";
 import type { GemlogClient } from "../client.js";
-import { checkInteger, RejectedError } from "../errors.js";
+import { checkInteger, hasCode, RejectedError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import { updateAwarenessClientId } from "./client-id.js";
 import type { Context } from "./context.js";
@@ -148,7 +148,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       onStateChange: () => this.scheduleEvents(),
       onGap: () => {
         this.progress.recordChange();
-        this.restoration = this.progress.waitUntilSaved().catch(() => {});
+        this.restoration = this.awaitPermittedSave();
         this.tracker.checkDescendantLogs();
       },
       onError: (error) => queueMicrotask(() => this.emit("error", [error])),
@@ -240,6 +240,23 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   private async awaitDeletionCheck(): Promise<void> {
     await this.connection?.sync.deletionCheck.progress.waitUntilSaved();
+  }
+
+  /** Also resolves if the token may not append, or the provider ends. */
+  private awaitPermittedSave(): Promise<void> {
+    return new Promise((resolve) => {
+      const endWait = () => {
+        this.off("connection-error", handleError);
+        resolve();
+      };
+      const handleError = (error: Error) => {
+        if (hasCode(error, "forbidden")) {
+          endWait();
+        }
+      };
+      this.on("connection-error", handleError);
+      this.progress.waitUntilSaved().then(endWait, endWait);
+    });
   }
 
   private hasOwnChanges(): boolean {

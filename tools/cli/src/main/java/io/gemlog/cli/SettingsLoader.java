@@ -24,7 +24,8 @@ final class SettingsLoader {
   private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
 
   private static final Pattern SHELL_SYNTAX =
-      Pattern.compile("^\\s*[\"'„\\p{Pi}\\p{Pf}#~$]|\\s([#;]|//)|#\\s|[;\"]\\s*$|\\$[{(]|/\\$");
+      Pattern.compile(
+          "^\\s*[\"'„\\p{Pi}\\p{Pf}#~$]|\\s([#;]|//)|#\\s[^/]*$|[;\"]\\s*$|\\$[{(]|/\\$");
 
   private final List<Setting<?>> settings;
 

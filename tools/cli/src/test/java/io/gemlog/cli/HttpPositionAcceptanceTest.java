@@ -368,7 +368,7 @@ final class HttpPositionAcceptanceTest {
     assertThat(api.send("GET", documentPath, "").body()).isEqualTo("\2ab\2cd\2ef");
   }
 
-  private static void setProperty(GemlogClient client, String name, String key, int valueBytes) {
+  static void setProperty(GemlogClient client, String name, String key, int valueBytes) {
     var properties = LogProperties.of(Map.of(key, "x".repeat(valueBytes)));
     client.appendBatchIf(name, WriteCondition.NONE, List.of(), properties).join();
   }

@@ -1,9 +1,12 @@
 package io.gemlog.cli;
 
 import static io.gemlog.cli.HttpApi.assertError;
+import static io.gemlog.cli.HttpPositionAcceptanceTest.setProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.protocol.Limits;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.Operation;
 import io.gemlog.runtime.security.TokenKeys;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A secure cluster serves HTTPS, and each request gets what its token permits and no more. */
 @Timeout(120)
@@ -171,6 +175,62 @@ final class HttpSecurityAcceptanceTest {
     assertThat(altered.statusCode()).isEqualTo(204);
     assertThat(HttpApi.getHeader(altered, "Gemlog-Last-Entry")).isEmpty();
     assertThat(HttpApi.getHeader(altered, "Stream-Next-Offset")).endsWith("00001");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the latest conditional append has a stored range",
+      withExceptions = AssertionError.class)
+  void conditionalDuplicateOfAnUnconditionalAppendClaimsNoEntry() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    String token = issueToken(Duration.ofHours(1), Operation.APPEND);
+    api.send("PUT", path, "rival", "Authorization", token);
+    sendFirstSequence(path, "own", "Authorization", token);
+
+    var altered = sendFirstSequence(path, "own", "Authorization", token, "If-Match", "0");
+    api.send(
+        "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+
+    assertThat(HttpApi.getHeader(altered, "Gemlog-Last-Entry")).isEmpty();
+  }
+
+  @Test
+  void knownProducerNeedsNoRoomForItsRange() throws IOException {
+    String log = "doc/" + UUID.randomUUID();
+    String path = "/v1/stream/" + log;
+    String token = issueToken(Duration.ofHours(1), Operation.APPEND);
+    api.send("PUT", path, "", "Authorization", token);
+    sendFirstSequence(path, "first", "Authorization", token);
+    try (GemlogClient client =
+        CLUSTER.getCluster().createClientBuilder().timeout(ClusterExtension.TIMEOUT).build()) {
+      for (int index = 0; index < 24; index++) {
+        setProperty(client, log, "filler" + index, index == 0 ? 100_000 : 200_000);
+      }
+      int usedBytes = client.getState(log).join().properties().estimateBytes();
+      setProperty(client, log, "filler0", 100_000 + Limits.MAX_LOG_PROPERTIES_BYTES - usedBytes);
+    }
+
+    var second =
+        api.send(
+            "POST",
+            path,
+            "second",
+            "Authorization",
+            token,
+            "Content-Type",
+            "application/octet-stream",
+            "Producer-Id",
+            "a-1",
+            "Producer-Epoch",
+            "0",
+            "Producer-Seq",
+            "1",
+            "If-Match",
+            "1");
+    api.send(
+        "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+
+    assertThat(second.statusCode()).isEqualTo(200);
   }
 
   private HttpResponse<String> sendFirstSequence(String path, String body, String... headers) {

@@ -51,6 +51,9 @@ final class AppendRequest extends WriteRequest {
   /** Whether the write removes a position that it cannot advance, which would cause a gap. */
   private boolean forgetsProducer;
 
+  /** Whether the log may lack room for an {@link AppendRange}. */
+  private boolean omitsRange;
+
   AppendRequest(
       GemlogClient client,
       Exchange exchange,
@@ -208,7 +211,10 @@ final class AppendRequest extends WriteRequest {
   private void submitWrite(Map<String, String> expected, Map<String, String> updates) {
     if (producer != null) {
       getProducerProperties().addUpdates(updates);
-      if (needsStoredRange() && !entries.isEmpty() && !getProducerProperties().hasOldServers()) {
+      if (needsStoredRange()
+          && !omitsRange
+          && !entries.isEmpty()
+          && !getProducerProperties().hasOldServers()) {
         updates.put(getProducerProperties().getRangeKey(), getRange().formatProperty());
       }
     } else if (forgetsProducer) {
@@ -242,10 +248,14 @@ final class AppendRequest extends WriteRequest {
   /** A log whose properties are full refuses a new producer, which a Yjs update does not need. */
   @Override
   void handleFailure(Throwable failure) {
-    if (failure instanceof RejectedException rejection
-        && rejection.getReason() == RejectedException.Reason.INVALID
-        && producer != null
-        && isYjsUpdate()) {
+    boolean mayLackRoom =
+        producer != null
+            && failure instanceof RejectedException rejection
+            && rejection.getReason() == RejectedException.Reason.INVALID;
+    if (mayLackRoom && needsStoredRange() && !omitsRange) {
+      omitsRange = true;
+      start();
+    } else if (mayLackRoom && isYjsUpdate()) {
       forgetsProducer = true;
       restartWithoutProducer();
     } else {
