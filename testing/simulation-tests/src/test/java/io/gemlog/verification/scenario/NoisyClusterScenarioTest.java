@@ -13,9 +13,11 @@ import io.gemlog.simulation.NoisyHost;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -61,6 +63,45 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the samples cause the loss that they measure",
+      withExceptions = AssertionError.class)
+  void keepsServerBehindADatagramRateLimit() {
+    assertNoRemovalUnderRateLimit(/* serverCount= */ 6, /* datagramsPerSecond= */ 1300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the samples of some peers displace the heartbeats of others",
+      withExceptions = AssertionError.class)
+  void keepsServerWithFivePeersBehindALowDatagramRateLimit() {
+    assertNoRemovalUnderRateLimit(/* serverCount= */ 6, /* datagramsPerSecond= */ 200);
+  }
+
+  private static void assertNoRemovalUnderRateLimit(int serverCount, int datagramsPerSecond) {
+    TimedLoadScenario scenario = new TimedLoadScenario(serverCount, 12, Settings.DEFAULTS);
+    var inbound = scenario.messages.select(Heartbeat.class).to(scenario.cluster.getServer(1));
+    long intervalNanos = ofSeconds(1).toNanos() / datagramsPerSecond;
+    AtomicLong nextTokenNanos = new AtomicLong();
+    inbound
+        .where(
+            _ -> {
+              long nowNanos = scenario.simulation.getNowNanos();
+              long tokenNanos = Math.max(nextTokenNanos.get(), nowNanos - 20 * intervalNanos);
+              nextTokenNanos.set(tokenNanos > nowNanos ? tokenNanos : tokenNanos + intervalNanos);
+              return tokenNanos > nowNanos;
+            })
+        .drop();
+    inbound.drop();
+    scenario.runFor(ofMillis(200));
+    inbound.stopDropping();
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @Test
   void keepsAZoneThatBecomesDistant() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 6);
     for (int serverId : List.of(3, 6)) {
@@ -76,8 +117,8 @@ class NoisyClusterScenarioTest {
     assertThat(scenario.removedServerIds).isEmpty();
   }
 
-  @Test
-  void keepsTheOnlyServerOfAZoneWhenAllZonesBecomeDistant() {
+  /** Server 3 is alone in its zone. */
+  private static TimedLoadScenario createScenarioWithRisenLatency() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 5);
     for (ClusterNode source : scenario.cluster.getServers()) {
       for (ClusterNode target : scenario.cluster.getServers()) {
@@ -86,6 +127,27 @@ class NoisyClusterScenarioTest {
         }
       }
     }
+    return scenario;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only connected servers of a third zone show the shared increase",
+      withExceptions = AssertionError.class)
+  void keepsTheOnlyServerOfADistantZoneWhenAnotherZoneFails() {
+    TimedLoadScenario scenario = createScenarioWithRisenLatency();
+    scenario.runFor(ofSeconds(5));
+    scenario.powerOff(scenario.cluster.getServer(2), scenario.cluster.getServer(5));
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.cluster.getMonitor().getShards())
+        .anyMatch(shard -> shard.findMember(/* serverId= */ 3) != null);
+  }
+
+  @Test
+  void keepsTheOnlyServerOfAZoneWhenAllZonesBecomeDistant() {
+    TimedLoadScenario scenario = createScenarioWithRisenLatency();
 
     scenario.runFor(ofSeconds(40));
 
