@@ -28,6 +28,8 @@ final class SalvageAcceptanceTest {
     members.get(1).kill();
     members.get(2).kill();
     CLUSTER.runCommand("append", "doc", "on one disk").assertSuccess();
+    // A takeover needs more decisions than that append. A listing waits for every shard.
+    CLUSTER.runCommand("list").assertSuccess();
     primary.kill();
     CLUSTER.runCommand("cluster", "start", "--node=" + members.get(1)).assertSuccess();
     CLUSTER.runCommand("cluster", "start", "--node=" + members.get(2)).assertSuccess();
