@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One node of a {@link LocalCluster}. All state is in the node's directory, so any process can
@@ -92,6 +93,22 @@ public final class LocalNode {
   /** Freezes the process with SIGSTOP. Its connections stay open. */
   public void pause() throws IOException {
     sendSignal("STOP");
+    // The other threads run until the one that receives the signal is scheduled.
+    Optional<ProcessHandle> process = findProcess();
+    for (int count = 0;
+        count < 5_000 && process.isPresent() && !isStopped(process.get());
+        count++) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  /** Returns true if the process has stopped or exited, or the system has no /proc. */
+  private static boolean isStopped(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/stat")).contains(") T ");
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   public void resume() throws IOException {
