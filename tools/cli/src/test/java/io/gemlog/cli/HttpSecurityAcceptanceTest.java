@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A secure cluster serves HTTPS, and each request gets what its token permits and no more. */
 @Timeout(120)
@@ -178,9 +177,6 @@ final class HttpSecurityAcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the latest conditional append has a stored range",
-      withExceptions = AssertionError.class)
   void conditionalDuplicateOfAnUnconditionalAppendClaimsNoEntry() {
     String path = "/v1/stream/doc/" + UUID.randomUUID();
     String token = issueToken(Duration.ofHours(1), Operation.APPEND);
@@ -192,6 +188,26 @@ final class HttpSecurityAcceptanceTest {
         "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
 
     assertThat(HttpApi.getHeader(altered, "Gemlog-Last-Entry")).isEmpty();
+  }
+
+  @Test
+  void alteredDuplicateOfAnEarlierSequenceClaimsNoEntry() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    String token = issueToken(Duration.ofHours(1), Operation.APPEND);
+    api.send("PUT", path, "rival", "Authorization", token, "Content-Type", "text/plain");
+    api.appendAsProducer(path, "first", "a-1", 0, 0, "Authorization", token, "If-Match", "1");
+    assertThat(
+            api.appendAsProducer(
+                path, "second", "a-1", 0, 1, "Authorization", token, "If-Match", "2"))
+        .isEqualTo(200);
+
+    var altered = sendFirstSequence(path, "first", "Authorization", token, "If-Match", "0");
+    api.send(
+        "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+
+    assertThat(altered.statusCode()).isEqualTo(204);
+    assertThat(HttpApi.getHeader(altered, "Gemlog-Last-Entry")).isEmpty();
+    assertThat(HttpApi.getHeader(altered, "Stream-Next-Offset")).endsWith("00000");
   }
 
   @Test

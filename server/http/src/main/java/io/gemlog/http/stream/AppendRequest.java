@@ -311,7 +311,7 @@ final class AppendRequest extends WriteRequest {
 
   private boolean matchesStoredRange(LogState state) {
     String property = state.properties().getValue(getProducerProperties().getRangeKey());
-    return !getRange().contradictsProperty(property);
+    return property.equals(getRange().formatProperty());
   }
 
   private void restartWithoutProducer() {
@@ -323,7 +323,7 @@ final class AppendRequest extends WriteRequest {
    * A conditional writer gets the position after its own entries. With the log's current end, its
    * next append would pass over a rival's entries unseen. If the entries after If-Match are not
    * those of the request, it differs from the stored one, and the writer's position stays. That
-   * comparison would reveal entries to a token without read access, so only its range is compared.
+   * comparison would reveal entries to a token without read access, so it needs the stored range.
    */
   private void handleConditionalDuplicate(LogState state, ResponseHeaders headers) {
     long first = expectedLastEntryNumber + 1;
