@@ -49,7 +49,9 @@ public final class CoreAssignment implements AutoCloseable {
           coreCount,
           allowed);
       checkArgument(
-          allowed.size() > coreCount, "server cores=%s leave none for the generator", coreList);
+          !candidates.subList(0, coreCount).containsAll(allowed),
+          "server cores=%s leave none for the generator",
+          coreList);
     } else if (allowed.size() < coreCount + MIN_GENERATOR_CORES) {
       return new CoreAssignment(allowed, List.of());
     }
