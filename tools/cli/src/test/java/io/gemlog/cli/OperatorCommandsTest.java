@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The {@code cluster} and {@code admin} commands, against a real cluster. */
 @Timeout(180)
@@ -40,6 +43,22 @@ final class OperatorCommandsTest {
 
     CLUSTER.runCommand("cluster", "start", "--node=server-2").assertSuccess();
     assertThat(getNodeStatus().get(1).get("pid").isNumber()).isTrue();
+  }
+
+  @Test
+  void directoryOfAStoppedClusterSelectsNoOtherOnItsPorts(@TempDir Path directory)
+      throws IOException {
+    LocalCluster stopped =
+        LocalCluster.create(directory, CLUSTER.getCluster().getLayout(), new LaunchOptions());
+    String[] options = {"--directory=" + directory, "--timeout=60"};
+    CLUSTER.runCommand("append", "running", "entry").assertSuccess();
+
+    CommandResult.runCommand("delete", "running", options[0], options[1])
+        .assertFailure(1, stopped.getClusterId());
+    CommandResult.runCommand("admin", "undrain", "server-1", options[0], options[1])
+        .assertFailure(1, stopped.getClusterId());
+
+    assertThat(CLUSTER.runCommand("read", "running").assertSuccess()).isEqualTo("entry\n");
   }
 
   @Test

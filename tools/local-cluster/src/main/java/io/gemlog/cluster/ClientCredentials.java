@@ -19,9 +19,8 @@ public record ClientCredentials(@Nullable ClientTls tls, Supplier<String> tokenS
     return tls == null ? builder : builder.tls(tls).tokenSupplier(tokenSupplier);
   }
 
-  public AdminClient connectAdmin(List<Address> seeds, Duration timeout) {
-    return tls == null
-        ? AdminClient.connect(seeds, timeout)
-        : AdminClient.connect(seeds, timeout, tls, tokenSupplier);
+  public AdminClient connectAdmin(List<Address> seeds, String clusterId, Duration timeout) {
+    return AdminClient.connect(
+        seeds, clusterId, timeout, tls, tls == null ? () -> "" : tokenSupplier);
   }
 }

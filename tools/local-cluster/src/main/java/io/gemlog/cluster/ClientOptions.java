@@ -75,7 +75,10 @@ public final class ClientOptions {
   /** Returns a builder for a cluster that the caller has located, and that may be local. */
   public ClientBuilder createClientBuilder(List<Address> addresses, @Nullable LocalCluster cluster)
       throws IOException {
-    return getCredentials(cluster).createClientBuilder(addresses).timeout(timeout);
+    return getCredentials(cluster)
+        .createClientBuilder(addresses)
+        .clusterId(getClusterId(cluster))
+        .timeout(timeout);
   }
 
   public GemlogClient connect() throws IOException {
@@ -84,7 +87,14 @@ public final class ClientOptions {
 
   /** Connects to a local cluster through its controllers, which answer while servers are down. */
   public AdminClient connectAdmin() throws IOException {
-    return getCredentials(findLocalCluster()).connectAdmin(getAddresses(Role.CONTROLLER), timeout);
+    LocalCluster cluster = findLocalCluster();
+    return getCredentials(cluster)
+        .connectAdmin(getAddresses(Role.CONTROLLER), getClusterId(cluster), timeout);
+  }
+
+  /** Another cluster may have taken the ports of a local one that is stopped. */
+  private static String getClusterId(@Nullable LocalCluster cluster) {
+    return cluster == null ? "" : cluster.getClusterId();
   }
 
   private ClientCredentials getCredentials(@Nullable LocalCluster cluster) throws IOException {

@@ -62,12 +62,7 @@ final class ClusterHealth {
     ClusterHealth health = new ClusterHealth(cluster, waitListener);
     List<String> logs = findLogPerShard(cluster.getLayout().shardCount());
     try (AdminClient admin = cluster.connectAdmin(ATTEMPT_TIMEOUT);
-        GemlogClient client =
-            cluster
-                .createClientBuilder()
-                .clusterId(cluster.getClusterId())
-                .timeout(ATTEMPT_TIMEOUT)
-                .build()) {
+        GemlogClient client = cluster.createClientBuilder().timeout(ATTEMPT_TIMEOUT).build()) {
       health.retryAttempt(
           timeout,
           () -> {

@@ -115,13 +115,15 @@ public final class LocalCluster {
     return isSecure() ? getCredentials().createOwnerCredentials() : ClientCredentials.NONE;
   }
 
-  /** Returns a builder with the addresses and the owner's credentials. */
+  /** Returns a builder with the addresses, the cluster id and the owner's credentials. */
   public ClientBuilder createClientBuilder() throws IOException {
-    return createOwnerCredentials().createClientBuilder(getBootstrapAddresses());
+    return createOwnerCredentials()
+        .createClientBuilder(getBootstrapAddresses())
+        .clusterId(getClusterId());
   }
 
   public AdminClient connectAdmin(Duration timeout) throws IOException {
-    return createOwnerCredentials().connectAdmin(getControllerAddresses(), timeout);
+    return createOwnerCredentials().connectAdmin(getControllerAddresses(), getClusterId(), timeout);
   }
 
   /** Returns the addresses for a client. */

@@ -58,13 +58,14 @@ public final class AdminClient implements AutoCloseable {
    * @param timeout the time limit of each operation
    */
   public AdminClient(EventLoop loop, Network network, List<Address> seeds, Duration timeout) {
-    this(loop, network, seeds, timeout, null, () -> "", () -> {});
+    this(loop, network, seeds, "", timeout, null, () -> "", () -> {});
   }
 
   private AdminClient(
       EventLoop loop,
       Network network,
       List<Address> seeds,
+      String clusterId,
       Duration timeout,
       @Nullable ClientTls tls,
       Supplier<String> tokenSupplier,
@@ -72,13 +73,20 @@ public final class AdminClient implements AutoCloseable {
     checkArgument(!seeds.isEmpty(), "seeds must hold at least one address");
     this.context =
         new AdminOperation.Context(
-            loop, network, List.copyOf(seeds), new LinkedHashSet<>(), timeout, tls, tokenSupplier);
+            loop,
+            network,
+            List.copyOf(seeds),
+            clusterId,
+            new LinkedHashSet<>(),
+            timeout,
+            tls,
+            tokenSupplier);
     this.closer = closer;
   }
 
   /** Creates a client with a thread of its own, which {@link #close} ends. */
   public static AdminClient connect(List<Address> seeds, Duration timeout) {
-    return startClient(seeds, timeout, null, () -> "");
+    return connect(seeds, "", timeout, null, () -> "");
   }
 
   /**
@@ -89,11 +97,18 @@ public final class AdminClient implements AutoCloseable {
    */
   public static AdminClient connect(
       List<Address> seeds, Duration timeout, ClientTls tls, Supplier<String> tokenSupplier) {
-    return startClient(seeds, timeout, tls, tokenSupplier);
+    return connect(seeds, "", timeout, tls, tokenSupplier);
   }
 
-  private static AdminClient startClient(
+  /**
+   * Creates a client that the nodes of another cluster refuse.
+   *
+   * @param clusterId the expected cluster id, or empty for any
+   * @param tls null for a cluster without credentials
+   */
+  public static AdminClient connect(
       List<Address> seeds,
+      String clusterId,
       Duration timeout,
       @Nullable ClientTls tls,
       Supplier<String> tokenSupplier) {
@@ -101,7 +116,14 @@ public final class AdminClient implements AutoCloseable {
     NettyRuntime runtime = new NettyRuntime("gemlog-admin", failure::complete);
     AdminClient client =
         new AdminClient(
-            runtime, runtime, seeds, timeout, tls, tokenSupplier, runtime::closeWithTimeout);
+            runtime,
+            runtime,
+            seeds,
+            clusterId,
+            timeout,
+            tls,
+            tokenSupplier,
+            runtime::closeWithTimeout);
     failure.thenAccept(cause -> client.failOperations("the client failed: " + cause));
     return client;
   }

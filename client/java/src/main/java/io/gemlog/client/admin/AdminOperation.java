@@ -49,12 +49,14 @@ final class AdminOperation<T> {
       EventLoop loop,
       Network network,
       List<Address> seeds,
+      String clusterId,
       Set<Address> controllers,
       Duration timeout,
       @Nullable ClientTls tls,
       Supplier<String> tokenSupplier) {
     Context withTimeout(Duration nextTimeout) {
-      return new Context(loop, network, seeds, controllers, nextTimeout, tls, tokenSupplier);
+      return new Context(
+          loop, network, seeds, clusterId, controllers, nextTimeout, tls, tokenSupplier);
     }
 
     List<Address> getKnownNodes() {
@@ -188,7 +190,7 @@ final class AdminOperation<T> {
     Hello hello =
         new Hello(
             SessionMessage.PROTOCOL_VERSION,
-            "",
+            context.clusterId(),
             Role.CLIENT,
             loop.getRandom().nextLong(),
             0,
