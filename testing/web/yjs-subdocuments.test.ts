@@ -1,6 +1,8 @@
 import { RejectedError, type GemlogClient } from "@gemlog/client";
+import type { GemlogProvider } from "@gemlog/client/yjs";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import * as Y from "yjs";
+import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { loadEditor, openEditor } from "./yjs-fixtures.js";
@@ -325,34 +327,177 @@ test("the flush of a subdocument ends if its deleted parent is read-only", async
   expect(reader.getText()).toContain("after");
 }, 30_000);
 
-test.fails("a subdocument is not saved before its deleted parent", async () => {
+test("a subdocument is not saved before its deleted parent", async () => {
   const { provider, text } = await loadOrphanedPage("unreachable");
-  const append = provider.client.append.bind(provider.client);
-  vi.spyOn(provider.client, "append").mockImplementation((log, ...rest) =>
-    log === "unreachable" ? new Promise<never>(() => {}) : append(log, ...rest),
-  );
+  const blocker = blockAppends(provider.client, "unreachable");
+  const states: string[] = [];
+  provider.on("save-state", ({ state }) => states.push(state));
 
   text.insert(0, "after");
-  const savedEarly = await vi
-    .waitUntil(() => provider.saveState === "saved", 30_000)
-    .catch(() => false);
+  await blocker.waitUntilBlocked();
+  await waitUntilAcknowledged(provider, "after");
 
-  expect(savedEarly).toBe(false);
+  expect(states).not.toContain("saved");
+  expect(provider.hasUnsavedChanges).toBe(true);
+  blocker.releaseAppends();
+  await pollValue(() => states.at(-1)).toBe("saved");
+  provider.client.close();
+  const root = await loadEditor(openClient(url), "unreachable");
+  expect([...root.doc.getSubdocGuids()]).toEqual([provider.log]);
 });
 
-test.fails(
-  "a flush saves the edits of a subdocument that moved to an unloaded parent",
-  async () => {
-    const { provider, doc } = await loadPages(openClient(url), "unloaded");
-    addSubdocument(doc, "unloaded/page").getText().insert(0, "edit");
+test("a flush saves the edits of a subdocument that moved to an unloaded parent", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "unloaded");
+  addSubdocument(doc, "unloaded/page").getText().insert(0, "edit");
 
-    doc.getMap("pages").clear(); // This is all that the editor sees of such a move.
-    await provider.flush();
+  doc.getMap("pages").clear(); // This is all that the editor sees of such a move.
+  await provider.flush();
 
-    const reader = await loadEditor(openClient(url), "unloaded/page");
-    expect(reader.getText()).toBe("edit");
-  },
-);
+  const reader = await loadEditor(openClient(url), "unloaded/page");
+  expect(reader.getText()).toBe("edit");
+});
+
+test("a flush fails if the client closes before the deleted parent is stored again", async () => {
+  const { provider, text } = await loadOrphanedPage("closed-early");
+  const blocker = blockAppends(provider.client, "closed-early");
+  text.insert(0, "after");
+  const flushed = provider.flush();
+  await blocker.waitUntilBlocked();
+  await waitUntilAcknowledged(provider, "after");
+
+  provider.client.close();
+
+  await expect(flushed).rejects.toMatchObject({ code: "client-closed" });
+});
+
+test("a subdocument is not saved before a deleted parent that is still loading", async () => {
+  const { provider, subdocument } = await loadParent("reloading");
+  const page = await loadEditor(
+    openClient(url),
+    subdocument.guid,
+    {},
+    subdocument,
+  );
+  provider.disconnect();
+  await fetch(`${url}/v1/stream/reloading`, { method: "DELETE" });
+  const blocker = blockAppends(provider.client, "reloading");
+
+  provider.connect();
+  page.text.insert(0, "edit");
+  await blocker.waitUntilBlocked();
+  await waitUntilAcknowledged(page.provider, "edit");
+
+  expect(page.provider.hasUnsavedChanges).toBe(true);
+});
+
+/** Delays all later appends to `blockedLog` until `releaseAppends`. */
+function blockAppends(client: GemlogClient, blockedLog: string) {
+  const append = client.append.bind(client);
+  let releaseAppends = () => {};
+  const released = new Promise<void>((resolve) => (releaseAppends = resolve));
+  const spy = vi
+    .spyOn(client, "append")
+    .mockImplementation((log, ...rest) =>
+      log === blockedLog
+        ? released.then(() => append(log, ...rest))
+        : append(log, ...rest),
+    );
+  return {
+    releaseAppends,
+    waitUntilBlocked: () =>
+      pollValue(() => spy.mock.calls.some(([log]) => log === blockedLog)).toBe(
+        true,
+      ),
+  };
+}
+
+/** A client's appends to one log complete in order, so an empty update follows the append of `text`. */
+async function waitUntilAcknowledged(
+  { client, log }: GemlogProvider,
+  text: string,
+): Promise<void> {
+  await pollValue(() => readStoredText(log)).toContain(text);
+  await client.append(log, encodeEntry([Y.encodeStateAsUpdate(new Y.Doc())]));
+}
+
+async function readStoredText(log: string): Promise<string> {
+  return (await loadEditor(openClient(url), log)).getText();
+}
+
+/** Removes all subdocuments of `doc` as a collaborator does who moves them elsewhere. */
+function removePagesRemotely(doc: Y.Doc): void {
+  const peer = new Y.Doc();
+  Y.applyUpdate(peer, Y.encodeStateAsUpdate(doc));
+  peer.getMap("pages").clear();
+  Y.applyUpdate(doc, Y.encodeStateAsUpdate(peer));
+}
+
+test("a pending flush saves nested edits although an observer of the move destroys them", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadPages(client, "observed");
+  const outer = addSubdocument(doc, "observed/outer");
+  const inner = addSubdocument(outer, "observed/inner");
+  await provider.flush();
+  doc.getMap("pages").observe(() => outer.destroy());
+  proxy.setOnline(false);
+  inner.getText().insert(0, "edit");
+  const flushed = provider.flush();
+
+  removePagesRemotely(doc);
+  proxy.setOnline(true);
+  await flushed;
+  client.close();
+
+  expect(await readStoredText("observed/inner")).toBe("edit");
+});
+
+test("a new client saves the edits of a subdocument that moved", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "resumed");
+  addSubdocument(doc, "resumed/page").getText().insert(0, "edit");
+  removePagesRemotely(doc);
+  provider.client.close();
+  await pollValue(() => provider.error).toBeDefined();
+
+  await openEditor(openClient(url), "resumed", {}, doc).provider.flush();
+
+  expect(await readStoredText("resumed/page")).toBe("edit");
+});
+
+test("the edits of a moved subdocument without a provider stay unsaved", async () => {
+  const { provider, doc, subdocument } = await loadParent("unprovided");
+  subdocument.getText().insert(0, "edit");
+
+  removePagesRemotely(doc);
+
+  await expect(provider.flush()).rejects.toThrow("guid=unprovided/page");
+  expect(provider.saveState).toBe("offline");
+  const page = addSubdocument(doc, "unprovided/page");
+  openEditor(provider.client, page.guid, {}, page);
+  await provider.flush();
+  expect(await readStoredText(page.guid)).toBe("edit");
+});
+
+test("refused edits stay unsaved after a collaborator's move", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "refused-move");
+  forbidAppends(provider.client, "refused-move/page");
+  addSubdocument(doc, "refused-move/page").getText().insert(0, "edit");
+
+  removePagesRemotely(doc);
+
+  await expect(provider.flush()).rejects.toMatchObject({ code: "forbidden" });
+  expect(provider.saveState).toBe("offline");
+});
+
+test("the editor's own deletion discards refused edits", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "refused-own");
+  forbidAppends(provider.client, "refused-own/page");
+  addSubdocument(doc, "refused-own/page").getText().insert(0, "edit");
+
+  doc.getMap("pages").clear();
+
+  await provider.flush();
+  expect(provider.saveState).toBe("saved");
+});
 
 test.fails(
   "the awareness follows the clientID of a subdocument that is inserted later",

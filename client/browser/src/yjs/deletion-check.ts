@@ -8,7 +8,7 @@ export class DeletionCheck {
 
   /** `checkLog` must report a deletion before it resolves. */
   constructor(
-    private readonly context: Context,
+    private readonly context: Pick<Context, "signal" | "onStateChange">,
     private readonly checkLog: () => Promise<void> | undefined,
   ) {}
 

@@ -7,6 +7,7 @@ import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { DeletionCheck } from "./deletion-check.js";
 import { followLog } from "./follow-log.js";
+import { SaveProgress } from "./save-progress.js";
 import { StoredDocument } from "./stored-document.js";
 import { applyUpdates, groupUpdates } from "./update-application.js";
 import { UpdateQueue } from "./update-queue.js";
@@ -26,16 +27,18 @@ interface LogRead {
 export class DocumentSync {
   readonly deletionCheck: DeletionCheck;
   private readonly queue = new UpdateQueue();
+  /** Is unsaved from the start of a read until it reaches the end of the log or fails. */
+  private readonly loadProgress = new SaveProgress();
   private read?: LogRead;
   private readError?: Error;
   /** Whether, before the latest updates, the document had deletions of content that it lacked. */
   private hadPendingDeletions = false;
 
   constructor(private readonly context: Context) {
-    // A read that has no sender yet ends with a comparison of the whole document.
-    this.deletionCheck = new DeletionCheck(context, () =>
-      this.read?.sender?.checkBaseEntry(),
-    );
+    this.deletionCheck = new DeletionCheck(context, async () => {
+      await this.loadProgress.waitUntilSaved();
+      await this.read?.sender?.checkBaseEntry();
+    });
     void this.readRepeatedly();
   }
 
@@ -70,10 +73,12 @@ export class DocumentSync {
   private async readRepeatedly(): Promise<void> {
     const { signal, onStateChange } = this.context;
     while (!signal.aborted) {
+      this.loadProgress.recordChange();
       const error = await this.readUntilError();
       this.readError = error instanceof TrimmedError ? undefined : error;
       onStateChange();
-      if (this.readError) {
+      if (this.readError || signal.aborted) {
+        this.loadProgress.recordSave(this.loadProgress.version);
         await sleep(RETRY_DELAY_MILLIS, signal);
       }
     }
@@ -135,8 +140,12 @@ export class DocumentSync {
     page.entries.forEach(({ data }) =>
       read.compactor.recordEntry(data, this.isLoaded()),
     );
-    if (page.upToDate) {
-      read.sender ??= new UpdateSender(
+    if (page.upToDate && !read.sender) {
+      if (read.stored.isDeleted() && this.context.doc.store.clients.size > 0) {
+        this.context.onGap();
+      }
+      this.loadProgress.recordSave(this.loadProgress.version);
+      read.sender = new UpdateSender(
         read.context,
         read.stored,
         this.queue,

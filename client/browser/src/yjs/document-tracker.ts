@@ -1,6 +1,7 @@
 import * as Y from "yjs";
 import { RejectedError } from "../errors.js";
 import { replaceInheritedClientId } from "./client-id.js";
+import { RemovedDocument, type Destination } from "./removed-document.js";
 
 export interface TrackedProvider {
   readonly hasUnsavedChanges: boolean;
@@ -9,11 +10,20 @@ export interface TrackedProvider {
 }
 
 interface ProviderCallbacks {
+  isConnected: () => boolean;
+  hasOwnChanges: () => boolean;
   /** Follows each change of the subdocuments' state. */
   onChange: () => void;
   checkDeletion: () => void;
   /** Resolves once the requested checks have ended, and a deleted log has been stored again. */
   awaitRestoration: () => Promise<void>;
+}
+
+/** The state of a removed subdocument that had unsaved changes, or had descendants with some. */
+interface RetainedUpdate {
+  update: Uint8Array;
+  destination?: Destination;
+  removedDocument?: RemovedDocument;
 }
 
 const trackers = new WeakMap<Y.Doc, DocumentTracker>();
@@ -37,8 +47,13 @@ export class DocumentTracker {
   /** Whether the document has a change that no former provider has saved. */
   private changed: boolean;
   /** In a root, the states of deleted descendants with unsaved changes, by guid. An undo or move returns them. */
-  private readonly retainedUpdates = new Map<string, Uint8Array[]>();
+  private readonly retainedUpdates = new Map<string, RetainedUpdate[]>();
   private retained = false;
+  private changedAfterRetention = false;
+  /** The former descendants, at any depth, whose changes may still be unsaved. */
+  private readonly removedDocuments = new Set<RemovedDocument>();
+  /** Outlasts its provider. */
+  private destination?: Destination;
   private transaction?: Y.Transaction;
   private missingProviderError?: Error;
 
@@ -48,6 +63,7 @@ export class DocumentTracker {
     doc.on("beforeTransaction", (transaction) => {
       replaceInheritedClientId(doc);
       this.changed = this.isChanged();
+      this.changedAfterRetention = this.retained;
       this.transaction = transaction;
       this.notifyAncestors();
     });
@@ -55,8 +71,24 @@ export class DocumentTracker {
       this.changed = this.isChanged();
       this.transaction = undefined;
     });
-    doc.on("subdocs", ({ added, removed }) => {
-      removed.forEach((child) => this.retainUnsavedChanges(child));
+    // The application's observers and listeners may destroy a removed subdocument, or still edit it.
+    const retainRemoved = ({ subdocsRemoved, local }: Y.Transaction) =>
+      subdocsRemoved.forEach((child) =>
+        getTracker(child).retainUnsavedChanges(local),
+      );
+    doc.on("beforeObserverCalls", retainRemoved);
+    doc.on("destroy", () => {
+      if (!this.parent) {
+        const error = new Error(
+          `the document with guid=${doc.guid} is destroyed`,
+        );
+        this.listRemovedDocuments().forEach((removed) =>
+          removed.stopSaving(error),
+        );
+      }
+    });
+    doc.on("subdocs", ({ added, removed }, _doc, transaction) => {
+      retainRemoved(transaction);
       [...added, ...removed].forEach((child) => this.trackChild(child));
       const root = this.getRoot();
       if (root.retainedUpdates.size > 0 && !doc.isDestroyed) {
@@ -69,7 +101,20 @@ export class DocumentTracker {
     doc.subdocs.forEach((child) => this.trackChild(child));
   }
 
-  addProvider(provider: TrackedProvider, callbacks: ProviderCallbacks): void {
+  addProvider(
+    provider: TrackedProvider,
+    destination: Destination,
+    callbacks: ProviderCallbacks,
+  ): void {
+    if (this.providers.size === 0) {
+      const previous = this.destination?.client;
+      this.destination = destination;
+      if (previous) {
+        this.listRemovedDocuments().forEach((removed) =>
+          removed.replaceClient(previous, destination.client),
+        );
+      }
+    }
     this.providers.set(provider, callbacks);
   }
 
@@ -113,7 +158,10 @@ export class DocumentTracker {
   }
 
   hasUnsavedSubdocuments(): boolean {
-    return !this.iterateUnsavedChildren().next().done;
+    return (
+      this.listRemovedDocuments().length > 0 ||
+      !this.iterateUnsavedChildren().next().done
+    );
   }
 
   /** Returns why the changes of a subdocument are not being saved. */
@@ -124,14 +172,17 @@ export class DocumentTracker {
         return error;
       }
     }
-    return undefined;
+    return this.listRemovedDocuments()
+      .map((removed) => removed.findError())
+      .find(Boolean);
   }
 
   async flushSubdocuments(): Promise<void> {
-    await Promise.all(
-      [...this.iterateUnsavedChildren()].map((child) =>
+    await Promise.all([
+      this.flushRemovedDocuments(),
+      ...[...this.iterateUnsavedChildren()].map((child) =>
         child.flushDocument().catch(async (error: unknown) => {
-          // A deleted subdocument ends its provider, and needs saving only if it has returned.
+          // A deleted subdocument ends its provider. Its changes are in a new instance or a RemovedDocument.
           if (child.retained) {
             await this.getRoot().flushSubdocuments();
           } else if (this.doc.getSubdocGuids().has(child.doc.guid)) {
@@ -139,7 +190,27 @@ export class DocumentTracker {
           }
         }),
       ),
+    ]);
+  }
+
+  private async flushRemovedDocuments(): Promise<void> {
+    await Promise.all(
+      this.listRemovedDocuments().map(async (removed) => {
+        await removed.flushDocument();
+        if (removed.returned) {
+          await this.getRoot().flushSubdocuments();
+        }
+      }),
     );
+  }
+
+  private listRemovedDocuments(): RemovedDocument[] {
+    for (const removed of this.removedDocuments) {
+      if (!removed.hasUnsavedChanges()) {
+        this.removedDocuments.delete(removed);
+      }
+    }
+    return [...this.removedDocuments];
   }
 
   private trackChild(doc: Y.Doc): void {
@@ -153,26 +224,69 @@ export class DocumentTracker {
     return this.parent?.getRoot() ?? this;
   }
 
+  private listAncestors(): DocumentTracker[] {
+    return this.parent ? [this.parent, ...this.parent.listAncestors()] : [];
+  }
+
+  /** Returns undefined if there is nothing to save, or the editor has deleted a document that it was not saving. */
+  private saveAfterRemoval(local: boolean): RemovedDocument | undefined {
+    const [callbacks] = this.providers.values();
+    if (
+      !(callbacks?.hasOwnChanges() ?? this.isChanged()) ||
+      (local && !callbacks?.isConnected())
+    ) {
+      return undefined;
+    }
+    const removed = new RemovedDocument(
+      this.doc,
+      this.destination ?? this.getMissingProviderError(),
+      local,
+      () => this.notifyAncestors(),
+    );
+    this.listAncestors().forEach(({ removedDocuments }) =>
+      removedDocuments.add(removed),
+    );
+    return removed;
+  }
+
   /** Yjs destroys a deleted subdocument later. One that is destroyed already was closed on purpose. */
-  private retainUnsavedChanges(doc: Y.Doc): void {
-    if (!doc.isDestroyed && getTracker(doc).hasUnsavedChanges()) {
+  private retainUnsavedChanges(local: boolean): void {
+    const { doc } = this;
+    if (doc.isDestroyed || !this.hasUnsavedChanges()) {
+      return;
+    }
+    if (!this.retained || this.changedAfterRetention) {
+      this.retained = true;
+      this.changedAfterRetention = false;
       const { retainedUpdates } = this.getRoot();
-      getTracker(doc).retained = true;
       retainedUpdates.set(doc.guid, [
         ...(retainedUpdates.get(doc.guid) ?? []),
-        Y.encodeStateAsUpdate(doc),
+        {
+          update: Y.encodeStateAsUpdate(doc),
+          destination: this.destination,
+          removedDocument: this.saveAfterRemoval(local),
+        },
       ]);
-      doc.subdocs.forEach((child) => this.retainUnsavedChanges(child));
     }
+    doc.subdocs.forEach((child) =>
+      getTracker(child).retainUnsavedChanges(local),
+    );
   }
 
   private restoreUnsavedChanges(parent: Y.Doc): void {
     for (const child of parent.subdocs) {
+      if (getTracker(child).retained) {
+        continue; // Its removal is not complete yet.
+      }
       const updates = this.retainedUpdates.get(child.guid);
       if (updates) {
         this.retainedUpdates.delete(child.guid);
         child.load();
-        updates.forEach((update) => Y.applyUpdate(child, update));
+        for (const { update, destination, removedDocument } of updates) {
+          getTracker(child).destination ??= destination;
+          Y.applyUpdate(child, update);
+          removedDocument?.recordReturn();
+        }
       }
       this.restoreUnsavedChanges(child);
     }

@@ -6,6 +6,7 @@ import { checkInteger, hasCode, RejectedError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import { updateAwarenessClientId } from "./client-id.js";
 import type { Context } from "./context.js";
+import { DeletionCheck } from "./deletion-check.js";
 import { DocumentSync } from "./document-sync.js";
 import { getTracker, type DocumentTracker } from "./document-tracker.js";
 import { RedundantMarks } from "./redundant-marks.js";
@@ -27,6 +28,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly progress = new SaveProgress();
   private readonly redundantMarks = new RedundantMarks();
   private readonly tracker: DocumentTracker;
+  /** Is unsaved until the ancestors' logs, through which a reload finds each edit, are known to exist. */
+  private readonly ancestorCheck = new DeletionCheck(
+    {
+      signal: new AbortController().signal,
+      onStateChange: () => this.scheduleEvents(),
+    },
+    () => this.tracker.awaitAncestorLogs(),
+  );
   private readonly removeStatusListener: () => void;
   private connection?: { controller: AbortController; sync: DocumentSync };
   /** Why the provider will never save again. */
@@ -63,20 +72,27 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.compactionThresholdBytes = compactionThresholdBytes;
     this.awareness = awareness ?? new Awareness(doc);
     this.ownsAwareness = !awareness;
-    if (doc.store.clients.size > 0) {
-      this.progress.recordChange();
-    }
     const { clientID } = doc;
     this.tracker = getTracker(doc);
     updateAwarenessClientId(this.awareness, clientID);
-    this.tracker.addProvider(this, {
-      onChange: () => this.scheduleOwnEvents(),
-      checkDeletion: () => this.connection?.sync.deletionCheck.requestCheck(),
-      awaitRestoration: async () => {
-        await this.awaitDeletionCheck();
-        await this.restoration;
+    this.tracker.addProvider(
+      this,
+      { client, log, redundantMarks: this.redundantMarks },
+      {
+        isConnected: () => this.connection !== undefined,
+        hasOwnChanges: () => this.hasOwnChanges(),
+        onChange: () => this.scheduleOwnEvents(),
+        checkDeletion: () => this.connection?.sync.deletionCheck.requestCheck(),
+        awaitRestoration: async () => {
+          await this.awaitDeletionCheck();
+          await this.restoration;
+        },
       },
-    });
+    );
+    if (doc.store.clients.size > 0) {
+      this.progress.recordChange();
+      this.checkAncestorLogs();
+    }
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterTransaction", this.redundantMarks.recordTransaction);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
@@ -116,6 +132,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.hasOwnChanges() ||
       this.connection?.sync.deletionCheck.progress.hasUnsavedChanges() ===
         true ||
+      this.ancestorCheck.progress.hasUnsavedChanges() ||
       this.tracker.hasUnsavedSubdocuments()
     );
   }
@@ -177,7 +194,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     await Promise.all([
       this.progress.waitUntilSaved(),
       this.awaitDeletionCheck(),
-      this.tracker.awaitAncestorLogs(),
+      this.ancestorCheck.progress.waitUntilSaved(),
       this.tracker.flushSubdocuments(),
     ]);
     if (this.restoration !== restoration) {
@@ -233,10 +250,15 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (!this.connection?.sync.isStored(transaction)) {
       this.progress.recordChange();
       this.connection?.sync.addUpdate(update);
-      this.tracker.checkAncestorLogs();
+      this.checkAncestorLogs();
       this.scheduleEvents();
     }
   };
+
+  private checkAncestorLogs(): void {
+    this.tracker.checkAncestorLogs();
+    this.ancestorCheck.requestCheck();
+  }
 
   private async awaitDeletionCheck(): Promise<void> {
     await this.connection?.sync.deletionCheck.progress.waitUntilSaved();
@@ -274,6 +296,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private stopPermanently(error: Error): void {
     this.finalError ??= error;
     this.progress.rejectWaiters(error);
+    this.ancestorCheck.progress.rejectWaiters(error);
     this.tracker.removeProvider(this, this.hasOwnChanges());
     this.disconnect();
   }
