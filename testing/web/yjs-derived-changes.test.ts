@@ -113,3 +113,70 @@ test("a snapshot deletes no format mark that the log has", () => {
   expect(structs).toHaveLength(6);
   expect(ds.clients.size).toBe(0);
 });
+
+test.each([
+  { boundary: "transaction", updateCount: 1000, updateBytes: 1 },
+  { boundary: "page", updateCount: 3, updateBytes: 2 << 20 },
+])(
+  "loading keeps format marks that were redundant at the end of a $boundary",
+  async ({ boundary, updateCount, updateBytes }) => {
+    const [ada, bob] = [new Y.Doc(), new Y.Doc()];
+    const updates: Uint8Array[] = [];
+    ada.on("update", (update) => updates.push(update));
+    ada.getText().insert(0, "draft ");
+    Y.applyUpdate(bob, updates[0]);
+    bob.on("update", (update) => updates.push(update));
+    ada.getText().delete(0, 5);
+    bob.getText().format(0, 5, { bold: true });
+    const concurrentUpdates = updates.splice(0);
+    while (
+      concurrentUpdates.length + updates.length < updateCount ||
+      updates.length === 0
+    ) {
+      ada.getText("padding").insert(0, "x".repeat(updateBytes));
+    }
+    const client = await openClientWith("read,append");
+    await client.append(
+      boundary,
+      encodeEntry([...concurrentUpdates, ...updates.splice(0)]),
+    );
+    bob.getText().insert(2, "bold");
+    await client.append(boundary, encodeEntry(updates));
+
+    const { text } = await loadEditor(client, boundary);
+
+    expect(text.toDelta()[0]).toEqual({
+      insert: "bold",
+      attributes: { bold: true },
+    });
+  },
+);
+
+test.each(["local", "remote"])(
+  "flush fails after an update listener has thrown on a %s edit",
+  async (source) => {
+    const client = await openClientWith("read,append");
+    const log = `throwing-${source}`;
+    const { provider, doc, text, errors, saveText } = await loadEditor(
+      client,
+      log,
+    );
+    doc.once("update", () => {
+      throw new Error("quota exceeded");
+    });
+    if (source === "local") {
+      expect(() => text.insert(0, "first")).toThrow("quota exceeded");
+    } else {
+      await (await loadEditor(client, log)).saveText("first");
+      await pollValue(() => errors.length).toBe(1);
+    }
+
+    await expect(saveText(" second")).rejects.toThrow("listener");
+
+    expect(provider.saveState).toBe("offline");
+    const copy = new Y.Doc();
+    Y.applyUpdate(copy, Y.encodeStateAsUpdate(doc));
+    await (await loadEditor(client, log, {}, copy)).provider.flush();
+    expect((await loadEditor(client, log)).getText()).toBe("first second");
+  },
+);

@@ -499,11 +499,8 @@ test("the editor's own deletion discards refused edits", async () => {
   expect(provider.saveState).toBe("saved");
 });
 
-test.fails(
-  "the awareness follows the clientID of a subdocument that is inserted later",
-  () => {
-    const { provider, doc } = openEditor(openClient(url), "inserted-later");
-    new Y.Doc().getMap("pages").set("page", doc);
-    expect(provider.awareness.clientID).toBe(doc.clientID);
-  },
-);
+test("the awareness follows the clientID of a subdocument that is inserted later", () => {
+  const { provider, doc } = openEditor(openClient(url), "inserted-later");
+  new Y.Doc().getMap("pages").set("page", doc);
+  expect(provider.awareness.clientID).toBe(doc.clientID);
+});

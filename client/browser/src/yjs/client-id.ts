@@ -14,6 +14,22 @@ export function replaceInheritedClientId(doc: Y.Doc): void {
   }
 }
 
+/**
+ * Yjs also assigns the parent's `clientID` when it inserts `doc`, without any event of `doc`. Ignoring
+ * that assignment keeps the id that its awareness and editor bindings already use.
+ */
+export function keepClientIdOnInsertion(doc: Y.Doc): void {
+  let { clientID } = doc;
+  Object.defineProperty(doc, "clientID", {
+    get: () => clientID,
+    set: (value: number) => {
+      if (value !== findParent(doc)?.clientID) {
+        clientID = value;
+      }
+    },
+  });
+}
+
 /** Editor bindings recognize the local cursor by the document's `clientID`. */
 export function updateAwarenessClientId(
   awareness: Awareness,

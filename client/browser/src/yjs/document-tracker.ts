@@ -1,6 +1,9 @@
 import * as Y from "yjs";
 import { RejectedError } from "../errors.js";
-import { replaceInheritedClientId } from "./client-id.js";
+import {
+  keepClientIdOnInsertion,
+  replaceInheritedClientId,
+} from "./client-id.js";
 import { RemovedDocument, type Destination } from "./removed-document.js";
 
 export interface TrackedProvider {
@@ -60,6 +63,7 @@ export class DocumentTracker {
   constructor(private readonly doc: Y.Doc) {
     this.changed = doc.store.clients.size > 0;
     replaceInheritedClientId(doc);
+    keepClientIdOnInsertion(doc);
     doc.on("beforeTransaction", (transaction) => {
       replaceInheritedClientId(doc);
       this.changed = this.isChanged();

@@ -42,6 +42,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private finalError?: Error;
   /** Whether a local transaction or its observers are running, which precede its update event. */
   private inTransaction = false;
+  /** Why the document no longer reports its changes. */
+  private transactionError?: Error;
   /** Resolves once the document has been stored again after the latest gap in its log. */
   private restoration?: Promise<void>;
   private eventsScheduled = false;
@@ -139,8 +141,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Why the provider is `offline`. It is undefined while loading, and after `disconnect`. */
   get error(): Error | undefined {
-    if (!this.connection) {
-      return this.finalError;
+    if (!this.connection || this.transactionError) {
+      return this.finalError ?? this.transactionError;
     }
     return this.status === "disconnected"
       ? this.client.getStatus().error
@@ -184,11 +186,13 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Resolves once every change so far is durable. It waits out any outage, until `destroy` or the client's `close`. */
   async flush(): Promise<void> {
-    if (this.inTransaction) {
+    if (this.doc._transactionCleanups.length > 0) {
       await Promise.resolve(); // A transaction ends before the next microtask.
     }
-    if (this.finalError) {
-      throw this.finalError;
+    this.checkTransactionEnd();
+    const error = this.finalError ?? this.transactionError;
+    if (error) {
+      throw error;
     }
     const { restoration } = this;
     await Promise.all([
@@ -234,7 +238,23 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     origin,
   }: Y.Transaction) => {
     this.inTransaction ||= local || origin !== this;
+    this.scheduleOwnEvents();
   };
+
+  /**
+   * Must not run within a transaction. If a listener of the document throws during the cleanup of a
+   * transaction, Yjs never completes that or any later one, and emits no more `update` events.
+   */
+  private checkTransactionEnd(): void {
+    this.inTransaction = this.doc._transactionCleanups.length > 0;
+    if (this.inTransaction && !this.transactionError) {
+      this.transactionError = new RejectedError(
+        "invalid",
+        `the Y.Doc of log=${this.log} reports no more changes, because one of its event listeners has thrown`,
+      );
+      this.scheduleEvents();
+    }
+  }
 
   private readonly handleTransactionsEnd = () => {
     this.inTransaction = false;
@@ -315,6 +335,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   }
 
   private emitChanges(): void {
+    this.checkTransactionEnd();
     this.eventsScheduled = false;
     const { emitted, status, synced, saveState, error } = this;
     this.emitted = { status, synced, saveState, error };
