@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the epoch of a new primary to the configuration's {@code EpochBoundaries} if a former holder
- * may have records that the epoch replaces. Writes wait for that, since a salvage would otherwise
- * take those records for acknowledged ones. Owned by the loop.
+ * or a learner may have records that the epoch replaces, since a salvage would otherwise take those
+ * records for acknowledged ones. Writes wait for that only in the first case, so that a shard with
+ * all of its members never depends on the controllers. Owned by the loop.
  */
 final class EpochRecorder {
   /** During a rolling upgrade, the leader may decide the proposal without recording the epoch. */
@@ -25,6 +26,7 @@ final class EpochRecorder {
   private @Nullable Proposal sentProposal;
   private int ignoredCount;
   private boolean pending;
+  private boolean blockingWrites;
 
   EpochRecorder(Member self, Replica replica) {
     this.self = self;
@@ -40,25 +42,30 @@ final class EpochRecorder {
     if (beginsEpoch) {
       ignoredCount = 0;
       pending = false;
+      blockingWrites = false;
       epochStart =
           !configuration.isFenced() && configuration.getPrimary().equals(self)
               ? new RecoveryPoint(
                   configuration.epoch(), storage.getLastPosition(), null, /* accepted= */ true)
               : null;
     }
+    boolean starting = storage.getCommitPosition().epoch() < configuration.epoch();
     // At full strength, the proposal would release the former holders before a commit.
-    // Members need no boundary, since the epoch's first commit removes their replaced records.
     pending =
         epochStart != null
-            && (pending || storage.getCommitPosition().epoch() < configuration.epoch())
+            && (pending || starting)
             && !configuration.formerCopySets().isEmpty()
-            && configuration.getHolders().size() > configuration.members().size()
             && !configuration.getLearners().isEmpty()
             && !configuration
                 .recoveries()
                 .boundaries()
                 .endsWithEpoch(epochStart.epoch(), epochStart.tail())
             && ignoredCount < MAX_IGNORED_COUNT;
+    // Members need no boundary, since the epoch's first commit removes their replaced records.
+    blockingWrites =
+        pending
+            && (blockingWrites || starting)
+            && configuration.getHolders().size() > configuration.members().size();
   }
 
   /** Returns false if the proposal was invalid, or another change has taken its version. */
@@ -71,8 +78,8 @@ final class EpochRecorder {
         && sentProposal.getCopySet().equals(configuration.getCopySet());
   }
 
-  boolean isPending() {
-    return pending;
+  boolean isBlockingWrites() {
+    return blockingWrites;
   }
 
   void proposeIfPending() {

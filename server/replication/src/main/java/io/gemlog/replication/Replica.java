@@ -123,9 +123,9 @@ final class Replica {
     return copyCount >= context.settings().minReplicas();
   }
 
-  /** Returns whether this primary must still record what it inherited. */
+  /** Returns whether this primary must record what it inherited before it accepts writes. */
   boolean isRecordingEpoch() {
-    return epochRecorder.isPending();
+    return epochRecorder.isBlockingWrites();
   }
 
   SealCheck getSealCheck() {
