@@ -79,6 +79,12 @@ public final class ControllerLink {
   /** When a part of a long message from the leader last arrived. Its answers wait behind that. */
   private long lastProgressNanos = Long.MIN_VALUE;
 
+  /** When the first report since the leader's last answer was sent, or {@link Long#MAX_VALUE}. */
+  private long unansweredSinceNanos = Long.MAX_VALUE;
+
+  /** A late answer may have waited in a paused process, and its leader failed meanwhile. */
+  private boolean lastAnswerLate;
+
   private boolean everAccepted;
   private boolean registered;
   private long incarnation;
@@ -146,7 +152,9 @@ public final class ControllerLink {
 
   /** Returns whether the leader has answered this server's latest reports. */
   public boolean hasResponsiveLeader() {
-    return leader != null && node.loop().getNanoTime() - lastContactNanos < RESPONSE_TIMEOUT_NANOS;
+    return leader != null
+        && !lastAnswerLate
+        && node.loop().getNanoTime() - lastContactNanos < RESPONSE_TIMEOUT_NANOS;
   }
 
   /**
@@ -174,6 +182,7 @@ public final class ControllerLink {
 
   /** Sends {@code report} to every controller, which also exposes the connections that are dead. */
   public void broadcast(Report report) {
+    unansweredSinceNanos = Math.min(unansweredSinceNanos, node.loop().getNanoTime());
     channels.values().stream()
         .filter(channel -> channel.established)
         .forEach(channel -> channel.connection.send(report));
@@ -271,6 +280,11 @@ public final class ControllerLink {
       return;
     }
     lastContactNanos = node.loop().getNanoTime();
+    lastAnswerLate =
+        channel.equals(leader)
+            && term == leaderTerm
+            && unansweredSinceNanos < lastContactNanos - RESPONSE_TIMEOUT_NANOS;
+    unansweredSinceNanos = Long.MAX_VALUE;
     everAccepted = true;
     // A rollback restarts the controllers, so none has occurred if this connection is older than
     // the last contact.

@@ -4,9 +4,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,12 +45,12 @@ final class ControllerOutageScenarioTest extends ShardScenario {
     removeBackup2();
     restart(backup2);
     runFor(ofSeconds(5));
+    var acknowledgments = messages.select(Acknowledge.class).from(backup2);
     streamRequests.stopDropping();
     waitUntil(messages.select(RequestStream.class)::wasSent);
     Stream.of(controllers)
         .filter(controller -> !leaderSurvives || !controller.equals(leader))
         .forEach(this::powerOff);
-    var acknowledgments = messages.select(Acknowledge.class).from(backup2);
     runFor(ofSeconds(5));
     assertThat(acknowledgments.wasSent()).isTrue();
     powerOff(backup2);
@@ -70,6 +72,22 @@ final class ControllerOutageScenarioTest extends ShardScenario {
       throw new IllegalStateException("the primary has proposed no join");
     }
     powerOff(controllers);
+    powerOff(backup2);
+
+    assertServing();
+  }
+
+  @Test
+  void learnerPausesBeforeTheAnswerToItsReportAndFailsAgain() {
+    var answers = messages.select(Leadership.class).to(backup2);
+    simulation.runUntil(answers::wasSent, ofSeconds(2));
+    backup2.getMachine().getProcess().pause();
+    waitForMembers(primary, backup1);
+    Stream.of(controllers).forEach(controller -> controller.getMachine().getProcess().pause());
+    resetControllerConnections(primary);
+    runFor(Duration.ofMillis(1_300));
+    backup2.getMachine().getProcess().resume();
+    runFor(ofSeconds(5));
     powerOff(backup2);
 
     assertServing();
