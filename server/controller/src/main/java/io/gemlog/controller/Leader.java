@@ -152,6 +152,9 @@ final class Leader {
       case Register register -> handleRegister(register, connection);
       case Propose propose when propose.proposals().isEmpty() ->
           relayedContacts.recordContact(propose.proposer());
+      case Propose propose when propose.proposals().getFirst().isDiskPosition() ->
+          handleRelayedPosition(
+              propose.proposer(), propose.proposals().getFirst().durablePosition().sequence());
       case Propose propose -> {
         List<Proposal> undecided =
             propose.proposals().stream()
@@ -310,6 +313,17 @@ final class Leader {
           serverId,
           new Report(
               report.sender(), report.logPosition(), report.quarantined(), List.of(), List.of()));
+    }
+  }
+
+  /** Records the position, but not the server's liveness: it still counts as absent. */
+  private void handleRelayedPosition(Member sender, long logPosition) {
+    if (state.isReady(sender)) {
+      boolean quarantined = state.getServerDetails(sender.serverId()).isQuarantined();
+      Report report = new Report(sender, logPosition, quarantined, List.of(), List.of());
+      if (ServerRules.raisesPosition(state, report)) {
+        routineReports.putIfAbsent(sender.serverId(), report);
+      }
     }
   }
 

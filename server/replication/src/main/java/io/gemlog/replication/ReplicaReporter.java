@@ -4,6 +4,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
@@ -49,6 +50,9 @@ final class ReplicaReporter {
     if (!context.controllers().hasResponsiveLeader() && context.peers().isLeaderAvailable()) {
       // Placement leaves a shard alone unless it knows that the primary is running.
       context.peers().sendToAnyPeer(new Propose(context.self(), List.of()));
+      // Without a recent position, a rollback of this disk would look like a power loss.
+      Proposal position = Proposal.ofDiskPosition(storage.getDurableLogPosition());
+      context.peers().sendToAnyPeer(new Propose(context.self(), List.of(position)));
     }
     gauges.updateGauges(replicas, nowNanos);
     context.metrics().set(Metric.DISK_HEADROOM_BYTES, storage.getDiskHeadroomBytes());

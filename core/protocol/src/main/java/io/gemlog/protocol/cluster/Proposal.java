@@ -60,6 +60,27 @@ public record Proposal(
   }
 
   /**
+   * Returns a proposal that only carries the durable position of its server's write-ahead log.
+   * Peers relay no other command. It expects version 0, so an earlier leader drops it as decided.
+   */
+  public static Proposal ofDiskPosition(long logPosition) {
+    return new Proposal(
+        /* shard= */ 0,
+        /* expectedVersion= */ 0,
+        List.of(),
+        new Position(0, logPosition),
+        Kind.MEMBERS,
+        /* comparedMember= */ null,
+        "",
+        /* witnesses= */ List.of(),
+        /* recovery= */ null);
+  }
+
+  public boolean isDiskPosition() {
+    return expectedVersion == 0 && members.isEmpty() && kind == Kind.MEMBERS;
+  }
+
+  /**
    * Returns the dry run of this proposal of one member. It names that member twice, so it fails
    * validation, and can only raise the version.
    */

@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,24 @@ final class PrimaryWithoutControllersScenarioTest extends ShardScenario {
 
     assertThat(getMembers()).hasSize(3).doesNotContain(primary);
     assertEntries("a");
+  }
+
+  @Test
+  void rollbackOfTheLastDiskReusesNoEntryNumber() {
+    Snapshot oldDisk = primary.getDisk().takeSnapshot();
+    append("lost");
+    runFor(ofSeconds(2));
+    wipe(cluster.getServers().toArray(ClusterNode[]::new));
+    primary.getDisk().restoreSnapshot(oldDisk);
+    network.healAllLinks();
+    restart(cluster.getServers().toArray(ClusterNode[]::new));
+
+    client = createCaller(cluster.getServerAddresses()).client();
+    var append = client.append(LOG, encode("new"));
+    runFor(ofSeconds(10));
+
+    assertThat(append).isNotCompleted();
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
   }
 
   @Test
