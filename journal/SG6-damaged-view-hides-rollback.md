@@ -6,5 +6,12 @@
 - **Fix:** Once it has seen an epoch that a recovery could reuse, the server keeps a second file, `view-copy`, and compares the later of the two. If it has both and a read error leaves it with neither, the start fails.
 - **Rejected:** Failing every start with a corrupt view. One flipped bit would keep a disk with intact entries out for good.
 - **Cost:** Each change of the view is written and synced twice, for which no request waits.
-- **What remains:** If both files are corrupt or missing, or `view` is unreadable at the [first start after an upgrade](LR1-unreadable-view-fails-start.md), nothing on the disk tells its records from those of the current history, and the server joins.
 - **Test:** `PartialRollbackScenarioTest.diskWithReusedEpochsAndADamagedViewStaysOut`.
+
+## Without any intact view
+
+- **Symptom:** With both files corrupt or missing, or the only one of [an earlier version](LR1-unreadable-view-fails-start.md), the server still joined, and served `old` in place of the acknowledged `new`.
+- **Fix:** `MissingViewCheck` compares the epochs of the disk's records with the cluster's branches. Records that precede every recovery are tested by their position, as before. For later ones, the server halts and keeps its files, unless its last process is still a member: a recovery leaves one member, so each other has joined the current branch.
+- **Rejected:** Joining as an empty learner. That sets aside what may be the last copy, without an operator.
+- **Cost:** Such a server also halts if it missed no rollback, once it was removed from a shard that has ever had a recovery. An operator who knows that gives it another server's `view`.
+- **Tests:** `diskWithReusedEpochsAndNoIntactViewStaysOut`, `memberWithoutViewsJoinsAfterAPowerCut` and `removedServerWithoutViewsJoinsWithTheViewOfAnother` in that class, and the model's rule `MISSING_VIEW`.

@@ -85,6 +85,11 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
     return false;
   }
 
+  /** Returns the first epoch of the branch that contains {@code epoch}, or 0 if it is forgotten. */
+  public long findBranchStart(long epoch) {
+    return findBranchAt(epoch).orElse(0) >>> Integer.SIZE;
+  }
+
   /** Returns the id of the branch that contains {@code epoch}, unless it is forgotten. */
   private OptionalLong findBranchAt(long epoch) {
     return LongStream.concat(

@@ -31,7 +31,11 @@ final class ViewFile {
   private long appendLimitBytes;
 
   /** What could be read. {@code readError} is null if the file is intact, missing or corrupt. */
-  record Contents(ClusterView view, boolean intact, @Nullable IOException readError) {}
+  record Contents(ClusterView view, boolean intact, @Nullable IOException readError) {
+    boolean hasIntactView() {
+      return intact && view.getIndex() > 0;
+    }
+  }
 
   ViewFile(NodeContext node, ViewTracker views, String name) {
     this.loop = node.loop();

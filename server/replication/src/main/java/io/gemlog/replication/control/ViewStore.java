@@ -3,6 +3,8 @@ package io.gemlog.replication.control;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.runtime.NodeContext;
@@ -22,7 +24,7 @@ public final class ViewStore {
   public static final String FILE_NAME = "view";
 
   /** Keeps one damaged file from hiding that this disk has missed a rollback. */
-  private static final String COPY_FILE_NAME = "view-copy";
+  public static final String COPY_FILE_NAME = "view-copy";
 
   /** A recovery follows at least the first epoch and a fence, so it reuses no earlier one. */
   private static final long MIN_RECOVERY_EPOCH = 3;
@@ -35,6 +37,9 @@ public final class ViewStore {
   /** The stored view, if it has feature level 2, until the controllers accept this server. */
   private @Nullable ClusterView unconfirmedView;
 
+  /** Takes the place of a stored view, until the controllers accept this server. */
+  private @Nullable MissingViewCheck missingViewCheck;
+
   /** Loads the file, blocking. Create it before the {@link Registration}, which it must precede. */
   public ViewStore(
       NodeContext node, ViewTracker views, ControllerLink controllers, Storage storage) {
@@ -42,21 +47,26 @@ public final class ViewStore {
     this.file = new ViewFile(node, views, FILE_NAME);
     this.copyFile = new ViewFile(node, views, COPY_FILE_NAME);
     ViewFile.Contents original = ViewFile.readContents(node.disk(), FILE_NAME);
-    ClusterView latest =
-        selectLatestView(original, ViewFile.readContents(node.disk(), COPY_FILE_NAME));
-    ClusterView stored = original.view();
+    ViewFile.Contents copy = ViewFile.readContents(node.disk(), COPY_FILE_NAME);
+    ClusterView latest = selectLatestView(original, copy);
     long diskIncarnation = storage.getRecoveredState().incarnation();
+    Member lastProcess = new Member(node.settings().get(NodeSettings.ID), diskIncarnation);
+    ViewFile.Contents shown = supersedesOriginal(copy, original, lastProcess) ? copy : original;
+    ClusterView stored = shown.view();
     Address address = node.settings().get(NodeSettings.ADDRESS);
-    boolean readable = original.intact();
+    boolean readable = shown.intact();
     List<ReplicaTail> tails = stored.getFeatureLevel() < 2 ? listTails(storage) : List.of();
     // Without its view, the server must not count as asked by a forced recovery.
     views.setStoredView(
         index ->
             new StoredView(
                 stored.getDeltaAfter(index), readable ? diskIncarnation : 0, address, tails));
+    if (!original.hasIntactView() && !copy.hasIntactView()) {
+      missingViewCheck = new MissingViewCheck(lastProcess, storage, latest);
+    }
+    views.addListener(this::checkHistory);
     if (latest.getFeatureLevel() >= 2) {
       unconfirmedView = latest;
-      views.addListener(this::checkHistory);
       StoredView announcement =
           new StoredView(
               latest.getDeltaAfter(latest.getIndex()), diskIncarnation, address, List.of());
@@ -72,6 +82,7 @@ public final class ViewStore {
   /** Replaces the stored view, now that the controllers have accepted this server. */
   public void startWriting() {
     unconfirmedView = null;
+    missingViewCheck = null;
     views.setStoredView(null);
     views.addListener(this::writeChanges);
     writeChanges(views.getView().getDeltaAfter(0));
@@ -90,6 +101,19 @@ public final class ViewStore {
     if (unconfirmedView != null) {
       RollbackCheck.checkHistory(unconfirmedView, delta);
     }
+    if (missingViewCheck != null) {
+      missingViewCheck.checkHistory(delta);
+    }
+  }
+
+  /** A copy that lacks the disk's last process is outdated: an earlier version has run since. */
+  private static boolean supersedesOriginal(
+      ViewFile.Contents copy, ViewFile.Contents original, Member lastProcess) {
+    ServerInfo server = copy.view().findServer(lastProcess.serverId());
+    return copy.intact()
+        && server != null
+        && server.incarnation() >= lastProcess.incarnation()
+        && (!original.intact() || copy.view().getIndex() > original.view().getIndex());
   }
 
   /** Fails the start if a read error, which may be transient, hides a view that needed a copy. */
@@ -99,8 +123,8 @@ public final class ViewStore {
     IOException readError = original.readError() == null ? copy.readError() : original.readError();
     if (latest.getIndex() == 0 && readError != null && !copy.intact()) {
       throw new NodeFailureException(
-          "can read neither file=%s nor file=%s: repair the disk, or delete both files if the cluster was not rolled back without this disk"
-              .formatted(FILE_NAME, COPY_FILE_NAME),
+          "can read neither file=%s nor file=%s: repair the disk. If the cluster was not rolled back without it, you may instead replace file=%s with that of a running server"
+              .formatted(FILE_NAME, COPY_FILE_NAME, FILE_NAME),
           readError);
     }
     return latest;

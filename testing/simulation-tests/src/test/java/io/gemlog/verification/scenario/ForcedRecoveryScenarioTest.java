@@ -204,6 +204,31 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     assertEveryReplicaHolds("a");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverWithOnlyTheCopyOfItsViewCountsAsAsked(boolean isMissing) {
+    restartServers();
+    recoverCluster();
+    listOtherServers(primary).forEach(this::powerOff);
+    waitForMembers(primary);
+    append("b");
+    runFor(ofSeconds(1));
+    wipe(controllers);
+    powerOff(primary);
+    if (isMissing) {
+      Snapshot empty = controllers[0].getDisk().takeSnapshot();
+      Snapshot current = primary.getDisk().takeSnapshot();
+      primary.getDisk().restoreSnapshot(current.withFileFrom(empty, ViewStore.FILE_NAME));
+    } else {
+      primary.getDisk().flipBit(ViewStore.FILE_NAME, /* bitIndex= */ 100);
+    }
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+
+    assertEveryReplicaHolds("a", "b");
+  }
+
   @Test
   void serverThatWasNamedLostKeepsItsEntriesAndTheStatusReportsThem() {
     ClusterNode[] informed = appendWithoutBackup2AndLoseControllers("b");

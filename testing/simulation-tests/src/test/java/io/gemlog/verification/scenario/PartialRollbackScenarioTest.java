@@ -61,6 +61,56 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     assertThat(process.getFailure()).hasMessageContaining("rolled back");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskWithReusedEpochsAndNoIntactViewStaysOut(boolean areMissing) {
+    rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
+    passViewIndexOfPrimary();
+    passSequenceOfPrimary();
+    if (areMissing) {
+      deleteViewsOfPrimary();
+    } else {
+      primary.getDisk().flipBit(ViewStore.FILE_NAME, /* bitIndex= */ 100);
+      primary.getDisk().flipBit(ViewStore.COPY_FILE_NAME, /* bitIndex= */ 100);
+    }
+
+    var process = startPrimary();
+
+    assertPrimaryStaysOut();
+    assertThat(process.getFailure()).hasMessageContaining("no intact view");
+  }
+
+  @Test
+  void memberWithoutViewsJoinsAfterAPowerCut() {
+    cluster.getServers().forEach(this::powerOff);
+    recoverCluster();
+    cluster.getServers().forEach(this::powerOff);
+    deleteViewsOfPrimary();
+
+    var process = startPrimary();
+    restart(backup1, backup2);
+    waitUntil(() -> cluster.getUnconvergedShards().isEmpty());
+
+    assertThat(process.getFailure()).isNull();
+    assertEntries("a");
+  }
+
+  @Test
+  void removedServerWithoutViewsJoinsWithTheViewOfAnother() {
+    cluster.getServers().forEach(this::powerOff);
+    recoverCluster();
+    powerOff(primary);
+    append("b");
+    runFor(ofSeconds(1));
+    deleteViewsOfPrimary();
+    assertThat(startPrimary().getFailure()).hasMessageContaining("no intact view");
+
+    replaceFileOfPrimary(ViewStore.FILE_NAME, backup1.getDisk().takeSnapshot());
+
+    assertThat(startPrimary().getFailure()).isNull();
+    assertThat(getMembers()).contains(primary);
+  }
+
   @Test
   void serverWithAnUnreadableViewAndNoCopyJoins() {
     powerOff(primary);
@@ -167,6 +217,16 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
       awaitResult(cluster.getAdmin().undrain(previous.getId()));
     }
     runFor(ofSeconds(5));
+  }
+
+  private void deleteViewsOfPrimary() {
+    Snapshot withoutViews = cluster.getControllers().getFirst().getDisk().takeSnapshot();
+    replaceFileOfPrimary(ViewStore.FILE_NAME, withoutViews);
+    replaceFileOfPrimary(ViewStore.COPY_FILE_NAME, withoutViews);
+  }
+
+  private void replaceFileOfPrimary(String name, Snapshot source) {
+    primary.getDisk().restoreSnapshot(primary.getDisk().takeSnapshot().withFileFrom(source, name));
   }
 
   private void disconnectPrimary() {

@@ -1,0 +1,71 @@
+package io.gemlog.replication.control;
+
+import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.replication.witness.Segment;
+import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.storage.ShardStorage;
+import io.gemlog.storage.Storage;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Keeps a disk without an intact stored view out, unless its records provably belong to the
+ * cluster's history. Owned by the event loop.
+ *
+ * <p>Records that precede every recovery are tested by their position. Later ones may be from
+ * before a rollback that reused their epochs, unless the disk's last process is still a member: a
+ * recovery leaves one member, and every other has joined it since.
+ */
+final class MissingViewCheck {
+  private final Member lastProcess;
+
+  /** The latest epoch in the replica and the segments of each shard. */
+  private final Map<Integer, Long> storedEpochsByShard = new HashMap<>();
+
+  /** The disk is known to have followed each branch that began by this epoch. */
+  private final Map<Integer, Long> provenEpochsByShard = new HashMap<>();
+
+  /** {@code partialView} precedes the damage in a file, and {@link RollbackCheck} compares it. */
+  MissingViewCheck(Member lastProcess, Storage storage, ClusterView partialView) {
+    this.lastProcess = lastProcess;
+    for (int key : storage.getShards()) {
+      int shard = Segment.getShardOfKey(key);
+      storedEpochsByShard.merge(shard, getLatestEpoch(storage.openShard(key)), Math::max);
+      if (shard < partialView.getShardCount()) {
+        provenEpochsByShard.put(shard, partialView.getShard(shard).epoch());
+      }
+    }
+  }
+
+  private static long getLatestEpoch(ShardStorage records) {
+    ShardStorage.Transfer transfer = records.getTransfer();
+    return Math.max(
+        records.getLastPosition().epoch(),
+        transfer == null ? 0 : transfer.snapshot().position().epoch());
+  }
+
+  /** Stops the server if {@code delta} has a recovery that the disk may have passed without. */
+  void checkHistory(ClusterDelta delta) {
+    for (ShardConfiguration current : delta.shards()) {
+      long storedEpoch = storedEpochsByShard.getOrDefault(current.shard(), 0L);
+      long branchEpoch = current.recoveries().lineage().findBranchStart(storedEpoch);
+      if (branchEpoch <= provenEpochsByShard.getOrDefault(current.shard(), 0L)) {
+        continue;
+      }
+      if (!current.members().contains(lastProcess)) {
+        throw new NodeFailureException(
+            "the disk has no intact view in file=%s or file=%s, so its records of epoch=%d in shard=%d may be from a history that a rollback has replaced: keep this data directory, and start with an empty one. If the cluster was not rolled back without this disk, you may instead replace file=%s with that of a running server"
+                .formatted(
+                    ViewStore.FILE_NAME,
+                    ViewStore.COPY_FILE_NAME,
+                    storedEpoch,
+                    current.shard(),
+                    ViewStore.FILE_NAME));
+      }
+      provenEpochsByShard.put(current.shard(), branchEpoch);
+    }
+  }
+}
