@@ -22,4 +22,4 @@ A server that the log never saw may also be one of [an earlier bootstrap](N1b-no
 
 A drain or decommission after the end of the surviving log is forgotten, and the server receives replicas again. A view of level 1 has no drain states, so no surviving disk tells it from a server that was undrained just before the outage. No entry is affected; repeat the command.
 
-**Tests.** `Level1DiskScenarioTest`; `forcedRecoveryReopensTheMovedShard` is expected to fail.
+**Tests.** `Level1DiskScenarioTest`; `forcedRecoveryReopensTheMovedShard` and `forcedRecoveryKeepsADrainThatTheControllerMissed` are expected to fail.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ViewStore;
@@ -214,6 +215,23 @@ final class Level1DiskScenarioTest extends ShardScenario {
 
     assertThatThrownBy(this::forceRecovery)
         .hasMessageContaining("waiting for " + holders.getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a view of feature level 1 has no drain states",
+      withExceptions = AssertionError.class)
+  void forcedRecoveryKeepsADrainThatTheControllerMissed() {
+    ClusterNode staleController = cluster.getControllers().getLast();
+    powerOff(staleController);
+    awaitResult(cluster.getAdmin().drain(holders.getFirst().getId()));
+    upgradeDuringAnOutage();
+    restart(staleController);
+
+    forceRecovery();
+
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).servers())
+        .anyMatch(server -> server.drainState() == DrainState.DRAINING);
   }
 
   @Test
