@@ -180,3 +180,27 @@ test.each(["local", "remote"])(
     expect((await loadEditor(client, log)).getText()).toBe("first second");
   },
 );
+
+test("a snapshot keeps deleted content if gc is turned off after the provider's creation", async () => {
+  const client = await openClientWith("read,append,manage");
+  const { provider, doc, text, saveText } = await loadEditor(client, "no-gc");
+  doc.gc = false;
+  await saveText("first version");
+  const version = Y.snapshot(doc);
+  text.delete(0, text.length);
+  await provider.flush();
+  await (await loadEditor(client, "no-gc")).saveText("second version");
+  await pollValue(() => text.toJSON()).toBe("second version");
+
+  await provider.compact();
+
+  const reader = await loadEditor(
+    client,
+    "no-gc",
+    {},
+    new Y.Doc({ gc: false }),
+  );
+  expect(Y.createDocFromSnapshot(reader.doc, version).getText().toJSON()).toBe(
+    "first version",
+  );
+});

@@ -23,11 +23,10 @@ export class StoredDocument {
   private firstEntryNumber?: number;
   /** Describes the first entry that is not a sequence of Yjs updates. */
   formatError?: Error;
-  private readonly doc: Y.Doc;
+  private readonly doc = new Y.Doc();
 
-  constructor({ gc, gcFilter }: Y.Doc) {
-    this.doc = new Y.Doc({ gc, gcFilter });
-  }
+  /** The application may change `gcOptions` at any time. */
+  constructor(private readonly gcOptions: Pick<Y.Doc, "gc" | "gcFilter">) {}
 
   /** Returns the updates of the valid entries, in the order in which to apply them. */
   applyPage(page: Page, onError: (error: Error) => void): Uint8Array[] {
@@ -74,6 +73,8 @@ export class StoredDocument {
     updates: T[],
     runStep?: StepRunner<T>,
   ): void {
+    this.doc.gc = this.gcOptions.gc;
+    this.doc.gcFilter = this.gcOptions.gcFilter;
     for (const group of groupUpdates(updates)) {
       this.doc.transact((transaction) => {
         applyUpdates(this.doc, group, runStep);
@@ -124,7 +125,7 @@ export class StoredDocument {
 
   /** Returns whether the log would have all of `local` after the append of `updates`. */
   isCompletedBy(updates: Uint8Array[], local: Y.Doc): boolean {
-    const copy = new StoredDocument(this.doc);
+    const copy = new StoredDocument(this.gcOptions);
     copy.applyInGroups(
       [Y.encodeStateAsUpdate(this.doc), ...updates].map((update) => ({
         update,
