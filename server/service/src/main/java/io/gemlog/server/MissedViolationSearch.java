@@ -42,6 +42,9 @@ final class MissedViolationSearch {
   private boolean finished;
   private boolean missedErasedUpdates;
 
+  /** Whether a missed property update has no retained entry, so that a reset makes it obsolete. */
+  private boolean missedErasableUpdate;
+
   MissedViolationSearch(
       ShardStorage storage, LogName name, WriteCondition condition, Observation observation) {
     this.storage = storage;
@@ -69,7 +72,7 @@ final class MissedViolationSearch {
         && (!deletesOnly || storage.getLogState(name).firstEntryNumber() > observedEntryNumber);
   }
 
-  /** Returns whether a compaction dropped missed updates that may have violated the condition. */
+  /** Returns whether a compaction may have dropped missed updates that violated the condition. */
   boolean isInconclusive() {
     return missedErasedUpdates && !deletesOnly;
   }
@@ -106,10 +109,9 @@ final class MissedViolationSearch {
       if (requiresAbsence || isViolation.test(stored.change(), state)) {
         return Optional.of(state);
       }
-      missedErasedUpdates |=
-          stored.sequence() > markSequence
-              && stored.change() instanceof LogChange.Append append
-              && append.marksErasedUpdates();
+      if (stored.sequence() > markSequence) {
+        recordMissedChange(stored.change(), firstEntryNumber);
+      }
       // No delete follows an entry that the log retains.
       finished |=
           deletesOnly
@@ -117,5 +119,20 @@ final class MissedViolationSearch {
               && append.getLastEntryNumber() >= firstEntryNumber;
     }
     return Optional.empty();
+  }
+
+  /**
+   * An obsolete update counts as a tombstone if missed changes were copied: their source may have
+   * merged earlier updates into its tombstone of this one, which the copy did not include.
+   */
+  private void recordMissedChange(LogChange change, long firstEntryNumber) {
+    if (change instanceof LogChange.Append append) {
+      missedErasedUpdates |= append.marksErasedUpdates();
+      missedErasableUpdate |=
+          !append.propertyUpdates().isEmpty()
+              && (append.entries().count() == 0 || append.getLastEntryNumber() < firstEntryNumber);
+    } else if (change instanceof LogChange.Reset) {
+      missedErasedUpdates |= missedErasableUpdate && storage.getMaxCopiedSequence() > markSequence;
+    }
   }
 }

@@ -31,6 +31,10 @@ final class DiskShard implements ShardStorage {
   private long submittedSequence;
 
   private long durableSequence;
+
+  /** No file stores this, so a start assumes that all committed changes were copied. */
+  private long maxCopiedSequence;
+
   private boolean changed;
 
   DiskShard(
@@ -52,6 +56,9 @@ final class DiskShard implements ShardStorage {
     this.damage = damage;
     loggedCommitSequence = state.getCommitSequence();
     submittedSequence = durableSequence = state.getLastSequence();
+    Transfer transfer = state.getTransfer();
+    maxCopiedSequence =
+        transfer == null ? state.getCommitSequence() : transfer.snapshot().position().sequence();
   }
 
   @Override
@@ -200,6 +207,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public long getMaxCopiedSequence() {
+    return maxCopiedSequence;
+  }
+
+  @Override
   public ShardSnapshot takeSnapshot() {
     return getAppliedState().takeSnapshot();
   }
@@ -208,6 +220,7 @@ final class DiskShard implements ShardStorage {
   public void beginTransfer(ShardSnapshot snapshot) {
     logCommit();
     getAppliedState().beginTransfer(snapshot);
+    maxCopiedSequence = Math.max(maxCopiedSequence, snapshot.position().sequence());
     beginEntry(WalEntryType.BEGIN_TRANSFER)
         .addValue(snapshot, snapshot.sessions().length, ShardSnapshot::writeTo);
   }
@@ -261,6 +274,7 @@ final class DiskShard implements ShardStorage {
     for (Chunk chunk : damage.getUnrepairedChunks(getReplicaId())) {
       if (chunk.getId().equals(range.chunkId())) {
         restoreChanges(changes);
+        maxCopiedSequence = Math.max(maxCopiedSequence, range.range().throughSequence());
         damage.markRepaired(chunk);
         groupCommit.requestCheckpoint();
       }

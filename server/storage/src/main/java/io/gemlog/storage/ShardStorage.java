@@ -122,6 +122,12 @@ public interface ShardStorage extends RecordLog {
   void readIntactChanges(
       ChangeRange range, Set<ChunkId> abandonedChunks, int maxBytes, Callback<ChangePage> callback);
 
+  /**
+   * Returns an upper bound of the sequences whose changes were copied from another replica. Such a
+   * copy can omit an obsolete property update whose tombstone has a higher sequence than the copy.
+   */
+  long getMaxCopiedSequence();
+
   /** Returns the commit position and the sessions at it. */
   ShardSnapshot takeSnapshot();
 

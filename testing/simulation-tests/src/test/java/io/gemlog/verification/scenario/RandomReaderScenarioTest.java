@@ -114,6 +114,9 @@ final class RandomReaderScenarioTest {
               .mapToObj(number -> createEntry(log, number))
               .toList();
       LogProperties updates = random.nextInt(15) == 0 ? drawProperties() : LogProperties.EMPTY;
+      if (!updates.isEmpty()) {
+        log.lastUpdateIndex = log.states.size();
+      }
       addWrite(
           log,
           writer.appendBatchIf(log.name, WriteCondition.NONE, entries, updates),
@@ -121,6 +124,7 @@ final class RandomReaderScenarioTest {
     }
 
     private void removeEntries(ModelLog log) {
+      log.lastErasableIndex = log.lastUpdateIndex;
       LogState state = log.states.getLast();
       long last = state.lastEntryNumber();
       if (random.nextBoolean()) {
@@ -291,6 +295,12 @@ final class RandomReaderScenarioTest {
                         state ->
                             !condition.isSatisfiedBy(state)
                                 && state.lastEntryNumber() == conflict.getLastEntryNumber());
+            case RejectedException rejected
+                when rejected.getReason() == RejectedException.Reason.INVALID -> {
+              assertThat(rejected).hasMessageContaining("cannot be verified");
+              assertThat(condition.expectedProperties().isEmpty()).isFalse();
+              assertThat(log.lastErasableIndex).isGreaterThan(startIndex);
+            }
             case RejectedException rejected ->
                 assertThat(rejected.getReason()).isEqualTo(RejectedException.Reason.CLOSED);
             default ->
@@ -340,6 +350,10 @@ final class RandomReaderScenarioTest {
     final List<LogState> states = new ArrayList<>(List.of(LogState.NEVER_WRITTEN));
 
     int acknowledgedIndex;
+    int lastUpdateIndex;
+
+    /** The index of the last property update that a trim or delete has followed. */
+    int lastErasableIndex;
 
     ModelLog(String name) {
       this.name = name;

@@ -12,6 +12,8 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.ChangesResult;
+import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.RefusalCode;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +273,45 @@ final class SubscriptionConditionScenarioTest extends ShardScenario {
 
     assertThat(recorder.completion).isCompletedExceptionally();
     assertThat(recorder.completion.exceptionNow()).isInstanceOf(ConflictException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsAtAPrimaryWhoseCopyOverlappedTheCompaction(boolean restarts) {
+    setOwner("a");
+    RecordingSubscriber recorder = subscribe(reader.client(), LOG, 2, OWNED_BY_A);
+    network.partition(List.of(reader.machine()));
+    powerOff(backup1);
+    waitForMembers(primary, backup2);
+    setOwner("b");
+    runFor(ofSeconds(1));
+    // The learner's round ends between the violation and the update that leaves the tombstone.
+    var compactedFetches = messages.select(FetchChanges.class).to(backup2).drop();
+    var intactFetches = messages.select(FetchChanges.class).to(primary).drop();
+    var pages = messages.select(ChangesResult.class).from(backup2);
+    restart(backup1);
+    waitUntil(compactedFetches::wasSent);
+    setOwner("a");
+    awaitResult(client.trim(LOG, 2));
+    runFor(ofSeconds(1));
+    awaitResult(cluster.getAdmin().eraseRemovedData(List.of(backup2.getId()), ofSeconds(30)));
+    compactedFetches.stopDropping();
+    waitUntil(pages::wasSent);
+    compactedFetches.drop();
+    intactFetches.stopDropping();
+    waitUntil(() -> getMembers().contains(backup1));
+    if (restarts) {
+      powerOff(backup1);
+      waitForMembers(primary, backup2);
+      restart(backup1);
+      waitUntil(() -> getMembers().contains(backup1));
+    }
+    runDuringFailover(() -> {});
+
+    assertThat(recorder.completion).isCompletedExceptionally();
+    assertThat(recorder.completion.exceptionNow())
+        .isInstanceOf(RejectedException.class)
+        .hasMessageContaining("cannot be verified");
   }
 
   @Test
