@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -33,14 +35,14 @@ record Checkpoint(
 
   /** Makes this the durable checkpoint. The contents of its files must have been synced. */
   void save(DataDirectory directory) throws IOException {
-    directory.replaceFile(
-        DataDirectory.CHECKPOINT,
-        writer -> {
-          image.writeTo(writer);
-          writer.writeList(runs, Run::writeReference);
-          writer.writeList(indexFiles, IndexFile::writeReference);
-          propertyRuns.writeReferences(writer);
-        });
+    directory.replaceFile(DataDirectory.CHECKPOINT, this::writeTo);
+  }
+
+  void writeTo(ByteWriter writer) {
+    image.writeTo(writer);
+    writer.writeList(runs, Run::writeReference);
+    writer.writeList(indexFiles, IndexFile::writeReference);
+    propertyRuns.writeReferences(writer);
   }
 
   /** Returns a copy that cannot be saved, and keeps no records or sessions in memory. */
@@ -61,9 +63,14 @@ record Checkpoint(
    * checkpoint that adds them.
    *
    * @param nextImage the image taken when {@code memtable} was frozen
+   * @param deletions receives an action for each new file, which deletes it
    */
   Checkpoint flushMemtable(
-      DataDirectory directory, Memtable memtable, ServerImage nextImage, RunWriter.Options options)
+      DataDirectory directory,
+      Memtable memtable,
+      ServerImage nextImage,
+      RunWriter.Options options,
+      Consumer<Workers.IoAction> deletions)
       throws IOException {
     SortedMap<Long, ChangeBuffer> buffers = new TreeMap<>(memtable.getBuffers());
     buffers.keySet().retainAll(nextImage.getReplicaIds());
@@ -71,8 +78,11 @@ record Checkpoint(
       return new Checkpoint(nextImage, runs, indexFiles, propertyRuns);
     }
     RunWriter runWriter = new RunWriter(directory, options);
+    deletions.accept(() -> directory.deleteFile(runWriter.getName()));
     IndexFile.Builder indexBuilder = new IndexFile.Builder(directory);
+    deletions.accept(() -> directory.deleteFile(indexBuilder.getName()));
     PropertyRunWriter propertyWriter = new PropertyRunWriter(directory, /* oldest= */ false);
+    deletions.accept(propertyWriter::deleteOutput);
     for (Map.Entry<Long, ChangeBuffer> buffer : buffers.entrySet()) {
       BufferCursor cursor = new BufferCursor(buffer.getValue().takeSnapshot(), _ -> true);
       IndexUpdate.Collector updates = new IndexUpdate.Collector(indexBuilder.getSectionWriter());

@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import static io.gemlog.protocol.Checks.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.Disk;
@@ -37,6 +38,7 @@ final class DataDirectory {
   private static final Pattern NUMBERED_NAME =
       Pattern.compile("(?:wal|run|index|properties)-([0-9]{1,18})");
 
+  private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int SHRINK_STEP_BYTES = 4 << 20;
 
   private final Disk disk;
@@ -131,6 +133,16 @@ final class DataDirectory {
   }
 
   /**
+   * Throws {@code writeFailure} unless the disk is full, which only the free space shows: Java does
+   * not expose the error code. Call it before deleting the partial output.
+   */
+  void rethrowUnlessFull(IOException writeFailure) throws IOException {
+    if (hasSpace(Limits.MAX_FRAME_BYTES)) {
+      throw writeFailure;
+    }
+  }
+
+  /**
    * Returns the size of the open files that are neither segments nor in {@code referencedNames}.
    */
   synchronized long sumUnreferencedBytes(Set<String> referencedNames) throws IOException {
@@ -150,15 +162,23 @@ final class DataDirectory {
 
   /** Replaces a file atomically and durably, after all earlier creations have become durable. */
   void replaceFile(String name, Consumer<ByteWriter> encoder) throws IOException {
+    writeReplacement(name, encoder);
+    installReplacement(name);
+  }
+
+  /** The first step of {@link #replaceFile}, which has no effect on a start and may be repeated. */
+  void writeReplacement(String name, Consumer<ByteWriter> encoder) throws IOException {
     int checksum = new StreamedEncoding(encoder).computeChecksum();
-    String temporaryName = name + ".tmp";
-    try (DiskFile file = disk.openFile(temporaryName)) {
+    try (DiskFile file = disk.openFile(name + TEMPORARY_SUFFIX)) {
       file.truncate(0);
       new StreamedEncoding(encoder.andThen(writer -> writer.writeInt(checksum)))
           .writeDurably(file, 0);
     }
+  }
+
+  void installReplacement(String name) throws IOException {
     disk.syncDirectory();
-    disk.renameFile(temporaryName, name);
+    disk.renameFile(name + TEMPORARY_SUFFIX, name);
     disk.syncDirectory();
   }
 

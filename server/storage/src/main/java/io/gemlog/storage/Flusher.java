@@ -80,8 +80,10 @@ final class Flusher {
     RunWriter.Options options =
         new RunWriter.Options(
             blockBytes, writtenBytes -> store.workers.pacer.paceFlush(logPosition, writtenBytes));
-    store.updateCheckpoint(
-        checkpoint -> checkpoint.flushMemtable(store.directory, memtable, image, options),
+    store.flushMemtable(
+        memtable,
+        image,
+        options,
         () -> {
           memtables.markOldestFlushed(store.reads::runAfterReads);
           segments.releaseThrough(logPosition);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,9 @@ final class IndexCompactor {
   private boolean merging;
   private boolean mergeRequested;
 
+  /** Whether a merge may start without room for its inputs. False once one has run out of space. */
+  private BooleanSupplier mayAssumeSmallerOutput = () -> true;
+
   IndexCompactor(Store store, SpaceMonitor space) {
     this.store = store;
     this.space = space;
@@ -43,6 +47,7 @@ final class IndexCompactor {
   List<String> requestMerge() {
     List<String> names = store.getCheckpoint().indexFiles().stream().map(IndexFile::name).toList();
     mergeRequested = !names.isEmpty();
+    mayAssumeSmallerOutput = () -> true;
     startDueMerge();
     return names;
   }
@@ -63,7 +68,7 @@ final class IndexCompactor {
   boolean isRepairDue() {
     return !merging
         && !damagedReplicaIds.isEmpty()
-        && space.hasRoomFor(sumSizes(store.getCheckpoint().indexFiles()));
+        && mayOutputFit(sumSizes(store.getCheckpoint().indexFiles()));
   }
 
   /**
@@ -86,7 +91,13 @@ final class IndexCompactor {
     boolean hasGrown =
         files.size() >= MIN_MERGED_FILES
             && (files.size() >= MAX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes());
-    return (hasGrown || mergeRequested) && space.hasRoomFor(totalBytes);
+    return (hasGrown || mergeRequested) && mayOutputFit(totalBytes);
+  }
+
+  /** The output can be far smaller than the inputs, which may be what has filled the disk. */
+  private boolean mayOutputFit(long inputBytes) {
+    return space.hasRoomFor(inputBytes)
+        || (space.hasRoomFor(0) && mayAssumeSmallerOutput.getAsBoolean());
   }
 
   private static long sumSizes(List<IndexFile> files) {
@@ -96,18 +107,43 @@ final class IndexCompactor {
   private void mergeFiles(Map<Long, Replacement> replacements) {
     mergeRequested = false;
     Checkpoint checkpoint = store.getCheckpoint();
+    boolean inputsFit = space.hasRoomFor(sumSizes(checkpoint.indexFiles()));
     store.workers.submitTask(
         store.workers.maintenance,
         "merging index files",
-        () -> writeOutput(checkpoint, replacements),
+        () -> writeOutput(checkpoint, replacements, inputsFit),
         Runnable::run);
   }
 
   /** Writes one file with the effect of all index files, on a worker. Returns the loop's task. */
-  private Runnable writeOutput(Checkpoint checkpoint, Map<Long, Replacement> replacements)
+  private Runnable writeOutput(
+      Checkpoint checkpoint, Map<Long, Replacement> replacements, boolean inputsFit)
+      throws IOException {
+    IndexFile.Builder builder = new IndexFile.Builder(store.directory);
+    try {
+      return copyIndexes(checkpoint, replacements, inputsFit, builder);
+    } catch (IOException e) {
+      store.directory.rethrowUnlessFull(e);
+      return abandonOutput(builder);
+    }
+  }
+
+  private Runnable abandonOutput(IndexFile.Builder builder) throws IOException {
+    store.directory.deleteFile(builder.getName());
+    return () -> {
+      merging = false;
+      mergeRequested = true;
+      mayAssumeSmallerOutput = space.createGrowthCondition();
+    };
+  }
+
+  private Runnable copyIndexes(
+      Checkpoint checkpoint,
+      Map<Long, Replacement> replacements,
+      boolean inputsFit,
+      IndexFile.Builder builder)
       throws IOException {
     List<IndexFile> inputs = checkpoint.indexFiles();
-    IndexFile.Builder builder = new IndexFile.Builder(store.directory);
     // A table for each replica, or the page cache, would touch new pages for the whole index.
     LogIndex index = new LogIndex();
     for (long replicaId : checkpoint.image().getReplicaIds()) {
@@ -128,6 +164,10 @@ final class IndexCompactor {
         };
       }
       index.writeAllUpdates(builder.getSectionWriter());
+      long extraFreeBytes = inputsFit ? 0 : space.getExtraFreeBytes(builder.getSizeBytes());
+      if (!store.directory.hasSpace(builder.getSectionWriter().getSize() + extraFreeBytes)) {
+        return abandonOutput(builder);
+      }
       builder.finishSection(replicaId, index.getLogCount());
     }
     IndexFile output = builder.finishFile();

@@ -32,6 +32,10 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
       return output.name;
     }
 
+    long getSizeBytes() throws IOException {
+      return output.file.getSize() + output.buffer.getSize();
+    }
+
     /** Returns the writer that receives the updates of the next section. */
     ByteWriter getSectionWriter() {
       return output.buffer;

@@ -2,7 +2,6 @@ package io.gemlog.storage;
 
 import static io.gemlog.storage.PropertyRuns.sumSizes;
 
-import io.gemlog.protocol.Limits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -248,10 +247,7 @@ final class PropertyCompactor {
         reportDamage(e);
       };
     } catch (IOException e) {
-      // As in RunMerge, only the free space shows whether the disk was full.
-      if (store.directory.hasSpace(Limits.MAX_FRAME_BYTES)) {
-        throw e;
-      }
+      store.directory.rethrowUnlessFull(e);
     }
     writer.deleteOutput();
     return () -> {

@@ -38,7 +38,8 @@ final class ReplayFlusher {
         state
             .captureImage(logPosition, walNonce, checkpoint.image().repairedChunks())
             .finishImage();
-    checkpoint = checkpoint.flushMemtable(directory, memtables.freezeActive(), image, options);
+    checkpoint =
+        checkpoint.flushMemtable(directory, memtables.freezeActive(), image, options, _ -> {});
     memtables.markOldestFlushed(Runnable::run);
     return checkpoint;
   }

@@ -1,6 +1,5 @@
 package io.gemlog.storage;
 
-import io.gemlog.protocol.Limits;
 import java.io.IOException;
 import java.util.List;
 
@@ -24,10 +23,7 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, int outputLevel, Worker
     } catch (DamagedChunkException e) {
       outcome = new Outcome.Damaged(e);
     } catch (IOException e) {
-      // Java does not expose the error code, so the free space shows whether the disk was full.
-      if (directory.hasSpace(Limits.MAX_FRAME_BYTES)) {
-        throw e;
-      }
+      directory.rethrowUnlessFull(e);
       outcome = new Outcome.Abandoned();
     }
     if (!(outcome instanceof Outcome.Written)) {

@@ -6,17 +6,29 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The durable checkpoint, and the queue of updates to it, run one at a time. Owned by the loop. */
 final class Store {
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
   /** Runs on a worker, and derives the next checkpoint from the durable one. */
   interface Edit {
     Checkpoint apply(Checkpoint checkpoint) throws IOException;
   }
 
-  private record Update(Edit edit, Runnable onDurable) {}
+  /** An {@link Edit} that passes an action to {@code deletions} for each file that it creates. */
+  private interface WritingEdit {
+    Checkpoint apply(Checkpoint checkpoint, Consumer<Workers.IoAction> deletions)
+        throws IOException;
+  }
+
+  /** {@code flushBytes} estimates the size of the files that the edit creates. */
+  private record Update(WritingEdit edit, boolean isFlush, long flushBytes, Runnable onDurable) {}
 
   final DataDirectory directory;
   final Workers workers;
@@ -29,6 +41,10 @@ final class Store {
   private Checkpoint checkpoint;
   private Checkpoint outline;
   private int pendingDeletionCount;
+
+  /** Whether an update has found the disk full since the queue was last empty. */
+  private boolean ranOutOfSpace;
+
   private Consumer<Run> damageListener = _ -> {};
 
   Store(DataDirectory directory, Workers workers, DamageTracker damage, Checkpoint checkpoint) {
@@ -46,7 +62,23 @@ final class Store {
 
   /** Saves the edited checkpoint, deletes the files that it drops, and runs {@code onDurable}. */
   void updateCheckpoint(Edit edit, Runnable onDurable) {
-    updates.addLast(new Update(edit, onDurable));
+    addUpdate(new Update((latest, _) -> edit.apply(latest), /* isFlush= */ false, 0, onDurable));
+  }
+
+  /** Updates the checkpoint with {@link Checkpoint#flushMemtable}. Flushes end in call order. */
+  void flushMemtable(
+      Memtable memtable, ServerImage image, RunWriter.Options options, Runnable onDurable) {
+    addUpdate(
+        new Update(
+            (latest, deletions) ->
+                latest.flushMemtable(directory, memtable, image, options, deletions),
+            /* isFlush= */ true,
+            memtable.getSizeBytes() + memtable.getPropertyBytes(),
+            onDurable));
+  }
+
+  private void addUpdate(Update update) {
+    updates.addLast(update);
     if (updates.size() == 1) {
       startUpdate();
     }
@@ -104,16 +136,49 @@ final class Store {
 
   private void startUpdate() {
     Checkpoint previous = checkpoint;
-    Edit edit = updates.getFirst().edit;
+    Update update = updates.getFirst();
+    boolean testsSpace = ranOutOfSpace && update.isFlush;
     workers.submitTask(
         workers.flush,
         "writing a checkpoint",
+        () ->
+            testsSpace && !directory.hasSpace(update.flushBytes)
+                ? Optional.<Checkpoint>empty()
+                : saveCheckpoint(update.edit, previous),
+        next -> next.ifPresentOrElse(this::installCheckpoint, this::postponeUpdate));
+  }
+
+  /** Runs on a worker. If the disk is full, it deletes the edit's files and returns nothing. */
+  private Optional<Checkpoint> saveCheckpoint(WritingEdit edit, Checkpoint previous)
+      throws IOException {
+    List<Workers.IoAction> deletions = new ArrayList<>();
+    Checkpoint next;
+    try {
+      next = edit.apply(previous, deletions::add);
+      directory.writeReplacement(DataDirectory.CHECKPOINT, next::writeTo);
+    } catch (IOException e) {
+      directory.rethrowUnlessFull(e);
+      LOG.warn("A checkpoint waits for disk space: {}", e.getMessage());
+      for (Workers.IoAction deletion : deletions) {
+        deletion.run();
+      }
+      return Optional.empty();
+    }
+    // A failure from here on stops the node, since a start may find either checkpoint.
+    directory.installReplacement(DataDirectory.CHECKPOINT);
+    return Optional.of(next);
+  }
+
+  /** The other updates pass the flushes, since the files that they drop may free the space. */
+  private void postponeUpdate() {
+    ranOutOfSpace = true;
+    workers.scheduleRetry(
         () -> {
-          Checkpoint next = edit.apply(previous);
-          next.save(directory);
-          return next;
-        },
-        this::installCheckpoint);
+          List<Update> flushes = updates.stream().filter(Update::isFlush).toList();
+          updates.removeIf(Update::isFlush);
+          updates.addAll(flushes);
+          startUpdate();
+        });
   }
 
   private void installCheckpoint(Checkpoint next) {
@@ -126,6 +191,7 @@ final class Store {
     outline = next.withoutContents();
     damage.pruneChunks(next);
     Update completed = updates.removeFirst();
+    ranOutOfSpace &= !updates.isEmpty();
     if (!updates.isEmpty()) {
       startUpdate();
     }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -65,7 +66,10 @@ final class WalSegments {
 
   static Segment createFirstSegment(DataDirectory directory, Settings settings) throws IOException {
     long maxBytes = settings.get(StorageSettings.WAL_SEGMENT_SIZE);
-    return createSegment(directory, Math.min(FIRST_SEGMENT_BYTES, maxBytes));
+    String name = directory.allocateName(DataDirectory.WAL_PREFIX);
+    Segment segment = fillSegment(directory, name, Math.min(FIRST_SEGMENT_BYTES, maxBytes));
+    directory.syncDirectory();
+    return segment;
   }
 
   /** Returns the location of the next batch. If no segment is free, the current one grows. */
@@ -147,17 +151,42 @@ final class WalSegments {
   private boolean startCreation(long sizeBytes, Consumer<Segment> onCreated) {
     boolean fits = space.hasRoomFor(sizeBytes);
     if (fits) {
-      workers.submitTask(
-          workers.maintenance,
-          "creating a write-ahead log segment",
-          () -> createSegment(directory, sizeBytes),
-          onCreated);
+      submitCreation(sizeBytes, onCreated);
     }
     return fits;
   }
 
-  private static Segment createSegment(DataDirectory directory, long sizeBytes) throws IOException {
+  private void submitCreation(long sizeBytes, Consumer<Segment> onCreated) {
+    workers.submitTask(
+        workers.maintenance,
+        "creating a write-ahead log segment",
+        () -> tryCreateSegment(sizeBytes),
+        segment ->
+            segment.ifPresentOrElse(
+                onCreated,
+                () -> workers.scheduleRetry(() -> submitCreation(sizeBytes, onCreated))));
+  }
+
+  /** Runs on a worker, and returns nothing if the space has been taken since its measurement. */
+  private Optional<Segment> tryCreateSegment(long sizeBytes) throws IOException {
+    if (!directory.hasSpace(sizeBytes)) {
+      return Optional.empty();
+    }
     String name = directory.allocateName(DataDirectory.WAL_PREFIX);
+    Segment segment;
+    try {
+      segment = fillSegment(directory, name, sizeBytes);
+    } catch (IOException e) {
+      directory.rethrowUnlessFull(e);
+      directory.deleteFile(name);
+      return Optional.empty();
+    }
+    directory.syncDirectory();
+    return Optional.of(segment);
+  }
+
+  private static Segment fillSegment(DataDirectory directory, String name, long sizeBytes)
+      throws IOException {
     DiskFile file = directory.openFile(name);
     byte[] zeros = new byte[(int) Math.min(FILL_BYTES, sizeBytes)];
     for (long filled = 0; filled < sizeBytes; filled += zeros.length) {
@@ -165,7 +194,6 @@ final class WalSegments {
           filled, ByteBuffer.wrap(zeros, 0, (int) Math.min(zeros.length, sizeBytes - filled)));
     }
     file.sync();
-    directory.syncDirectory();
     return new Segment(name, file, sizeBytes);
   }
 }

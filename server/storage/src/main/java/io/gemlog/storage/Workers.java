@@ -37,6 +37,8 @@ final class Workers {
   /** A shorter time without progress can be normal, such as the sync of a large file. */
   private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final Executor wal;
   final Executor flush;
   final Executor maintenance;
@@ -131,6 +133,17 @@ final class Workers {
           return true;
         },
         _ -> onDone.run());
+  }
+
+  /** Runs {@code retry} on the loop after a delay, unless the storage is closing by then. */
+  void scheduleRetry(Runnable retry) {
+    loop.schedule(
+        RETRY_DELAY_NANOS,
+        () -> {
+          if (!stopping) {
+            retry.run();
+          }
+        });
   }
 
   /** Returns whether optional work should end. Any thread may call this. */

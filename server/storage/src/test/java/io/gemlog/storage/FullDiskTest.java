@@ -199,9 +199,6 @@ class FullDiskTest {
 
   /** The summaries of deleted logs stand for the properties in index files of format 1. */
   @Test
-  @ExpectedToFail(
-      value = "an index merge needs room for all of its inputs",
-      withExceptions = AssertionError.class)
   void erasureCompletesIfOnlyTheMergedIndexFits() throws IOException {
     fixture.settings = fixture.settings.with(StorageSettings.MEMTABLE_SIZE, "8MiB");
     fixture.restartAfterPowerLoss();
@@ -277,21 +274,7 @@ class FullDiskTest {
   /** The merge starts while it fits, and another writer then takes the space. */
   @Test
   void propertyMergeThatRunsOutOfSpaceIsAbandoned() {
-    AtomicBoolean shrinkDisk = new AtomicBoolean();
-    fixture.diskWrapper =
-        disk ->
-            (Disk)
-                Proxy.newProxyInstance(
-                    Disk.class.getClassLoader(),
-                    new Class<?>[] {Disk.class},
-                    (_, method, arguments) -> {
-                      if (method.getName().equals("openFile")
-                          && arguments[0].toString().startsWith(DataDirectory.PROPERTIES_PREFIX)
-                          && shrinkDisk.getAndSet(false)) {
-                        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + (200 << 10));
-                      }
-                      return method.invoke(disk, arguments);
-                    });
+    AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.PROPERTIES_PREFIX, 200 << 10);
     IntStream.range(0, 110).forEach(this::createLogWithProperty);
     fixture.stop();
     fixture.start();
@@ -304,6 +287,103 @@ class FullDiskTest {
     assertThat(shrinkDisk).isFalse();
     assertThat(fixture.machine.getProcess().getFailure()).isNull();
     assertThat(fixture.storage.getErasureStatus().completedPass()).isEqualTo(pass);
+  }
+
+  /** An erasure creates a segment, flushes, merges and saves checkpoints. Each step fails once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backgroundWriteWaitsIfAnotherProcessFillsTheDisk(boolean losesPower) {
+    fixture.settings = fixture.settings.with(StorageSettings.WAL_SEGMENT_SIZE, "128KiB");
+    fixture.appendEntries(0, NAMES.getFirst(), 300);
+    fixture.stop();
+    SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
+    AtomicBoolean filled = new AtomicBoolean(true);
+    for (int operationCount = 0; filled.getAndSet(false); operationCount++) {
+      fixture.machine.losePower();
+      fixture.disk.restoreSnapshot(snapshot);
+      fixture.start();
+      createLogWithProperty(0);
+      fixture.appendEntries(0, NAMES.getFirst(), 10);
+      fixture.disk.injectAfterOperations(
+          operationCount,
+          () -> {
+            filled.set(true);
+            fixture.disk.setCapacityBytes(0);
+          });
+      long pass = fixture.storage.requestErasure();
+      fixture.simulation.runFor(Duration.ofSeconds(3));
+      fixture.disk.cancelFaults();
+      assertThat(fixture.machine.getProcess().getFailure()).isNull();
+      fixture.assertEntries(0, NAMES.getFirst(), 1, 310);
+
+      fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      if (!losesPower) {
+        fixture.waitUntil(() -> fixture.storage.getErasureStatus().completedPass() == pass);
+        assertThat(fixture.listFiles(DataDirectory.INDEX_PREFIX)).hasSize(1);
+        assertThat(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX)).hasSize(1);
+      }
+      assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+      fixture.assertEntries(0, NAMES.getFirst(), 1, 310);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failed write of the write-ahead log stops the server",
+      withExceptions = AssertionError.class)
+  void logWaitsIfAnotherProcessFillsTheDisk() {
+    fixture.disk.setCapacityBytes(0);
+    ShardStorage shard = fixture.storage.openShard(0);
+
+    shard.appendRecord(
+        StorageFixture.createAppend(shard, NAMES.getFirst(), createRandomBytes(32 << 10)));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(fixture.machine.getProcess().getFailure()).isNull();
+  }
+
+  @Test
+  void storageClosesWhileAFlushWaitsForSpace() {
+    AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.RUN_PREFIX, 0);
+    fixture.settings = fixture.settings.with(StorageSettings.WAL_SEGMENT_SIZE, "128KiB");
+    fixture.machine.losePower();
+    fixture.disk.wipe();
+    fixture.start();
+    fixture.storage.writeIncarnation(1);
+    shrinkDisk.set(true);
+    fixture.appendEntries(0, NAMES.getFirst(), 120);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(shrinkDisk).isFalse();
+    assertThat(fixture.listFiles(DataDirectory.RUN_PREFIX)).isEmpty();
+
+    fixture.stop();
+
+    fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    assertThat(fixture.restartAfterPowerLoss().cleanShutdown()).isTrue();
+    fixture.assertEntries(0, NAMES.getFirst(), 1, 120);
+  }
+
+  /**
+   * Returns a flag. From the next start, and once it is set, the next file with {@code prefix} is
+   * created on a disk with only {@code freeBytes}.
+   */
+  private AtomicBoolean shrinkDiskAtCreation(String prefix, int freeBytes) {
+    AtomicBoolean shrinkDisk = new AtomicBoolean();
+    fixture.diskWrapper =
+        disk ->
+            (Disk)
+                Proxy.newProxyInstance(
+                    Disk.class.getClassLoader(),
+                    new Class<?>[] {Disk.class},
+                    (_, method, arguments) -> {
+                      if (method.getName().equals("openFile")
+                          && arguments[0].toString().startsWith(prefix)
+                          && shrinkDisk.getAndSet(false)) {
+                        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + freeBytes);
+                      }
+                      return method.invoke(disk, arguments);
+                    });
+    return shrinkDisk;
   }
 
   private void eraseWhileAlmostFull() {
