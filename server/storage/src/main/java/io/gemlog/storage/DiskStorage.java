@@ -112,7 +112,8 @@ public final class DiskStorage implements Storage {
     eraser.schedulePasses(settings.get(StorageSettings.ERASURE_TIME));
     MetadataScrubber metadata =
         new MetadataScrubber(store, state.identity, compactor, segments, groupCommit);
-    new Scrubber(context.loop(), store, metadata, settings).scheduleFirstPass();
+    new Scrubber(context.loop(), store, metadata, compactor.properties, settings)
+        .scheduleFirstPass();
     compactor.properties.startDueMerge();
   }
 
@@ -254,12 +255,17 @@ public final class DiskStorage implements Storage {
     if (incarnationWritten) {
       groupCommit.beginEntry(WalEntryType.CLEAN_SHUTDOWN);
     }
+    // This excludes the last batch, whose loss counts as a torn write.
+    long stopPosition = wal.getDurablePosition();
+    Workers.IoAction closeFiles =
+        () -> {
+          StopPosition.savePosition(directory, wal.nonce, stopPosition);
+          directory.closeFiles();
+        };
     groupCommit.close(
         () ->
             workers.stop(
-                () ->
-                    workers.submitAction(
-                        workers.flush, "closing files", directory::closeFiles, onClosed)));
+                () -> workers.submitAction(workers.flush, "closing files", closeFiles, onClosed)));
   }
 
   private void reportDurableShard(int shard) {

@@ -84,6 +84,15 @@ record Recovery(
         WalReplay.replayBatches(
             segments, previous.image(), state, skipUnreadablePages, flusher::flushIfFull);
 
+    long stopPosition = StopPosition.loadPosition(directory, previous.image().walNonce());
+    if (replay.position() < stopPosition) {
+      LOG.error(
+          "The write-ahead log is damaged: it ends at position={}, before stopPosition={}",
+          replay.position(),
+          stopPosition);
+      state.markDamaged();
+    }
+
     // The nonce is never 0, which a segment's initial contents would match.
     long nonce = random.nextLong() | 1;
     Checkpoint checkpoint = flusher.flushMemtable(replay.position(), nonce);

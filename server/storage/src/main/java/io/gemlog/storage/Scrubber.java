@@ -21,6 +21,7 @@ final class Scrubber {
   private final EventLoop loop;
   private final Store store;
   private final MetadataScrubber metadata;
+  private final PropertyCompactor properties;
   private final long intervalNanos;
   private final double nanosPerByte;
   private final Deque<Chunk> remainingChunks = new ArrayDeque<>();
@@ -28,10 +29,16 @@ final class Scrubber {
   /** Owned by the task in progress. */
   private final BlockBuffers buffers = new BlockBuffers(RunCursor.MAX_READ_AHEAD_BYTES);
 
-  Scrubber(EventLoop loop, Store store, MetadataScrubber metadata, Settings settings) {
+  Scrubber(
+      EventLoop loop,
+      Store store,
+      MetadataScrubber metadata,
+      PropertyCompactor properties,
+      Settings settings) {
     this.loop = loop;
     this.store = store;
     this.metadata = metadata;
+    this.properties = properties;
     intervalNanos = settings.get(StorageSettings.SCRUB_INTERVAL);
     nanosPerByte = 1e9 / settings.get(StorageSettings.SCRUB_RATE);
   }
@@ -46,6 +53,7 @@ final class Scrubber {
     }
     List<Chunk> chunks = new ArrayList<>();
     store.getCheckpoint().runs().forEach(run -> chunks.addAll(run.getChunks()));
+    store.getCheckpoint().propertyRuns().runs().forEach(run -> chunks.addAll(run.getChunks()));
     Collections.rotate(chunks, loop.getRandom().nextInt());
     remainingChunks.addAll(chunks);
     metadata.scrubMetadata(this::verifyNextChunk);
@@ -77,7 +85,7 @@ final class Scrubber {
         () -> findDamage(chunk),
         damage -> {
           store.reads.endRead(generation);
-          damage.ifPresent(store::reportDamage);
+          damage.ifPresent(properties::reportDamage);
           loop.schedule(delayNanos, this::verifyNextChunk);
         });
   }

@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryTest {
   private static final LogName NAME = LogName.of("doc/1");
@@ -71,6 +72,49 @@ class RecoveryTest {
     fixture.sync();
     assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
     assertThat(fixture.storage.openShard(0).getLastSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void segmentThatIsMissingAfterAStopIsDamage() throws IOException {
+    writeBatches(5);
+    fixture.stop();
+    deleteSegments();
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isTrue();
+
+    fixture.storage.writeIncarnation(1);
+    fixture.sync();
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no other file records the end of the log while the server runs",
+      withExceptions = AssertionError.class)
+  void segmentThatIsMissingAfterACrashIsDamage() throws IOException {
+    writeBatches(5);
+    deleteSegments();
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isTrue();
+  }
+
+  @Test
+  void corruptStopPositionIsIgnored() {
+    writeBatches(5);
+    fixture.stop();
+    fixture.disk.flipBit("stop-position", 8 * Long.BYTES + 6);
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertThat(fixture.storage.openShard(0).getLastSequence()).isEqualTo(5);
+  }
+
+  private void deleteSegments() throws IOException {
+    fixture.machine.losePower();
+    Disk disk = fixture.machine.startProcess().getDisk();
+    for (String segment : fixture.listFiles(DataDirectory.WAL_PREFIX)) {
+      disk.deleteFile(segment);
+    }
+    disk.syncDirectory();
   }
 
   @Test

@@ -2,11 +2,15 @@ package io.gemlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteOperation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +65,33 @@ class ScrubberTest {
     fixture.simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(fixture.storage.openShard(0).getDamagedRanges()).hasSize(3);
+  }
+
+  @Test
+  void rebuildsACorruptPropertyRunThatNoQueryReads() {
+    StorageFixture fixture =
+        new StorageFixture(
+            1,
+            StorageFixture.SMALL_SETTINGS
+                .with(StorageSettings.SCRUB_INTERVAL, "1s")
+                .with(StorageSettings.RECLAIM_INTERVAL, "1h"));
+    LogName name = LogName.of("doc/1");
+    LogProperties properties = LogProperties.of(Map.of("owner", "a"));
+    fixture.commitOperation(name, new WriteOperation.Append(EntryBatch.EMPTY, properties));
+    fixture.stop();
+    fixture.start();
+    String corrupt = fixture.listFiles(DataDirectory.PROPERTIES_PREFIX).getFirst();
+    fixture.disk.flipBit(corrupt, 8);
+
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX))
+        .hasSize(1)
+        .doesNotContain(corrupt);
+    assertThat(fixture.damageEvents).isEmpty();
+    ShardStorage shard = fixture.storage.openShard(0);
+    LogName loaded = fixture.runQuery(callback -> shard.loadProperties(name, callback));
+    assertThat(shard.findProperties(loaded)).isEqualTo(properties);
   }
 
   /** A cached page would hide damage on the disk, and displace those that queries have read. */
