@@ -7,4 +7,4 @@
 - **Cost:** Past that limit, a shard without another spare server acknowledges with one copy fewer until the server has caught up.
 - **What remains:** `min-replicas` overrides the limit, since a learner joins only after a commit. Shards that are written between all restarts then still gain a segment each time.
 - **Copy sets:** Without `min-replicas`, that limit also bounds `formerCopySets`, since equal sets are stored once, and full strength clears the list. In the simulator, with catch-up blocked and one shard, 400 restarts of witnesses left 5 sets on three servers and 169 on eight.
-- **Tests:** `RestartingWitnessScenarioTest`, `SegmentsTest.nextAppointmentReplacesOnlyAnEmptySegment`.
+- **Tests:** `RestartingWitnessScenarioTest`, `SegmentsTest.nextAppointmentReplacesOnlyAnEmptySegment`. `RequiredWitnessScenarioTest` shows what remains, and is expected to fail.

@@ -44,3 +44,7 @@ All ran on a 32-vCPU VM with a load average of 30 to 60 from other work.
 ## The young generation
 
 A third of the heap as the young generation was [reverted](witnesses.md#cost-of-a-failover) to a fixed 64 MiB. With it, `gemline` at 100,000 appends/s used 5% less CPU than the release, but its p99 was 19 and 24 ms against 16 ms in the two quiet pairs of runs.
+
+## Index merges
+
+A merge of index files is not charged. With one shard, a heap of 1 GiB, the index at its capacity of 2.59 million logs and three writers of 100 KB entries, five erasures merged it without exhausting the heap. The other shares were not full. No change was made.
