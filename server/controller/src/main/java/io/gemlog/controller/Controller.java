@@ -269,8 +269,14 @@ public final class Controller implements Node {
             leader.handleCommand(command, connection);
           }
         }
-        case ArbiterState arbiter when role == Role.SERVER ->
-            group.getArbiterDirectory().handleState(arbiter, connection);
+        case ArbiterState arbiter when role == Role.SERVER -> {
+          if (peer.hasBootstrapId() && getBootstrapId() > 0) {
+            // A forced recovery may have formed a later generation that no view shows yet.
+            long generationStart = arbiter.term() - arbiter.term() % ClusterView.GENERATION_STEP;
+            serverViewIndex = Math.max(serverViewIndex, generationStart);
+          }
+          group.getArbiterDirectory().handleState(arbiter, connection);
+        }
         case AdminMessage request -> handleAdminRequest(request, connection);
         case FetchView request -> {
           // A server follows only a leader, whose bootstrap id this session has checked.

@@ -26,6 +26,8 @@ import io.gemlog.runtime.EventLoop;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class GroupFormation {
   /** Without a leader the servers keep reconnecting, so a single request may reach none. */
   private static final long VIEW_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long FENCE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** Keeps generations apart that two controllers form at the same time. */
   private static final int MAX_DISTINCT_COORDINATORS = 256;
 
@@ -52,6 +57,9 @@ final class GroupFormation {
   private final NodeVersions versions;
   private final Consumer<Message> serverBroadcast;
   private @Nullable ViewCollection collection;
+
+  /** Whether the servers are storing the next generation, before its group may exist. */
+  private boolean fencing;
 
   /** Why the latest attempt at a forced recovery formed no group, or null. */
   private @Nullable String obstacle;
@@ -110,7 +118,7 @@ final class GroupFormation {
         rolledBack
             || (group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS
                 && isCoordinator(group.getRespondingControllers()));
-    if (responsible && collection == null) {
+    if (responsible && collection == null && !fencing) {
       collection =
           new ViewCollection(
               replayLog().getState().getView(),
@@ -118,7 +126,7 @@ final class GroupFormation {
               request.lostServerIds(),
               serverCount);
       requestViews();
-      loop.schedule(VIEW_COLLECTION_NANOS, () -> formNextGeneration(rolledBack));
+      loop.schedule(VIEW_COLLECTION_NANOS, () -> finishCollection(rolledBack));
     }
     return AdminResult.ofRetry(
         responsible
@@ -166,30 +174,74 @@ final class GroupFormation {
     }
   }
 
-  private void formNextGeneration(boolean rolledBack) {
+  private boolean isRecoveryNeeded(boolean rolledBack) {
+    return rolledBack || group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS;
+  }
+
+  private void finishCollection(boolean rolledBack) {
     ViewCollection views = requireNonNull(collection);
     collection = null;
-    ConfigurationLog log = replayLog();
-    ClusterState logState = log.getState();
     ClusterView adopted = views.selectLatestView();
     obstacle =
-        Math.max(adopted.getShardCount(), logState.getShardCount()) == 0
+        Math.max(adopted.getShardCount(), replayLog().getState().getShardCount()) == 0
             ? "no controller and no connected server has a view: start the servers"
             : views.findObstacle();
-    boolean stillNeeded = rolledBack || group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS;
-    if (!stillNeeded || obstacle != null) {
+    if (!isRecoveryNeeded(rolledBack) || obstacle != null) {
       return;
     }
-    List<ProbeResult> controllers = group.getRespondingControllers();
     long highestUsed = Math.max(adopted.getIndex(), group.getArbiterDirectory().getHighestTerm());
     long generation =
         (highestUsed / GENERATION_STEP + 1) * GENERATION_STEP
-            + controllers.getFirst().sender().id()
+            + group.getRespondingControllers().getFirst().sender().id()
                 % MAX_DISTINCT_COORDINATORS
                 * (GENERATION_STEP / MAX_DISTINCT_COORDINATORS);
+    // At feature level 1, a server may run a version that stores no generation.
+    Set<Integer> serverIds =
+        new TreeSet<>(adopted.getFeatureLevel() < 2 ? Set.of() : views.getServerIdsWithView());
+    fenceEarlierGenerations(
+        generation,
+        serverIds,
+        loop.getNanoTime() + FENCE_TIMEOUT_NANOS,
+        () -> {
+          if (isRecoveryNeeded(rolledBack)) {
+            formNextGeneration(views, generation);
+          }
+        });
+  }
+
+  /**
+   * Runs {@code onFenced} once {@code generation} is durable on all of {@code pendingServerIds}.
+   * Otherwise the missing controllers could continue after a power cut, and this one would replace
+   * their decisions when it returns.
+   */
+  private void fenceEarlierGenerations(
+      long generation, Set<Integer> pendingServerIds, long deadlineNanos, Runnable onFenced) {
+    pendingServerIds.removeIf(
+        serverId -> group.getArbiterDirectory().tryRecordGeneration(serverId, generation));
+    fencing = !pendingServerIds.isEmpty() && loop.getNanoTime() < deadlineNanos;
+    if (fencing) {
+      loop.schedule(
+          FENCE_POLL_INTERVAL_NANOS,
+          () -> fenceEarlierGenerations(generation, pendingServerIds, deadlineNanos, onFenced));
+    } else if (pendingServerIds.isEmpty()) {
+      onFenced.run();
+    } else {
+      obstacle =
+          "%s did not store the new generation: check their processes and disks"
+              .formatted(ViewCollection.formatIds(pendingServerIds.stream()));
+    }
+  }
+
+  private void formNextGeneration(ViewCollection views, long generation) {
+    ConfigurationLog log = replayLog();
+    ClusterView adopted = views.selectLatestView();
     ClusterState state =
-        logState.adoptView(
-            adopted.getDeltaAfter(0), generation, getAddresses(controllers), loop.getClockMillis());
+        log.getState()
+            .adoptView(
+                adopted.getDeltaAfter(0),
+                generation,
+                getAddresses(group.getRespondingControllers()),
+                loop.getClockMillis());
     AdoptionRules.fenceUncertainShards(
         state, views.getRunningServerIds(), views.getLostServerIds(), views.getTails());
     views.listLaterProcesses(adopted).forEach(log::admitDiskOf);

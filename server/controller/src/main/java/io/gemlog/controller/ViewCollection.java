@@ -77,6 +77,10 @@ final class ViewCollection {
     return view.getShardCount() > 0 && knownId != 0 && bootstrapId != 0 && knownId != bootstrapId;
   }
 
+  Set<Integer> getServerIdsWithView() {
+    return serverIdsWithView;
+  }
+
   Set<Integer> getRunningServerIds() {
     return runningServerIds;
   }
@@ -217,7 +221,7 @@ final class ViewCollection {
         && (view.getFeatureLevel() < 2 || serverIdsWithView.contains(serverId));
   }
 
-  private static String formatIds(Stream<Integer> serverIds) {
+  static String formatIds(Stream<Integer> serverIds) {
     return String.join(",", serverIds.sorted().map(ServerInfo::formatId).toList());
   }
 }

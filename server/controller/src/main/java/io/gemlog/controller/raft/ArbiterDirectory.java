@@ -63,6 +63,22 @@ public final class ArbiterDirectory {
     sendRequest(arbiter, new RecordLogEnd(LogEnd.NONE));
   }
 
+  /**
+   * Returns whether the server has stored {@code generation}, and so refuses every earlier one.
+   * Otherwise asks it to.
+   */
+  public boolean tryRecordGeneration(int serverId, long generation) {
+    ArbiterState state = findState(serverId);
+    if (state == null) {
+      return false;
+    }
+    boolean stored = state.logEnd().generation() == generation;
+    if (!stored) {
+      sendRequest(state.sender(), new RecordLogEnd(new LogEnd(generation, 0, 0)));
+    }
+    return stored;
+  }
+
   /** Sends {@code request}, or drops it if the connection is down or congested. */
   void sendRequest(ArbiterId arbiter, ArbiterMessage request) {
     Contact contact = contacts.get(arbiter.serverId());
