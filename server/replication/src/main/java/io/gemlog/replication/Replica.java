@@ -185,7 +185,17 @@ final class Replica {
     ShardStorage.Transfer transfer = storage.getTransfer();
     return transfer == null
         ? getMissedRecoveries().admitsPosition(storage.getCommitPosition())
+            && !mayRevealLoss(storage.getLastPosition())
         : configuration.recoveries().admitsPosition(transfer.snapshot().position());
+  }
+
+  /**
+   * Returns whether a recovery without this disk may have left out an acknowledged {@code tail}.
+   */
+  boolean mayRevealLoss(Position tail) {
+    RecoveryHistory recoveries = configuration.recoveries();
+    return !recoveries.points().isEmpty()
+        && recoveries.omitPoints(this::hasSupplied).mayRevealLoss(tail);
   }
 
   /** Returns whether {@code point} is a salvage that had to wait for this disk. */

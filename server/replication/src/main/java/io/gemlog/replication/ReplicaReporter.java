@@ -110,7 +110,7 @@ final class ReplicaReporter {
     if (lostCommit != null) {
       return new BlockedShard(
           replica.getShard(),
-          "entries are lost: %s has committed through sequence=%d, which a recovery without it left out. To save them, stop it and run `gemlog dump` on its directory"
+          "entries are lost: %s has records through sequence=%d, which a recovery without it left out. To save them, stop it and run `gemlog dump` on its directory"
               .formatted(server, lostCommit.sequence()),
           "gemlog admin accept-loss " + replica.getShard());
     }

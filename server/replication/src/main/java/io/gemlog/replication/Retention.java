@@ -1,36 +1,46 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
-import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.storage.ShardStorage;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of the data in {@code replica} and its segments this server must keep. */
 record Retention(ReplicationContext context, Replica replica) {
-  /** Returns a commit here that a recovery has left out, or null. Only an operator gives it up. */
+  /**
+   * Returns a possible commit here that a recovery has left out, or null. Only an operator gives it
+   * up.
+   */
   @Nullable Position findLostCommit() {
     if (replica.getConfiguration().recoveries().points().isEmpty()) {
       return null;
     }
-    Position commit = replica.getStorage().getCommitPosition();
-    return isLost(commit, replica.getStorage().getLastPosition())
-        ? commit
+    ShardStorage storage = replica.getStorage();
+    Position lost = findLostPosition(storage.getCommitPosition(), storage.getLastPosition());
+    return lost != null
+        ? lost
         : context.segments().getRanges(replica.getShard()).stream()
-            .filter(range -> isLost(range.commit(), range.tail()))
-            .map(SegmentRange::commit)
+            .map(range -> findLostPosition(range.commit(), range.tail()))
+            .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
   }
 
-  private boolean isLost(Position commit, Position tail) {
-    return replica
-        .getConfiguration()
-        .recoveries()
-        .omitPointsBefore(tail)
-        .omitPoints(replica::hasSupplied)
-        .revealsLoss(commit);
+  private @Nullable Position findLostPosition(Position commit, Position tail) {
+    if (replica.mayRevealLoss(tail)) {
+      return tail;
+    }
+    RecoveryHistory missed =
+        replica
+            .getConfiguration()
+            .recoveries()
+            .omitPointsBefore(tail)
+            .omitPoints(replica::hasSupplied);
+    return missed.revealsLoss(commit) ? commit : null;
   }
 
   /** Returns whether members hold everything in the segments: this server, or all targets. */

@@ -97,6 +97,15 @@ public record RecoveryHistory(
     return points.stream().anyMatch(point -> !point.accepted() && point.excludesPosition(position));
   }
 
+  /**
+   * Returns whether a log that ends at {@code tail} may show such a loss, whatever its commit is. A
+   * disk stores a commit only after the acknowledgment.
+   */
+  public boolean mayRevealLoss(Position tail) {
+    return points.stream()
+        .anyMatch(point -> !point.accepted() && point.mayExcludeAcknowledged(tail));
+  }
+
   /** Beyond {@code maxLength}, two consecutive points without a seal are merged. */
   public RecoveryHistory withPoint(RecoveryPoint added, int maxLength) {
     List<RecoveryPoint> next = new ArrayList<>(points);

@@ -49,6 +49,17 @@ public record RecoveryPoint(long epoch, Position tail, @Nullable Position seal, 
         && (position.epoch() > tail.epoch() || position.sequence() > tail.sequence());
   }
 
+  /**
+   * Returns whether the recovery left out the record at {@code uncommitted} without a proof that no
+   * client got its acknowledgment. A salvage has none, nor has the first recovery after a forced
+   * one, which skips epochs.
+   */
+  boolean mayExcludeAcknowledged(Position uncommitted) {
+    return (seal != null || epoch - tail.epoch() >= ShardConfiguration.LOST_VERSION_LIMIT)
+        && uncommitted.isAfter(tail)
+        && excludesPosition(uncommitted);
+  }
+
   /** Returns a point that excludes all that this or {@code later} does. Neither has a seal. */
   RecoveryPoint mergeWith(RecoveryPoint later) {
     Position commonTail =

@@ -1,0 +1,67 @@
+package io.gemlog.verification.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A disk that was given up returns with an acknowledged append, but without its commit. */
+final class UnstoredCommitScenarioTest extends ShardScenario {
+  private final ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+
+  @Test
+  void diskKeepsTheAppendAfterASalvage() {
+    appendAloneAndPowerOff();
+    restart(backup1, backup2);
+    declareLost(primary);
+    salvageAsAdvised();
+
+    assertKeptUntilAccepted();
+  }
+
+  @Test
+  void diskKeepsTheAppendAfterAForcedRecovery() {
+    appendAloneAndPowerOff();
+    wipe(controllers);
+    restart(controllers);
+    restart(backup1, backup2);
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+
+    assertKeptUntilAccepted();
+  }
+
+  @Test
+  void diskDropsItsUncommittedRecordAfterARecoveryWithAProof() {
+    storeUncommitted(List.of("unknown"), backup1, backup2);
+    powerOff(primary, backup1, backup2);
+    messages.stopDropping();
+    restart(backup1, backup2);
+    append("b");
+
+    recoverCluster();
+
+    assertThat(getBlockedShards()).isEmpty();
+    assertEveryReplicaHolds("a", "b");
+  }
+
+  private void appendAloneAndPowerOff() {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    runFor(ofSeconds(2));
+    append("b");
+    powerOff(primary);
+  }
+
+  private void assertKeptUntilAccepted() {
+    runFor(ofSeconds(10));
+    restart(primary);
+    runFor(ofSeconds(20));
+
+    assertThat(readDisk(primary)).containsExactly("a", "b");
+    assertThat(getBlockedShards()).singleElement().asString().contains("are lost: " + primary);
+    acceptLoss();
+    assertThat(getMembers()).contains(primary);
+  }
+}
