@@ -72,8 +72,9 @@ public record BackupRestore(
     RequestWindow window = new RequestWindow();
     try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
       for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
-        reserveEntryNumbers(log.state().lastEntryNumber(), reservedGapCount);
-        for (Map.Entry<String, LogImage> part : progress.splitLog(log, snapshot).entrySet()) {
+        LogImage restored = snapshot.applyLoss(log);
+        reserveEntryNumbers(restored.state().lastEntryNumber(), reservedGapCount);
+        for (Map.Entry<String, LogImage> part : progress.splitLog(restored, snapshot).entrySet()) {
           String name = part.getKey();
           reader.readEntries(
               part.getValue(), entries -> importEntries(name, entries, window, budget));

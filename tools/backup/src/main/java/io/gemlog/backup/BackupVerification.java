@@ -55,7 +55,9 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
       for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
         Map<String, LogImage> parts =
-            exact ? progress.splitLog(log, snapshot) : Map.of(log.name().toString(), log);
+            exact
+                ? progress.splitLog(snapshot.applyLoss(log), snapshot)
+                : Map.of(log.name().toString(), log);
         for (Map.Entry<String, LogImage> part : parts.entrySet()) {
           compareLog(client, part.getKey(), part.getValue(), exact, reader, window);
         }

@@ -1,5 +1,7 @@
 package io.gemlog.backup;
 
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
@@ -29,6 +31,18 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
   /** Returns the number of logs, deleted ones included. */
   public long countLogs() {
     return shards.stream().mapToLong(Shard::logCount).sum();
+  }
+
+  /**
+   * Returns {@code log} as a restore writes it. A sealed shard reports the stored state of a
+   * deleted name, which may also be that of a lost log.
+   */
+  LogImage applyLoss(LogImage log) {
+    long number = shards.get(log.name().getShard(shards.size())).unusedLastEntryNumber();
+    return log.state().exists() || log.state().lastEntryNumber() >= number
+        ? log
+        : new LogImage(
+            log.name(), new LogState(false, number + 1, number, LogProperties.EMPTY), List.of());
   }
 
   void writeTo(ByteWriter writer) {

@@ -57,14 +57,7 @@ final class SalvageAfterRestoreTest {
       server.kill();
       Directories.deleteTree(server.getDataDirectory());
       source.getCluster().startNode(server.getId());
-      while (!runCommand(source, "admin", "status", "--json").contains("\"sealedShardCount\":1")) {
-        CommandResult.runCommand(
-            "admin",
-            "salvage",
-            "--all",
-            "--yes",
-            "--directory=" + source.getCluster().getDirectory());
-      }
+      salvageShard(source);
       runCommand(source, "backup", "export", backup);
     }
 
@@ -72,6 +65,46 @@ final class SalvageAfterRestoreTest {
       runCommand(target, "backup", "restore", backup);
 
       assertThat(runCommand(target, "append", "lost", "new")).isEqualTo("1000000000001\n");
+    }
+  }
+
+  @Test
+  void restoreOfASealedShardReusesNoNumberOfARecreatedLog()
+      throws IOException, InterruptedException {
+    String backup = directory.resolve("backup").toString();
+    Path oldDisk = directory.resolve("old-disk");
+    try (TemporaryCluster source = startCluster()) {
+      runCommand(source, "append", "recreated", "deleted");
+      runCommand(source, "delete", "recreated");
+      LocalNode server = source.getCluster().getServer(1);
+      server.stop();
+      Directories.copyTree(server.getDataDirectory(), oldDisk);
+      source.getCluster().startNode(server.getId());
+      runCommand(source, "append", "recreated", "lost");
+      server.stop();
+      Directories.deleteTree(server.getDataDirectory());
+      Directories.copyTree(oldDisk, server.getDataDirectory());
+      source.getCluster().startNode(server.getId());
+      salvageShard(source);
+      assertThat(runCommand(source, "backup", "export", backup)).contains("logs=1");
+    }
+
+    try (TemporaryCluster target = startCluster()) {
+      runCommand(target, "backup", "restore", backup);
+      runCommand(target, "backup", "verify", backup, "--compare");
+
+      assertThat(runCommand(target, "append", "recreated", "new")).isEqualTo("1000000000001\n");
+    }
+  }
+
+  private static void salvageShard(TemporaryCluster cluster) {
+    while (!runCommand(cluster, "admin", "status", "--json").contains("\"sealedShardCount\":1")) {
+      CommandResult.runCommand(
+          "admin",
+          "salvage",
+          "--all",
+          "--yes",
+          "--directory=" + cluster.getCluster().getDirectory());
     }
   }
 
