@@ -78,7 +78,7 @@ public record BackupRestore(
           String name = part.getKey();
           reader.readEntries(
               part.getValue(), entries -> importEntries(name, entries, window, budget));
-          restoreState(name, part.getValue().state(), window);
+          restoreState(name, part.getValue().state(), window, budget);
         }
         progress.addLog();
       }
@@ -121,7 +121,7 @@ public record BackupRestore(
   }
 
   /** Follows the entries, because a property may close the log. */
-  private void restoreState(String log, LogState state, RequestWindow window) {
+  private void restoreState(String log, LogState state, RequestWindow window, ByteBudget budget) {
     WriteCondition complete = WriteCondition.ofLastEntryNumber(state.lastEntryNumber());
     if (state.firstEntryNumber() > state.lastEntryNumber()) {
       window.addRequest(client.importEntries(log, state.firstEntryNumber(), 0, List.of()), 0);
@@ -130,8 +130,11 @@ public record BackupRestore(
       window.addRequest(client.deleteIf(log, complete), 0);
     } else if (!state.properties().isEmpty()) {
       for (LogProperties updates : splitProperties(state.properties())) {
+        int sizeBytes = updates.estimateBytes();
         window.addRequest(
-            client.appendBatchIf(log, complete, List.of(), updates), updates.estimateBytes());
+            budget.sendRequest(
+                sizeBytes, () -> client.appendBatchIf(log, complete, List.of(), updates)),
+            sizeBytes);
       }
     }
   }

@@ -31,6 +31,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -182,14 +183,38 @@ class BackupCommandTest {
   void restoreSendsOneLargeEntryAtATime() throws Exception {
     IntStream.range(0, 8).forEach(index -> client.append("log/" + index, new byte[5 << 20]).join());
     runBackup(source, "export").assertSuccess();
+
+    // The client rejects a second entry.
+    restoreWithPendingLimit(6 << 20);
+  }
+
+  @Test
+  void restoreLimitsThePropertiesThatItsThreadsSend() throws Exception {
+    LocalCluster sharded = startCluster(1, 8);
+    BackupClient writer = connect(sharded);
+    for (int part = 0; part < 4; part++) {
+      Map<String, String> values = new HashMap<>();
+      for (int key = 0; key < 240; key++) {
+        values.put(part + "/" + key, "x".repeat(1_000));
+      }
+      LogProperties updates = LogProperties.of(values);
+      for (int log = 0; log < 40; log++) {
+        writer.appendBatchIf("log/" + log, WriteCondition.NONE, List.of(), updates).join();
+      }
+    }
+    runBackup(sharded, "export").assertSuccess();
+
+    restoreWithPendingLimit(12 << 20);
+  }
+
+  private void restoreWithPendingLimit(int maxPendingBytes) throws Exception {
     LocalCluster target = startCluster(1, 1);
     BackupDirectory files = new BackupDirectory(backup);
-    // The client rejects a second entry.
     try (BackupClient limited =
         target
             .createClientBuilder()
             .timeout(ClusterExtension.TIMEOUT)
-            .maxPendingBytes(6 << 20)
+            .maxPendingBytes(maxPendingBytes)
             .buildBackupClient()) {
       new BackupRestore(
               limited, () -> target.connectAdmin(ClusterExtension.TIMEOUT), files, new Progress())
