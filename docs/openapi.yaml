@@ -55,7 +55,7 @@ paths:
           schema: { type: string }
         - name: Producer-Id
           in: header
-          schema: { type: string, minLength: 1, maxLength: 600 }
+          schema: { type: string, minLength: 1, maxLength: 1600 }
         - name: Producer-Epoch
           in: header
           description: A higher epoch fences the lower ones, and starts at sequence 0.

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The producer headers of an append, or the epoch and sequence that a log last accepted. */
 record Producer(String id, long epoch, long sequence) {
-  private static final int MAX_ID_LENGTH = 600;
+  /** The id of a stock Yjs provider holds a percent-encoded log name and a client number. */
+  private static final int MAX_ID_LENGTH = 1600;
 
   /** Returns the producer of a request, or null if it has no producer header. */
   static @Nullable Producer parseHeaders(Exchange exchange) {

@@ -31,6 +31,9 @@ final class ProducerProperties {
 
   private static final int DIGEST_BYTES = 16;
 
+  /** The shared key holds a digest of a longer id, since a read limits the length of its keys. */
+  private static final int MAX_PLAIN_ID_LENGTH = 600;
+
   private final Producer producer;
 
   /** A client knows the level only once it has a response. */
@@ -44,7 +47,11 @@ final class ProducerProperties {
   ProducerProperties(Producer producer, @Nullable String subject, IntSupplier featureLevel) {
     this.producer = producer;
     this.featureLevel = featureLevel;
-    String sharedKey = SHARED_PREFIX + producer.id();
+    String sharedKey =
+        SHARED_PREFIX
+            + (producer.id().length() <= MAX_PLAIN_ID_LENGTH
+                ? producer.id()
+                : computeSubjectKey("", producer.id()));
     keys =
         subject == null
             ? List.of(sharedKey)
