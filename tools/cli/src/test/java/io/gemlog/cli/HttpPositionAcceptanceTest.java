@@ -15,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -482,6 +483,54 @@ final class HttpPositionAcceptanceTest {
           events.body().filter(line -> line.contains("streamCursor")).findFirst().orElseThrow();
       cursorParameter = control.replaceFirst(".*streamCursor\\D+(\\d+).*", "&cursor=$1");
     }
+  }
+
+  @Test
+  void plainReadContinuesAnEventStreamWithinACharacterOrLineBreak() {
+    for (String text : List.of("€ net", "\r\n net")) {
+      String suffix = "/text" + (int) text.charAt(0);
+      byte[] bytes = text.getBytes(UTF_8);
+      api.send("PUT", path + suffix, "5", "Content-Type", "text/plain");
+      try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+        client.append(log + suffix, Arrays.copyOf(bytes, 1)).join();
+        String control =
+            api.openStream(path + suffix + "?offset=-1&live=sse")
+                .body()
+                .filter(line -> line.contains("streamNextOffset"))
+                .findFirst()
+                .orElseThrow();
+        String eventOffset = control.replaceFirst(".*Offset\":\"(\\w+).*", "$1");
+        var empty = api.send("GET", path + suffix + "?offset=" + eventOffset, "");
+        client.append(log + suffix, Arrays.copyOfRange(bytes, 1, bytes.length)).join();
+
+        String target = path + suffix + "?offset=" + getHeader(empty, "Stream-Next-Offset");
+        assertThat(empty.body()).isEmpty();
+        for (String mode : List.of("", "&live=long-poll")) {
+          assertThat(api.send("GET", target + mode, "").body()).isEqualTo(text.replace("\r\n", ""));
+        }
+      }
+    }
+  }
+
+  @Test
+  void eventStreamCompletesTheLineBreakOfAPlainRead() {
+    api.send("PUT", path + "/text", "one\r", "Content-Type", "text/plain");
+    api.send("POST", path + "/text", "\ntwo", "Content-Type", "text/plain");
+
+    var afterRead = api.openStream(path + "/text?offset=1&live=sse");
+    var afterEvent = api.openStream(path + "/text?offset=-1&live=sse", "Last-Event-ID", "1");
+
+    assertThat(afterRead.body().limit(3)).containsExactly("event: data", "data:", "data:two");
+    assertThat(afterEvent.body().limit(2)).containsExactly("event: data", "data:two");
+  }
+
+  @Test
+  void producerIdHoldsTheLongestEncodedDocumentId() {
+    api.send("PUT", path + "/text", "", "Content-Type", "text/plain");
+    String producerId = "%E8".repeat(Limits.MAX_NAME_BYTES) + "-4294967295";
+
+    assertThat(api.appendAsProducer(path + "/text", "a", producerId, 0, 0)).isEqualTo(200);
+    assertThat(api.appendAsProducer(path + "/text", "a", producerId, 0, 0)).isEqualTo(204);
   }
 
   /** An empty {@code update} is the provider's disconnect request. */

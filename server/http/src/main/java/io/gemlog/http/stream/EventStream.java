@@ -80,6 +80,10 @@ final class EventStream extends LiveReader {
     } else if (SplitText.isIncompleteCharacter(carry) && continuesByteRead()) {
       encoding = EventEncoding.BASE64;
       cursorBase = MIN_BYTE_READ_CURSOR;
+    } else if (SplitText.isReturn(carry)
+        && hasBytesBeforeOffset()
+        && exchange.findHeader(StreamHeaders.LAST_EVENT_ID) == null) {
+      carry = SplitText.NO_CARRY;
     }
     startResponse(page);
   }
@@ -108,11 +112,14 @@ final class EventStream extends LiveReader {
    * characters.
    */
   private boolean continuesByteRead() {
-    String offset = exchange.findParameter("offset");
-    return offset != null
-        && !offset.equals("now")
+    return hasBytesBeforeOffset()
         && exchange.findParameter("cursor") == null
         && !MEDIA_TYPE.equals(exchange.findHeader(HttpHeaderNames.ACCEPT));
+  }
+
+  private boolean hasBytesBeforeOffset() {
+    String offset = exchange.findParameter("offset");
+    return offset != null && !offset.equals("now") && cursor.offsetCarry.length == 0;
   }
 
   private void sendPage(Page page) {
@@ -126,7 +133,10 @@ final class EventStream extends LiveReader {
     boolean followsTail = page.upToDate || isInTail();
     exchange.sendChunk(
         dataEvent,
-        page.encodeControlEvent(exchange.getOffsets(), cursorBase + getStreamCursor()),
+        page.encodeControlEvent(
+            exchange.getOffsets(),
+            encoding == EventEncoding.TEXT ? carry : SplitText.NO_CARRY,
+            cursorBase + getStreamCursor()),
         () -> continueAfterPage(closed, followsTail));
   }
 

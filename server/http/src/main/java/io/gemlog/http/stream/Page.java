@@ -7,6 +7,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.HeapSize;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -42,6 +43,7 @@ final class Page {
   private byte[] textCarry = SplitText.NO_CARRY;
   private byte @Nullable [] controlEvent;
   private long controlCursor;
+  private byte[] controlCarry = SplitText.NO_CARRY;
   private @Nullable BitSet jsonValueIndexes;
 
   Page(
@@ -91,6 +93,17 @@ final class Page {
             contentType, entries.subList(count, entries.size()), endEntryNumber, upToDate, closed);
   }
 
+  /** Returns this page, which has entries, for a reader that SSE has left with {@code carry}. */
+  Page prependCarry(byte[] carry) {
+    Entry first = entries.getFirst();
+    List<Entry> joined = new ArrayList<>(entries);
+    joined.set(
+        0,
+        new Entry(
+            first.number(), first.timestampMillis(), SplitText.joinCarry(carry, first.data())));
+    return new Page(contentType, joined, endEntryNumber, upToDate, closed);
+  }
+
   boolean isJsonValue(int entryIndex) {
     if (jsonValueIndexes == null) {
       jsonValueIndexes = new BitSet(entries.size());
@@ -125,11 +138,13 @@ final class Page {
                             this, encoding, carry, offsets.formatOffset(endEntryNumber))));
   }
 
-  byte[] encodeControlEvent(Offsets offsets, long cursor) {
-    if (controlEvent == null || controlCursor != cursor) {
+  byte[] encodeControlEvent(Offsets offsets, byte[] carry, long cursor) {
+    if (controlEvent == null || controlCursor != cursor || !Arrays.equals(controlCarry, carry)) {
+      controlCarry = carry;
       controlCursor = cursor;
       controlEvent =
-          EventEncoder.encodeControlEvent(this, offsets.formatOffset(endEntryNumber), cursor);
+          EventEncoder.encodeControlEvent(
+              this, offsets.formatOffset(endEntryNumber), carry, cursor);
     }
     return controlEvent;
   }

@@ -11,6 +11,7 @@ import io.gemlog.client.IncompleteLogException;
 import io.gemlog.client.LogSlice;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.Offsets;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
@@ -40,6 +41,9 @@ final class ReadCursor {
   private final boolean entriesFormat;
   private final boolean absentIsEmpty;
   private final int lastEntryCount;
+
+  /** The {@link SplitText} carry in the request's offset, which an event stream has issued. */
+  final byte[] offsetCarry;
 
   /** The number of the last entry that the client has. */
   private long position;
@@ -74,6 +78,7 @@ final class ReadCursor {
       throw HttpError.ofInvalid("a live read needs the parameter offset or last");
     }
     this.lastEntryCount = last == null ? 0 : parseLastEntryCount(last);
+    this.offsetCarry = Offsets.parseCarry(offset == null ? "" : offset);
     if (lastEventId != null) {
       this.position = exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
     } else {
@@ -225,7 +230,8 @@ final class ReadCursor {
   /** Returns the headers that describe the position after {@code page}. */
   ResponseHeaders createHeaders(Page page) {
     ResponseHeaders headers = exchange.createHeaders();
-    StreamHeaders.addPosition(exchange, headers, page.endEntryNumber, page.closed);
+    byte[] carry = page.entries.isEmpty() ? offsetCarry : SplitText.NO_CARRY;
+    StreamHeaders.addPosition(exchange, headers, page.endEntryNumber, carry, page.closed);
     StreamHeaders.addEntryRange(headers, page.getFirstEntryNumber(), page.endEntryNumber);
     if (page.upToDate) {
       headers.add(StreamHeaders.UP_TO_DATE, StreamHeaders.TRUE);
@@ -254,11 +260,12 @@ final class ReadCursor {
     if (cachedTags != null && cachedTags.contains(tag)) {
       exchange.respond(NOT_MODIFIED, headers);
     } else {
-
+      boolean joinsCarry =
+          offsetCarry.length > 0 && getFormat(page) == EntryFormat.BYTES && !page.entries.isEmpty();
       exchange.respond(
           OK,
           headers.add(HttpHeaderNames.CONTENT_TYPE, contentType),
-          page.encodeBody(getFormat(page)));
+          (joinsCarry ? page.prependCarry(offsetCarry) : page).encodeBody(getFormat(page)));
     }
   }
 }

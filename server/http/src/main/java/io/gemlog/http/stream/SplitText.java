@@ -64,16 +64,23 @@ final class SplitText {
     return copySuffix(end, endsWithReturn ? 1 : countIncompleteBytes(end));
   }
 
-  /**
-   * Returns the characters that {@code bytes} complete. A carried CR has already been sent as a
-   * line break, so its LF is dropped.
-   */
+  /** Returns the characters that {@code bytes} complete. */
   static byte[] completeText(byte[] carry, byte[] bytes) {
-    boolean followsReturn = carry.length == 1 && carry[0] == '\r';
-    byte[] text = followsReturn ? bytes : concatenateBytes(carry, bytes);
-    int start = followsReturn && text.length > 0 && text[0] == '\n' ? 1 : 0;
+    byte[] text = joinCarry(carry, bytes);
     int end = text.length - countIncompleteBytes(text);
-    return end - start == text.length ? text : Arrays.copyOfRange(text, start, end);
+    return end == text.length ? text : Arrays.copyOf(text, end);
+  }
+
+  /** A carried CR has already been sent as a line break, so its LF is dropped. */
+  static byte[] joinCarry(byte[] carry, byte[] bytes) {
+    if (!isReturn(carry)) {
+      return concatenateBytes(carry, bytes);
+    }
+    return bytes.length > 0 && bytes[0] == '\n' ? copySuffix(bytes, bytes.length - 1) : bytes;
+  }
+
+  static boolean isReturn(byte[] carry) {
+    return carry.length == 1 && carry[0] == '\r';
   }
 
   private static int countIncompleteBytes(byte[] text) {

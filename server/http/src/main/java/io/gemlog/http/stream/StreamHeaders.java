@@ -2,6 +2,7 @@ package io.gemlog.http.stream;
 
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.Offsets;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -80,7 +81,18 @@ final class StreamHeaders {
   /** Adds the position after {@code lastEntryNumber}, and whether the log ends there for good. */
   static void addPosition(
       Exchange exchange, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
-    headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(lastEntryNumber));
+    addPosition(exchange, headers, lastEntryNumber, SplitText.NO_CARRY, closed);
+  }
+
+  static void addPosition(
+      Exchange exchange,
+      ResponseHeaders headers,
+      long lastEntryNumber,
+      byte[] carry,
+      boolean closed) {
+    headers.add(
+        NEXT_OFFSET,
+        exchange.getOffsets().formatOffset(lastEntryNumber) + Offsets.formatCarry(carry));
     if (closed) {
       headers.add(CLOSED, TRUE);
     }

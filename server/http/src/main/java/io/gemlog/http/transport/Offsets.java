@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -16,7 +17,8 @@ import java.util.zip.CRC32C;
  */
 public final class Offsets {
   private static final String ZEROS = "0000000000000000";
-  private static final Pattern OFFSET = Pattern.compile("(?:([0-9]{16})_)?([0-9]{1,16})");
+  private static final Pattern OFFSET =
+      Pattern.compile("(?:([0-9]{16})_)?([0-9]{1,16})(?:_(0d|(?:[89a-f][0-9a-f]){1,3}))?");
 
   private static final long TAG_MODULUS = 1_000_000_000_000_000L;
 
@@ -43,6 +45,18 @@ public final class Offsets {
 
   public String formatOffset(long entryNumber) {
     return clusterTag + "_" + padNumber(entryNumber);
+  }
+
+  /** Returns the end of an offset whose reader has not received the bytes {@code carry} as such. */
+  public static String formatCarry(byte[] carry) {
+    return carry.length == 0 ? "" : "_" + HexFormat.of().formatHex(carry);
+  }
+
+  /** Returns the bytes that {@link #formatCarry} added to {@code offset}. */
+  public static byte[] parseCarry(String offset) {
+    Matcher matcher = OFFSET.matcher(offset);
+    String digits = matcher.matches() ? matcher.group(3) : null;
+    return HexFormat.of().parseHex(digits == null ? "" : digits);
   }
 
   /** Accepts an offset of this cluster, or an entry number that is plain or follows zeros. */
