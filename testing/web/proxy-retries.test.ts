@@ -8,6 +8,7 @@ test.each([
   [{ method: "PUT", body: "entry" }, 1],
   [{ method: "PUT", headers: { "if-none-match": "*" } }, 1],
   [{ method: "PUT" }, 2],
+  [{ method: "POST", headers: { "producer-id": "0" } }, 2],
   [{ method: "DELETE" }, 1],
   [{ method: "GET" }, 2],
 ])(
