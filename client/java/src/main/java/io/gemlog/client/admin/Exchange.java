@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one request to several nodes, each on a connection of its own. Owned by the loop. */
 final class Exchange {
+  /** Starts again while a reply is arriving, since a retry would request all of it again. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
@@ -53,6 +54,10 @@ final class Exchange {
   private final Runnable onRequestSent;
   private final Consumer<Result> callback;
   private final Map<Address, Connection> pending = new LinkedHashMap<>();
+
+  /** What each connection had received at its request, or at the last timeout since. */
+  private final Map<Connection, Long> polledBytes = new LinkedHashMap<>();
+
   private final Result result =
       new Result(
           new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
@@ -85,7 +90,25 @@ final class Exchange {
       connection.send(hello);
       pending.put(address, connection);
     }
-    loop.schedule(pending.isEmpty() ? 0 : TIMEOUT_NANOS, this::finishExchange);
+    loop.schedule(pending.isEmpty() ? 0 : TIMEOUT_NANOS, this::onTimeout);
+  }
+
+  private void onTimeout() {
+    finishUnlessReceiving();
+    if (!finished) {
+      polledBytes.replaceAll((connection, bytes) -> connection.getReceivedBytes());
+      loop.schedule(TIMEOUT_NANOS, this::onTimeout);
+    }
+  }
+
+  private void finishUnlessReceiving() {
+    if (pending.values().stream()
+        .noneMatch(
+            connection ->
+                connection.getReceivedBytes()
+                    > polledBytes.getOrDefault(connection, Long.MAX_VALUE))) {
+      finishExchange();
+    }
   }
 
   private void closeConnection(Address address) {
@@ -139,6 +162,8 @@ final class Exchange {
           pending.values().forEach(Connection::close);
           pending.clear();
           finishExchange();
+        } else if (message instanceof ViewUpdate update && update.delta().index() == 0) {
+          loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishUnlessReceiving);
         } else if (message instanceof ViewUpdate || message instanceof StatisticsResult) {
           loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishExchange);
         }
@@ -154,6 +179,7 @@ final class Exchange {
             /* permanent= */ true);
         return;
       }
+      polledBytes.put(connection, connection.getReceivedBytes());
       connection.send(request);
       onRequestSent.run();
     }
