@@ -53,6 +53,28 @@ class StalledFollowerTest {
   }
 
   @Test
+  void rejoinsSoonAfterAPartitionDuringALargeBatch() {
+    SimulatedGroup group = new SimulatedGroup(1, 3).bootstrapCluster(5_000);
+    group.awaitFullGroup();
+    int leaderIndex = group.getLeaderIndex();
+    // As under TCP's retransmission backoff, only a new connection works once the link heals.
+    group
+        .simulation
+        .getNetwork()
+        .stallStreams(
+            group.machines.get(leaderIndex),
+            group.machines.get((leaderIndex + 1) % 3),
+            Duration.ofHours(1));
+    group.decideAllShards();
+    group.decideAllShards();
+    group.simulation.runFor(Duration.ofMinutes(1));
+
+    group.simulation.getNetwork().healAllLinks();
+
+    group.awaitFullGroup();
+  }
+
+  @Test
   void catchesUpAfterCopyingANewerSnapshotThanTheLeaders() {
     SimulatedGroup group = new SimulatedGroup(1, 5).bootstrapCluster(5_000);
     // Among equal logs a starting controller copies the first, which must not be the leader's.

@@ -123,8 +123,9 @@ final class PeerDirectory {
       boolean large =
           message instanceof RaftEnvelope envelope
               && envelope.payload().length > LARGE_MESSAGE_BYTES;
-      if (large && peer.isTransferring() && peer.findRecentResult() == null) {
-        return; // Raft repeats the message that is still in transit.
+      if (large && peer.findRecentResult() == null) {
+        // It repeats a message in transit, or would give an untested connection the long timeout.
+        return;
       }
       peer.connection.send(message);
       if (large) {
