@@ -222,7 +222,7 @@ final class SimulatedConnection implements Connection {
   private void acceptConnection() {
     var acceptor =
         machine.isRunning() ? machine.getProcess().getSockets().findAcceptor(port) : null;
-    if (acceptor == null) {
+    if (acceptor == null || network.isRefusing(peer.machine, machine)) {
       closed = true;
       discardFrames(FrameType.REFUSE);
       return;

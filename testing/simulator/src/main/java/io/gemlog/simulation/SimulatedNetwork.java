@@ -36,6 +36,7 @@ public final class SimulatedNetwork {
     long extraDelayNanos;
     long stalledUntilNanos;
     double lossProbability;
+    boolean refusing;
   }
 
   /** The bandwidth that all links from one machine, or to one, share. */
@@ -136,6 +137,15 @@ public final class SimulatedNetwork {
     getLink(source, target).cut = true;
   }
 
+  /** Refuses new connections from {@code source} to {@code target}, as a firewall does. */
+  public void refuseConnections(SimulatedMachine source, SimulatedMachine target) {
+    getLink(source, target).refusing = true;
+  }
+
+  boolean isRefusing(SimulatedMachine source, SimulatedMachine target) {
+    return getLink(source, target).refusing;
+  }
+
   public void healLink(SimulatedMachine source, SimulatedMachine target) {
     getLink(source, target).cut = false;
     retransmitBlockedFrames();
@@ -153,7 +163,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Ends every cut, stall, extra delay, packet loss and bandwidth limit. */
+  /** Ends every cut, refusal, stall, extra delay, packet loss and bandwidth limit. */
   public void healAllLinks() {
     links.clear();
     uplinks.clear();

@@ -8,7 +8,10 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No epoch boundary makes three healthy members wait for the controllers. */
 final class BoundaryOutageScenarioTest extends ShardScenario {
@@ -36,10 +39,7 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
 
   @Test
   void backupLimitsNoAcknowledgmentUntilTheControllersDecide() {
-    var limitingProposals =
-        messages
-            .select(Propose.class)
-            .where(propose -> propose.proposals().getFirst().recovery() != null);
+    var limitingProposals = selectLimitingProposals();
     cluster.getControllers().forEach(this::powerOff);
 
     primary.setDowntime(ofSeconds(60));
@@ -47,5 +47,42 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
     runFor(ofMillis(500));
 
     assertThat(limitingProposals.getSent()).isEmpty();
+  }
+
+  @Test
+  void refusedPrimaryServesIfTheControllersFailedBefore() {
+    cluster.getControllers().forEach(this::powerOff);
+    refuseConnectionsToPrimary();
+    runFor(ofMillis(500));
+    network.healAllLinks();
+
+    assertThat(append("b").copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup acknowledges nothing above the tail in its undecided takeover",
+      withExceptions = CompletionException.class)
+  void refusedPrimaryServesIfTheControllersFailAfterTheBarrier() {
+    var limitingProposals = selectLimitingProposals().drop();
+    refuseConnectionsToPrimary();
+    waitUntil(limitingProposals::wasSent);
+    cluster.getControllers().forEach(this::powerOff);
+    network.healAllLinks();
+
+    assertThat(append("b").copyCount()).isEqualTo(3);
+  }
+
+  private MessageScript.Selection<Propose> selectLimitingProposals() {
+    return messages
+        .select(Propose.class)
+        .where(propose -> propose.proposals().getFirst().recovery() != null);
+  }
+
+  private void refuseConnectionsToPrimary() {
+    for (ClusterNode server : listOtherServers(primary)) {
+      network.refuseConnections(server.getMachine(), primary.getMachine());
+      network.resetConnections(server.getMachine(), primary.getMachine());
+    }
   }
 }
