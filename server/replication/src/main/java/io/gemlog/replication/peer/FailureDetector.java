@@ -128,17 +128,23 @@ public final class FailureDetector {
 
   private List<Peer> selectSampledPeers(long nowNanos) {
     int referenceCount = 0;
+    boolean lossConfirmed = false;
     List<Peer> responsive = new ArrayList<>();
     for (Peer peer : peers.getWatchedPeers()) {
       if (peers.latencyMonitor.hasRecentPause(peer)) {
         peer.probing.packetLoss.cancelSampling();
       }
+      lossConfirmed |= peer.probing.packetLoss.isConfirmed(nowNanos);
       if (peer.getHealth().getSilenceNanos(nowNanos) <= maxGapNanos) {
         responsive.add(peer);
         if (peer.probing.packetLoss.needsComparison()) {
           referenceCount = REFERENCE_PEER_COUNT;
         }
       }
+    }
+    if (!lossConfirmed) {
+      peers.getWatchedPeers().forEach(peer -> peer.probing.packetLoss.clearSamples());
+      return List.of();
     }
     for (Peer peer : responsive) {
       if (referenceCount > 0 && !peer.probing.packetLoss.needsComparison()) {

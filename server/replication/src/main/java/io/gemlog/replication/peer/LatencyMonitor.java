@@ -86,6 +86,9 @@ final class LatencyMonitor {
           nowNanos,
           Math.max(0, TimeUnit.MICROSECONDS.toNanos(probe.stallMicros()) - ownDiskNanos),
           TimeUnit.MICROSECONDS.toNanos(probe.pauseMicros()));
+      if (latency.wasDelayedByNetwork()) {
+        sender.probing.packetLoss.recordLateProbe(nowNanos);
+      }
     }
   }
 
@@ -146,7 +149,10 @@ final class LatencyMonitor {
       latency.setDistanceNanos(getDistanceNanos(peer));
       long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
       latency.evaluateDelay(
-          nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos, isLossy(peer));
+          nowNanos,
+          elapsedNanos,
+          settings.slowPeerDelayNanos() + allowanceNanos,
+          isLossy(peer, nowNanos));
       if (nowNanos - peer.probing.receivedNanos > REPORT_LIFETIME_NANOS) {
         peer.probing.lastReceived = null;
       }
@@ -167,8 +173,9 @@ final class LatencyMonitor {
   }
 
   /** Returns whether {@code measured} loses far more packets than half of the sampled peers. */
-  private boolean isLossy(Peer measured) {
-    if (!measured.probing.packetLoss.isExcessive(/* otherRate= */ 0)) {
+  private boolean isLossy(Peer measured, long nowNanos) {
+    PacketLoss loss = measured.probing.packetLoss;
+    if (!loss.isConfirmed(nowNanos) || !loss.isExcessive(/* otherRate= */ 0)) {
       return false;
     }
     List<Peer> others =
@@ -177,10 +184,7 @@ final class LatencyMonitor {
             .filter(peer -> peer.probing.packetLoss.needsSamples())
             .toList();
     long betterCount =
-        others.stream()
-            .filter(
-                peer -> measured.probing.packetLoss.isExcessive(peer.probing.packetLoss.getRate()))
-            .count();
+        others.stream().filter(peer -> loss.isExcessive(peer.probing.packetLoss.getRate())).count();
     return betterCount > 0 && 2 * betterCount >= others.size();
   }
 
@@ -221,7 +225,7 @@ final class LatencyMonitor {
   /**
    * A peer that is alone in its zone is compared with its own shortest round trip, plus the
    * increase that all servers of the other remote zones share. It may also be as far as the nearest
-   * of those, for which writes wait anyway.
+   * of those, for which writes wait anyway. Without them, the last distance stays.
    */
   private long estimateDistanceNanos(Peer measured) {
     long shortestNanos = measured.getLatency().getMinRoundTripNanos();
@@ -236,7 +240,9 @@ final class LatencyMonitor {
         estimateNanos = Math.min(estimateNanos, latency.getRoundTripNanos() + offsetNanos);
       }
     }
-    return estimateNanos == Long.MAX_VALUE ? shortestNanos : Math.max(shortestNanos, estimateNanos);
+    return Math.max(
+        shortestNanos,
+        estimateNanos == Long.MAX_VALUE ? measured.getLatency().getDistanceNanos() : estimateNanos);
   }
 
   /** What this class keeps for each peer, besides its {@link PeerLatency}. */

@@ -3,12 +3,14 @@ package io.gemlog.replication.peer;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The fraction of round trips to one peer that lose a datagram. A sample is a heartbeat that
  * requests a reply. It counts as lost once many later ones are answered, so a pause, a delay or a
  * reordering counts as no loss. Consecutive losses count once, since they are more likely an outage
- * or a full socket buffer. Owned by the loop.
+ * or a full socket buffer. The samples can exceed a firewall's limit on datagrams, so their loss
+ * counts only while the peer's connection seems to lose packets too. Owned by the loop.
  */
 final class PacketLoss {
   private static final int MEAN_SAMPLE_COUNT = 512;
@@ -24,6 +26,9 @@ final class PacketLoss {
 
   private static final int OTHER_RATE_FACTOR = 3;
 
+  /** A single outage delays one probe, so two within this time confirm a loss. */
+  private static final long LATE_PROBE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NavigableMap<Long, Boolean> answeredByCounter = new TreeMap<>();
   private int answeredCount;
   private boolean previousLost;
@@ -33,6 +38,26 @@ final class PacketLoss {
   private long lastSentNanos;
   private long lastArrivalNanos;
   private boolean established;
+  private long lateProbeExpiryNanos = Long.MIN_VALUE;
+  private long confirmationExpiryNanos = Long.MIN_VALUE;
+
+  /** Records that the network has delayed a probe, as a retransmission does. */
+  void recordLateProbe(long nowNanos) {
+    confirmationExpiryNanos = lateProbeExpiryNanos;
+    lateProbeExpiryNanos = nowNanos + LATE_PROBE_WINDOW_NANOS;
+  }
+
+  /** Returns whether heartbeats seem lost, and the network has recently delayed probes too. */
+  boolean isConfirmed(long nowNanos) {
+    return needsSamples() && nowNanos < confirmationExpiryNanos;
+  }
+
+  /** Discards the measurement, which would go stale without further samples. */
+  void clearSamples() {
+    answeredByCounter.clear();
+    answeredCount = 0;
+    rate = 0;
+  }
 
   void recordSend(long counter, long nowNanos) {
     lastSentCounter = counter;

@@ -80,8 +80,11 @@ final class PeerLatency {
     awaitingReply = false;
     roundTripNanos = nowNanos - probeNanos;
     // A discounted pause can shorten a round trip, so such a sample is no lower bound.
-    if (!discounted && (minRoundTripNanos == 0 || roundTripNanos < minRoundTripNanos)) {
-      minRoundTripNanos = roundTripNanos;
+    if (!discounted) {
+      if (minRoundTripNanos == 0 || roundTripNanos < minRoundTripNanos) {
+        minRoundTripNanos = roundTripNanos;
+      }
+      distanceNanos = Math.min(distanceNanos, roundTripNanos);
     }
     diskLagNanos = newDiskLagNanos;
     long sampleNanos = getLastDelayNanos();
@@ -91,6 +94,12 @@ final class PeerLatency {
               ? Cause.DISK
               : 4 * peerPauseNanos >= roundTripNanos ? Cause.CPU : Cause.NETWORK;
     }
+  }
+
+  /** Returns whether the last reply was late, and neither a pause nor a disk explains that. */
+  boolean wasDelayedByNetwork() {
+    return cause == Cause.NETWORK
+        && roundTripNanos - distanceNanos >= settings.slowPeerDelayNanos();
   }
 
   private long getLastDelayNanos() {
@@ -105,6 +114,11 @@ final class PeerLatency {
   /** Returns the shortest round trip so far, or 0 if there has been none. */
   long getMinRoundTripNanos() {
     return minRoundTripNanos;
+  }
+
+  /** Returns the distance that was last set, or any shorter round trip since. */
+  long getDistanceNanos() {
+    return distanceNanos;
   }
 
   void setDistanceNanos(long nanos) {

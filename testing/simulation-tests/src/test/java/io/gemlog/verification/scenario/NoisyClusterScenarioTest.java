@@ -14,6 +14,7 @@ import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,9 +44,12 @@ class NoisyClusterScenarioTest {
     assertThat(scenario.removedServerIds).isEmpty();
   }
 
-  @Test
-  void removesNobodyWhenAllLinksLosePacketsAndOneMissesNoPeriodicHeartbeat() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.008})
+  void removesNobodyWhenAllLinksLosePacketsAndOneMissesNoPeriodicHeartbeat(
+      double retransmissionProbability) {
     TimedLoadScenario scenario = new TimedLoadScenario(3, 3, Settings.DEFAULTS);
+    scenario.setPacketLossOfAllServers(retransmissionProbability);
     ClusterNode third = scenario.cluster.getServer(3);
     var lost =
         scenario
@@ -62,24 +66,57 @@ class NoisyClusterScenarioTest {
     assertThat(scenario.removedServerIds).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 1300})
+  void keepsServerBehindADatagramRateLimit(int datagramsPerSecond) {
+    assertNoRemovalUnderRateLimit(datagramsPerSecond, _ -> {});
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the samples cause the loss that they measure",
-      withExceptions = AssertionError.class)
-  void keepsServerBehindADatagramRateLimit() {
-    assertNoRemovalUnderRateLimit(/* serverCount= */ 6, /* datagramsPerSecond= */ 1300);
+  void keepsServerBehindADatagramRateLimitAfterAShortOutage() {
+    assertNoRemovalUnderRateLimit(
+        /* datagramsPerSecond= */ 200, NoisyClusterScenarioTest::stallStreamsOfFirstServer);
+  }
+
+  @Test
+  void keepsPausingServerBehindADatagramRateLimit() {
+    assertNoRemovalUnderRateLimit(
+        /* datagramsPerSecond= */ 200,
+        scenario ->
+            scheduleEveryTwoSeconds(
+                scenario,
+                () -> scenario.cluster.getServer(1).getMachine().stallCpu(ofMillis(150))));
   }
 
   @Test
   @ExpectedToFail(
-      value = "the samples of some peers displace the heartbeats of others",
+      value = "late probes start the samples, which cause the loss that they measure",
       withExceptions = AssertionError.class)
-  void keepsServerWithFivePeersBehindALowDatagramRateLimit() {
-    assertNoRemovalUnderRateLimit(/* serverCount= */ 6, /* datagramsPerSecond= */ 200);
+  void keepsServerWithLateProbesBehindADatagramRateLimit() {
+    assertNoRemovalUnderRateLimit(
+        /* datagramsPerSecond= */ 200,
+        scenario -> scheduleEveryTwoSeconds(scenario, () -> stallStreamsOfFirstServer(scenario)));
   }
 
-  private static void assertNoRemovalUnderRateLimit(int serverCount, int datagramsPerSecond) {
-    TimedLoadScenario scenario = new TimedLoadScenario(serverCount, 12, Settings.DEFAULTS);
+  private static void stallStreamsOfFirstServer(TimedLoadScenario scenario) {
+    scenario.forEachLink(
+        scenario.cluster.getServer(1).getMachine(),
+        (source, target) -> scenario.network.stallStreams(source, target, ofMillis(200)));
+  }
+
+  private static void scheduleEveryTwoSeconds(TimedLoadScenario scenario, Runnable fault) {
+    scenario.simulation.schedule(
+        ofSeconds(2),
+        () -> {
+          fault.run();
+          scheduleEveryTwoSeconds(scenario, fault);
+        });
+  }
+
+  private static void assertNoRemovalUnderRateLimit(
+      int datagramsPerSecond, Consumer<TimedLoadScenario> startOtherFault) {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
+    startOtherFault.accept(scenario);
     var inbound = scenario.messages.select(Heartbeat.class).to(scenario.cluster.getServer(1));
     long intervalNanos = ofSeconds(1).toNanos() / datagramsPerSecond;
     AtomicLong nextTokenNanos = new AtomicLong();
@@ -120,6 +157,11 @@ class NoisyClusterScenarioTest {
   /** Server 3 is alone in its zone. */
   private static TimedLoadScenario createScenarioWithRisenLatency() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 5);
+    raiseLatencyBetweenZones(scenario);
+    return scenario;
+  }
+
+  private static void raiseLatencyBetweenZones(TimedLoadScenario scenario) {
     for (ClusterNode source : scenario.cluster.getServers()) {
       for (ClusterNode target : scenario.cluster.getServers()) {
         if (source.getId() % 3 != target.getId() % 3) {
@@ -127,13 +169,43 @@ class NoisyClusterScenarioTest {
         }
       }
     }
-    return scenario;
   }
 
   @Test
   @ExpectedToFail(
-      value = "only connected servers of a third zone show the shared increase",
+      value = "without a third zone, the increase looks like a delay at that server",
       withExceptions = AssertionError.class)
+  void keepsTheOnlyServerOfAZoneThatBecomesDistantAfterAnotherZoneFailed() {
+    TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 5);
+    scenario.powerOff(scenario.cluster.getServer(2), scenario.cluster.getServer(5));
+    scenario.runFor(ofSeconds(5));
+    raiseLatencyBetweenZones(scenario);
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.cluster.getMonitor().getShards())
+        .anyMatch(shard -> shard.findMember(/* serverId= */ 3) != null);
+  }
+
+  @Test
+  void findsDelayedServerSlowOnceTheLatencyOfTwoRemainingZonesHasFallen() {
+    TimedLoadScenario scenario = createScenarioWithRisenLatency();
+    scenario.runFor(ofSeconds(5));
+    scenario.powerOff(scenario.cluster.getServer(2), scenario.cluster.getServer(5));
+    scenario.runFor(ofSeconds(5));
+    scenario.network.healAllLinks();
+    scenario.runFor(ofSeconds(2));
+
+    scenario.forEachLink(
+        scenario.cluster.getServer(3).getMachine(),
+        (source, target) -> scenario.network.setExtraDelay(source, target, ofMillis(30)));
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.awaitResult(scenario.cluster.getAdmin().getStatus()).servers())
+        .anyMatch(server -> server.info().id() == 3 && server.slowCause() != null);
+  }
+
+  @Test
   void keepsTheOnlyServerOfADistantZoneWhenAnotherZoneFails() {
     TimedLoadScenario scenario = createScenarioWithRisenLatency();
     scenario.runFor(ofSeconds(5));

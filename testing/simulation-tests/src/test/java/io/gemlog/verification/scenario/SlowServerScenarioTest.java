@@ -144,8 +144,10 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     assertThat(removedServerIds).isEmpty();
   }
 
-  @Test
-  void removesNobodyWhenAllServersLoseHeartbeats() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.005})
+  void removesNobodyWhenAllServersLoseHeartbeats(double retransmissionProbability) {
+    setPacketLossOfAllServers(retransmissionProbability);
     network.setDatagramFaults(/* newLossProbability= */ 0.05, /* newDuplicationProbability= */ 0);
 
     runFor(ofSeconds(60));

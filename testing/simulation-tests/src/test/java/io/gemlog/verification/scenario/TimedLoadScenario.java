@@ -7,6 +7,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,14 @@ class TimedLoadScenario extends ClusterScenario {
     for (SimulatedMachine other : simulation.getMachines()) {
       action.accept(machine, other);
       action.accept(other, machine);
+    }
+  }
+
+  final void setPacketLossOfAllServers(double probability) {
+    for (ClusterNode server : cluster.getServers()) {
+      forEachLink(
+          server.getMachine(),
+          (source, target) -> network.setPacketLoss(source, target, probability));
     }
   }
 
