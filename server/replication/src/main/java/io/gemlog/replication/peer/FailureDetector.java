@@ -118,6 +118,11 @@ public final class FailureDetector {
   private void samplePacketLoss(long nowNanos) {
     List<Peer> sampled = selectSampledPeers(nowNanos);
     int sampleCount = Math.min(MAX_SAMPLES_PER_TICK, MAX_SAMPLES_PER_PEER * sampled.size());
+    if (sampled.stream()
+        .allMatch(peer -> peer.isSlow() || !peer.probing.packetLoss.isConfirmed(nowNanos))) {
+      // Only a readmission depends on these samples, and each delays the writes a little.
+      sampleCount /= 2;
+    }
     for (int count = 0; count < sampleCount; count++) {
       sampledPeerIndex = (sampledPeerIndex + 1) % sampled.size();
       Peer peer = sampled.get(sampledPeerIndex);

@@ -49,7 +49,7 @@ final class SlowViewScenarioTest extends ClusterScenario {
     cutLinks(empty, cluster.getControllers().subList(1, 3));
     restart(empty);
 
-    adminClientGetsTheView();
+    assertThat(awaitResult(createSlowAdminClient().getView()).getShardCount()).isEqualTo(1024);
   }
 
   @Test
