@@ -3,11 +3,13 @@ package io.gemlog.cli;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.AdminException;
 import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -34,7 +36,9 @@ final class AdminDecommissionCommand extends AdminCommand.ServerCommand {
     try {
       ClusterStatus drained =
           new StatusPoller(admin, streams, getWaitLimit())
-              .waitUntil(status -> countReplicas(status) == 0, this::describeProgress);
+              .waitUntil(
+                  status -> countReplicas(admin, status) == 0,
+                  status -> describeProgress(admin, status));
       String result = admin.decommission(serverId).join();
       if (isLive(drained) && admin.getView().join().getFeatureLevel() >= 2) {
         admin.eraseRemovedData(List.of(serverId), getWaitLimit()).join();
@@ -58,18 +62,27 @@ final class AdminDecommissionCommand extends AdminCommand.ServerCommand {
         .anyMatch(server -> server.info().id() == serverId && server.live());
   }
 
-  private int countReplicas(ClusterStatus status) {
-    return status.servers().stream()
-        .filter(server -> server.info().id() == serverId)
-        .mapToInt(server -> server.memberCount() + server.learnerCount())
-        .sum();
+  /** Only the view, which is large, shows that a witness or a former member is still needed. */
+  private long countReplicas(AdminClient admin, ClusterStatus status) {
+    int count =
+        status.servers().stream()
+            .filter(server -> server.info().id() == serverId)
+            .mapToInt(server -> server.memberCount() + server.learnerCount())
+            .sum();
+    if (count > 0) {
+      return count;
+    }
+    ClusterView view = admin.getView().join();
+    return IntStream.range(0, view.getShardCount())
+        .filter(shard -> view.getShard(shard).involvesServer(serverId))
+        .count();
   }
 
-  private String describeProgress(ClusterStatus status) {
+  private String describeProgress(AdminClient admin, ClusterStatus status) {
     return "%s still holds %d replicas%s"
         .formatted(
             ServerInfo.formatId(serverId),
-            countReplicas(status),
+            countReplicas(admin, status),
             status.movingShardCount() > 0
                 ? ""
                 : ", and none is moving yet (each needs another running server)");
