@@ -13,3 +13,5 @@
 **Cost.** The report is a `Confirmation` of round 0, which earlier versions ignore, so both ends need the fix. The server still counts as failed until the page has arrived.
 
 **Test.** `SlowLinkCatchUpScenarioTest`.
+
+**What remains.** The records of the server's other shards wait behind the page until it counts as slow, after 3 s, or its link as stalled, after 5 s. Suspecting it at the first report of progress was not tried: an ordinary page on a slow link would then remove a healthy member. `SlowLinkLearnerScenarioTest.largeEntryStallsNoOtherShard` is expected to fail.

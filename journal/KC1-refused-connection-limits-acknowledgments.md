@@ -5,5 +5,5 @@
 - **Cause:** A backup took the refusal for a crash, and proposed a takeover with its tail, above which it acknowledges nothing until the decision.
 - **Fix:** It first passes a barrier through the configuration log, as [a join](N22-undecided-proposal.md) does. Without an answer, it proposes a takeover that limits nothing.
 - **Cost:** One more round trip to the controllers in the failover after a crash, which a server's shards share.
-- **What remains:** The controllers fail between the barrier and the decision, and the refusing primary still runs.
+- **What remains:** The controllers fail between the barrier and the decision, and the refusing primary still runs. The backup cannot know whether its takeover was decided, so it must keep the limit. Waiting for a missed heartbeat before it proposes would slow every failover after a crash, and was not tried. `refusedPrimaryServesIfTheControllersFailAfterTheBarrier` is expected to fail.
 - **Test:** `BoundaryOutageScenarioTest.backupLimitsNoAcknowledgmentUntilTheControllersDecide`.
