@@ -1,7 +1,9 @@
 import { RejectedError, type GemlogClient } from "@gemlog/client";
 import type { GemlogProvider } from "@gemlog/client/yjs";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { setImmediate } from "node:timers/promises";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
+import { SaveProgress } from "../../client/browser/dist/yjs/save-progress.js";
 import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
@@ -503,4 +505,131 @@ test("the awareness follows the clientID of a subdocument that is inserted later
   const { provider, doc } = openEditor(openClient(url), "inserted-later");
   new Y.Doc().getMap("pages").set("page", doc);
   expect(provider.awareness.clientID).toBe(doc.clientID);
+});
+
+test("each move adds no waiters for other subdocuments to a pending flush", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadPages(client, "reordered");
+  proxy.setOnline(false);
+  const parents = ["a", "b", "c"].map((key) =>
+    doc
+      .getMap<Y.Doc>("parents")
+      .set(key, new Y.Doc({ guid: `reordered/${key}` })),
+  );
+  for (const parent of parents) {
+    addSubdocument(parent, `${parent.guid}/page`).getText().insert(0, "edit");
+  }
+  const waitUntilSaved = vi.spyOn(SaveProgress.prototype, "waitUntilSaved");
+  onTestFinished(() => waitUntilSaved.mockRestore());
+  const flushed = provider.flush();
+
+  const waiterCounts: number[] = [];
+  for (const parent of [...parents, ...parents, ...parents]) {
+    waitUntilSaved.mockClear();
+    addSubdocument(parent, `${parent.guid}/page`);
+    await setImmediate();
+    waiterCounts.push(waitUntilSaved.mock.calls.length);
+  }
+  proxy.setOnline(true);
+  await flushed;
+  client.close();
+
+  expect(Math.max(...waiterCounts)).toBeLessThanOrEqual(2 * waiterCounts[0]);
+  for (const parent of parents) {
+    expect(await readStoredText(`${parent.guid}/page`)).toBe("edit");
+  }
+});
+
+test("a flush fails at the client's end although a destroyed instance was inserted again", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "reinserted");
+  const page = addSubdocument(doc, "reinserted/page");
+  page.getText().insert(0, "first");
+  doc.getMap("pages").clear();
+  doc.getMap("pages").set("other", page);
+  await provider.flush();
+  // Ends an endless loop of microtasks, which no timeout could interrupt.
+  const hasSubdocument = doc.subdocs.has.bind(doc.subdocs);
+  let callCount = 0;
+  vi.spyOn(doc.subdocs, "has").mockImplementation(
+    (child) => ++callCount < 10_000 && hasSubdocument(child),
+  );
+
+  page.getText().insert(0, "second");
+  const flushed = provider.flush();
+  provider.client.close();
+
+  await expect(flushed).rejects.toThrow();
+});
+
+test.each(["loaded", "unloaded"])(
+  "over 10 MiB of unsaved transactions survive a move to a parent that is %s",
+  async (parent) => {
+    const log = `backlog-${parent}`;
+    const { client, proxy } = await openProxiedClient(url);
+    const { provider, doc } = await loadPages(client, log);
+    const page = addSubdocument(doc, `${log}/page`);
+    page.getText().insert(0, "saved");
+    await provider.flush();
+    proxy.setOnline(false);
+    for (let index = 0; index < 11; index++) {
+      page.getArray("images").push([new Uint8Array(1 << 20)]);
+    }
+    page.getText().insert(5, " caption");
+
+    if (parent === "loaded") {
+      addSubdocument(doc, page.guid);
+      addSubdocument(doc, page.guid);
+    } else {
+      removePagesRemotely(doc);
+    }
+    proxy.setOnline(true);
+    await provider.flush();
+
+    expect(await readStoredText(page.guid)).toBe("saved caption");
+  },
+  120_000,
+);
+
+test.each([
+  { removal: "move", destroyed: "root" },
+  { removal: "move", destroyed: "page" },
+  { removal: "deletion", destroyed: "root" },
+])(
+  "a pending flush fails if the $destroyed is destroyed directly after a $removal",
+  async ({ removal, destroyed }) => {
+    const log = `discarded-${removal}-${destroyed}`;
+    const { client, proxy } = await openProxiedClient(url);
+    const { provider, doc } = await loadPages(client, log);
+    const page = addSubdocument(doc, `${log}/page`);
+    await provider.flush();
+    proxy.setOnline(false);
+    page.getText().insert(0, "edit");
+    const flushed = provider.flush();
+
+    doc.getMap("pages").clear();
+    const moved = removal === "move" ? addSubdocument(doc, page.guid) : page;
+    (destroyed === "root" ? doc : moved).destroy();
+    proxy.setOnline(true);
+
+    await expect(flushed).rejects.toThrow("destroyed");
+  },
+);
+
+test("destroy fails a flush that waits only for a subdocument", async () => {
+  const { provider, subdocument } = await loadParent("abandoned");
+  const page = await loadEditor(
+    provider.client,
+    subdocument.guid,
+    {},
+    subdocument,
+  );
+  const blocker = blockAppends(provider.client, subdocument.guid);
+  page.text.insert(0, "edit");
+  const flushed = provider.flush();
+  await blocker.waitUntilBlocked();
+
+  provider.destroy();
+  blocker.releaseAppends();
+
+  await expect(flushed).rejects.toThrow("destroyed");
 });

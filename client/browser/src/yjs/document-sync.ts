@@ -66,6 +66,26 @@ export class DocumentSync {
     this.read?.sender?.scheduleSend();
   }
 
+  listQueuedUpdates(): Uint8Array[] {
+    return this.queue.updates.map(({ update }) => update);
+  }
+
+  /**
+   * Queues the unsaved `updates` of the document's previous instance instead of the one update of
+   * `applyState`. That is safe only before the load, which verifies that the queue completes the log.
+   */
+  inheritUpdates(updates: Uint8Array[], applyState?: () => void): void {
+    const index = this.queue.updates.length;
+    applyState?.();
+    if (!this.isLoaded()) {
+      this.queue.updates = [
+        ...this.queue.updates.slice(0, index),
+        ...updates.map((update) => ({ update, version: 0 })),
+        ...this.queue.updates.slice(index + 1),
+      ];
+    }
+  }
+
   async compactLog(): Promise<void> {
     await this.read?.compactor.compactLog();
   }

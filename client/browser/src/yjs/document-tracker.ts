@@ -9,12 +9,21 @@ import { RemovedDocument, type Destination } from "./removed-document.js";
 export interface TrackedProvider {
   readonly hasUnsavedChanges: boolean;
   readonly error: Error | undefined;
-  flush(): Promise<void>;
+}
+
+/** The state of one traversal of the subdocuments by a `flush`. */
+export interface FlushPass {
+  /** Whether changes that it waited for are now in another document. */
+  changesMoved: boolean;
 }
 
 interface ProviderCallbacks {
   isConnected: () => boolean;
   hasOwnChanges: () => boolean;
+  flushOnce: (pass: FlushPass) => Promise<void>;
+  listQueuedUpdates: () => Uint8Array[];
+  /** Runs `applyState`, whose unsaved changes are those of `queuedUpdates`. */
+  inheritUpdates: (queuedUpdates: Uint8Array[], applyState: () => void) => void;
   /** Follows each change of the subdocuments' state. */
   onChange: () => void;
   checkDeletion: () => void;
@@ -25,6 +34,8 @@ interface ProviderCallbacks {
 /** The state of a removed subdocument that had unsaved changes, or had descendants with some. */
 interface RetainedUpdate {
   update: Uint8Array;
+  /** Its unsaved transactions, which may exceed the limit of one append in total. */
+  queuedUpdates: Uint8Array[];
   destination?: Destination;
   removedDocument?: RemovedDocument;
 }
@@ -53,6 +64,10 @@ export class DocumentTracker {
   private readonly retainedUpdates = new Map<string, RetainedUpdate[]>();
   private retained = false;
   private changedAfterRetention = false;
+  /** Whether the document has received the retained changes of a previous instance. */
+  private hasInheritedChanges = false;
+  /** In a root, the latest destruction of such a descendant with unsaved changes. */
+  private discardError?: Error;
   /** The former descendants, at any depth, whose changes may still be unsaved. */
   private readonly removedDocuments = new Set<RemovedDocument>();
   /** Outlasts its provider. */
@@ -82,10 +97,13 @@ export class DocumentTracker {
       );
     doc.on("beforeObserverCalls", retainRemoved);
     doc.on("destroy", () => {
+      const error = new Error(
+        `the document with guid=${doc.guid} is destroyed`,
+      );
+      if (this.hasInheritedChanges && !this.retained && this.hasOwnChanges()) {
+        this.getRoot().discardError = error;
+      }
       if (!this.parent) {
-        const error = new Error(
-          `the document with guid=${doc.guid} is destroyed`,
-        );
         this.listRemovedDocuments().forEach((removed) =>
           removed.stopSaving(error),
         );
@@ -181,31 +199,49 @@ export class DocumentTracker {
       .find(Boolean);
   }
 
-  async flushSubdocuments(): Promise<void> {
+  /**
+   * Runs `flushOnce`, and flushes the whole tree again while awaited changes have moved. Repeating at
+   * each level instead would double the waiters with each move.
+   */
+  async flushThroughMoves(
+    flushOnce: (pass: FlushPass) => Promise<void>,
+    getFinalError: () => Error | undefined,
+  ): Promise<void> {
+    const root = this.getRoot();
+    const { discardError } = root;
+    const pass = { changesMoved: false };
+    await flushOnce(pass);
+    while (pass.changesMoved) {
+      pass.changesMoved = false;
+      await root.flushSubdocuments(pass);
+      // The tree no longer has the changes of a document that was destroyed after their move.
+      const error =
+        root.discardError === discardError
+          ? getFinalError()
+          : root.discardError;
+      if (error) {
+        throw error;
+      }
+    }
+  }
+
+  async flushSubdocuments(pass: FlushPass): Promise<void> {
     await Promise.all([
-      this.flushRemovedDocuments(),
+      ...this.listRemovedDocuments().map(async (removed) => {
+        await removed.flushDocument();
+        pass.changesMoved ||= removed.returned;
+      }),
       ...[...this.iterateUnsavedChildren()].map((child) =>
-        child.flushDocument().catch(async (error: unknown) => {
+        child.flushDocument(pass).catch((error: unknown) => {
           // A deleted subdocument ends its provider. Its changes are in a new instance or a RemovedDocument.
-          if (child.retained) {
-            await this.getRoot().flushSubdocuments();
+          if (child.retained && !this.doc.subdocs.has(child.doc)) {
+            pass.changesMoved = true;
           } else if (this.doc.getSubdocGuids().has(child.doc.guid)) {
             throw error;
           }
         }),
       ),
     ]);
-  }
-
-  private async flushRemovedDocuments(): Promise<void> {
-    await Promise.all(
-      this.listRemovedDocuments().map(async (removed) => {
-        await removed.flushDocument();
-        if (removed.returned) {
-          await this.getRoot().flushSubdocuments();
-        }
-      }),
-    );
   }
 
   private listRemovedDocuments(): RemovedDocument[] {
@@ -233,16 +269,17 @@ export class DocumentTracker {
   }
 
   /** Returns undefined if there is nothing to save, or the editor has deleted a document that it was not saving. */
-  private saveAfterRemoval(local: boolean): RemovedDocument | undefined {
+  private saveAfterRemoval(
+    queuedUpdates: Uint8Array[],
+    local: boolean,
+  ): RemovedDocument | undefined {
     const [callbacks] = this.providers.values();
-    if (
-      !(callbacks?.hasOwnChanges() ?? this.isChanged()) ||
-      (local && !callbacks?.isConnected())
-    ) {
+    if (!this.hasOwnChanges() || (local && !callbacks?.isConnected())) {
       return undefined;
     }
     const removed = new RemovedDocument(
       this.doc,
+      queuedUpdates,
       this.destination ?? this.getMissingProviderError(),
       local,
       () => this.notifyAncestors(),
@@ -263,12 +300,15 @@ export class DocumentTracker {
       this.retained = true;
       this.changedAfterRetention = false;
       const { retainedUpdates } = this.getRoot();
+      const [callbacks] = this.providers.values();
+      const queuedUpdates = callbacks?.listQueuedUpdates() ?? [];
       retainedUpdates.set(doc.guid, [
         ...(retainedUpdates.get(doc.guid) ?? []),
         {
           update: Y.encodeStateAsUpdate(doc),
+          queuedUpdates,
           destination: this.destination,
-          removedDocument: this.saveAfterRemoval(local),
+          removedDocument: this.saveAfterRemoval(queuedUpdates, local),
         },
       ]);
     }
@@ -286,14 +326,23 @@ export class DocumentTracker {
       if (updates) {
         this.retainedUpdates.delete(child.guid);
         child.load();
-        for (const { update, destination, removedDocument } of updates) {
-          getTracker(child).destination ??= destination;
-          Y.applyUpdate(child, update);
-          removedDocument?.recordReturn();
-        }
+        updates.forEach((update) => getTracker(child).applyRetained(update));
       }
       this.restoreUnsavedChanges(child);
     }
+  }
+
+  private applyRetained(retained: RetainedUpdate): void {
+    this.hasInheritedChanges = true;
+    this.destination ??= retained.destination;
+    const applyState = () => Y.applyUpdate(this.doc, retained.update);
+    const [callbacks] = this.providers.values();
+    if (callbacks) {
+      callbacks.inheritUpdates(retained.queuedUpdates, applyState);
+    } else {
+      applyState();
+    }
+    retained.removedDocument?.recordReturn();
   }
 
   private *iterateUnsavedChildren(): Generator<DocumentTracker> {
@@ -318,6 +367,11 @@ export class DocumentTracker {
     return provider;
   }
 
+  private hasOwnChanges(): boolean {
+    const [callbacks] = this.providers.values();
+    return callbacks?.hasOwnChanges() ?? this.isChanged();
+  }
+
   private hasUnsavedChanges(): boolean {
     return (
       this.findProvider()?.hasUnsavedChanges ??
@@ -335,12 +389,12 @@ export class DocumentTracker {
       : this.findSubdocumentError();
   }
 
-  private async flushDocument(): Promise<void> {
-    const provider = this.findProvider();
-    if (!provider && this.isChanged()) {
+  private async flushDocument(pass: FlushPass): Promise<void> {
+    const [callbacks] = this.providers.values();
+    if (!callbacks && this.isChanged()) {
       throw this.getMissingProviderError();
     }
-    await (provider?.flush() ?? this.flushSubdocuments());
+    await (callbacks?.flushOnce(pass) ?? this.flushSubdocuments(pass));
   }
 
   private getMissingProviderError(): Error {

@@ -8,7 +8,11 @@ import { updateAwarenessClientId } from "./client-id.js";
 import type { Context } from "./context.js";
 import { DeletionCheck } from "./deletion-check.js";
 import { DocumentSync } from "./document-sync.js";
-import { getTracker, type DocumentTracker } from "./document-tracker.js";
+import {
+  getTracker,
+  type DocumentTracker,
+  type FlushPass,
+} from "./document-tracker.js";
 import { RedundantMarks } from "./redundant-marks.js";
 import { SaveProgress } from "./save-progress.js";
 import type {
@@ -36,6 +40,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     },
     () => this.tracker.awaitAncestorLogs(),
   );
+  /** End the pending calls of `flush`, which may be waiting only for other documents. */
+  private readonly flushRejecters = new Set<(error: Error) => void>();
   private readonly removeStatusListener: () => void;
   private connection?: { controller: AbortController; sync: DocumentSync };
   /** Why the provider will never save again. */
@@ -83,6 +89,13 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       {
         isConnected: () => this.connection !== undefined,
         hasOwnChanges: () => this.hasOwnChanges(),
+        flushOnce: (pass) => this.flushOnce(pass),
+        listQueuedUpdates: () =>
+          this.connection?.sync.listQueuedUpdates() ?? [],
+        inheritUpdates: (updates, applyState) =>
+          this.connection
+            ? this.connection.sync.inheritUpdates(updates, applyState)
+            : applyState(),
         onChange: () => this.scheduleOwnEvents(),
         checkDeletion: () => this.connection?.sync.deletionCheck.requestCheck(),
         awaitRestoration: async () => {
@@ -185,7 +198,20 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   }
 
   /** Resolves once every change so far is durable. It waits out any outage, until `destroy` or the client's `close`. */
-  async flush(): Promise<void> {
+  flush(): Promise<void> {
+    return new Promise((resolve, reject) => {
+      this.flushRejecters.add(reject);
+      void this.tracker
+        .flushThroughMoves(
+          (pass) => this.flushOnce(pass),
+          () => this.finalError,
+        )
+        .then(resolve, reject)
+        .finally(() => this.flushRejecters.delete(reject));
+    });
+  }
+
+  private async flushOnce(pass: FlushPass): Promise<void> {
     if (this.doc._transactionCleanups.length > 0) {
       await Promise.resolve(); // A transaction ends before the next microtask.
     }
@@ -199,10 +225,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.progress.waitUntilSaved(),
       this.awaitDeletionCheck(),
       this.ancestorCheck.progress.waitUntilSaved(),
-      this.tracker.flushSubdocuments(),
+      this.tracker.flushSubdocuments(pass),
     ]);
     if (this.restoration !== restoration) {
-      await this.flush();
+      await this.flushOnce(pass);
     }
   }
 
@@ -315,6 +341,9 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   private stopPermanently(error: Error): void {
     this.finalError ??= error;
+    if (this.hasUnsavedChanges) {
+      this.flushRejecters.forEach((reject) => reject(error));
+    }
     this.progress.rejectWaiters(error);
     this.ancestorCheck.progress.rejectWaiters(error);
     this.tracker.removeProvider(this, this.hasOwnChanges());

@@ -30,12 +30,16 @@ export class RemovedDocument {
    */
   constructor(
     original: Y.Doc,
+    private readonly queuedUpdates: Uint8Array[],
     private destination: Destination | Error,
     private readonly local: boolean,
     private readonly onChange: () => void,
   ) {
     this.doc = new Y.Doc({ gc: original.gc, gcFilter: original.gcFilter });
-    Y.applyUpdate(this.doc, Y.encodeStateAsUpdate(original));
+    this.doc.transact((transaction) => {
+      Y.applyUpdate(this.doc, Y.encodeStateAsUpdate(original));
+      transaction.local = true; // Prevents Yjs's cleanup of format marks, which `queuedUpdates` lack.
+    });
     this.progress.recordChange();
     this.connect();
   }
@@ -123,6 +127,7 @@ export class RemovedDocument {
         onError: () => undefined,
       }),
     };
+    this.connection.sync.inheritUpdates(this.queuedUpdates);
     addAbortListener(controller.signal, client.addStatusListener(handleChange));
     handleChange();
   }
