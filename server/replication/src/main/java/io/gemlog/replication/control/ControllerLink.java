@@ -306,7 +306,10 @@ public final class ControllerLink {
     private final Address address;
     private final Connection connection;
     private final @Nullable Address relay;
-    private final long initialContactCount = leaderContactCount;
+
+    /** As of the handshake, since a pending connection may complete with a later process. */
+    private long initialContactCount;
+
     private boolean established;
     private boolean wholeViewRequested;
     private long lastMessageNanos;
@@ -396,6 +399,7 @@ public final class ControllerLink {
     }
 
     private void onEstablished(Hello hello) {
+      initialContactCount = leaderContactCount;
       failures.remove(address);
       refusingAddresses.remove(address);
       clock.addReading(address, hello.clockMillis());

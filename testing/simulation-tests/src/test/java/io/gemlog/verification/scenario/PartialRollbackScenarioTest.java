@@ -3,6 +3,7 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.server.DataServer;
@@ -203,6 +204,40 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     runFor(ofSeconds(2));
     network.healAllLinks();
     runFor(ofSeconds(10));
+
+    assertThat(process.getFailure()).hasMessageContaining("rolled back");
+    assertPrimaryStaysOut();
+  }
+
+  @Test
+  void primaryHaltsIfItsConnectionToTheNextLeaderCompletesAfterTheRollback() {
+    ClusterNode leader = findController(ControllerRole.LEADER);
+    rollBackWithoutPrimary(
+        List.of(backup2),
+        () -> {
+          passViewIndexOfPrimary();
+          for (ClusterNode controller : cluster.getControllers()) {
+            if (!controller.equals(leader)) {
+              network.cutLink(primary.getMachine(), controller.getMachine());
+              network.resetConnections(primary.getMachine(), controller.getMachine());
+            }
+          }
+          runFor(ofSeconds(2));
+          primary.getMachine().getProcess().pause();
+          primary.getMachine().getClock().setRate(1e-6);
+        });
+    passViewIndexOfPrimary();
+    passViewIndexOfPrimary();
+    powerOff(leader);
+    runFor(ofSeconds(2));
+    var process = primary.getMachine().getProcess();
+    primary.endSupervision();
+
+    network.healAllLinks();
+    cutLinks(primary, List.of(backup1, backup2));
+    primary.getMachine().getClock().synchronize();
+    process.resume();
+    runFor(ofSeconds(2));
 
     assertThat(process.getFailure()).hasMessageContaining("rolled back");
     assertPrimaryStaysOut();
