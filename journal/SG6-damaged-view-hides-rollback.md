@@ -11,7 +11,8 @@
 ## Without any intact view
 
 - **Symptom:** With both files corrupt or missing, or the only one of [an earlier version](LR1-unreadable-view-fails-start.md), the server still joined, and served `old` in place of the acknowledged `new`.
-- **Fix:** `MissingViewCheck` compares the epochs of the disk's records with the cluster's branches. Records that precede every recovery are tested by their position, as before. For later ones, the server halts and keeps its files, unless its last process is still a member: a recovery leaves one member, so each other has joined the current branch.
+- **Fix:** `MissingViewCheck` compares the epochs of the disk's records with the cluster's branches. Records that precede every recovery are tested by their position, as before. For later ones, the server halts and keeps its files. So it does if its records are ahead of the controllers.
+- **Failed attempt:** The first version had [two gaps and a false alarm](MR1-MR2-disk-without-a-view.md).
 - **Rejected:** Joining as an empty learner. That sets aside what may be the last copy, without an operator.
-- **Cost:** Such a server also halts if it missed no rollback, once it was removed from a shard that has ever had a recovery. An operator who knows that gives it another server's `view`.
-- **Tests:** `diskWithReusedEpochsAndNoIntactViewStaysOut`, `memberWithoutViewsJoinsAfterAPowerCut` and `removedServerWithoutViewsJoinsWithTheViewOfAnother` in that class, and the model's rule `MISSING_VIEW`.
+- **Cost:** Such a server also halts if it missed no rollback, once one of its shards has had a recovery. An operator who knows that gives it another server's `view`.
+- **Tests:** `diskWithReusedEpochsAndNoIntactViewStaysOut` and `removedServerWithoutViewsJoinsWithTheViewOfAnother` in that class, and the model's rule `MISSING_VIEW`.

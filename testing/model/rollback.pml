@@ -1,4 +1,4 @@
-/* One server's disk misses a rollback of all others, and returns after the shard's recovery.
+/* One server's disk misses a rollback of all others, and returns before or after a recovery without it.
  * recovery.md describes the property and the rules. */
 
 #ifndef EPOCHS
@@ -7,6 +7,7 @@
 
 #define STORED_BRANCHES 1
 #define MISSING_VIEW 2
+#define EPOCH_AHEAD 3
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -15,8 +16,7 @@
 /* A timeline is 1 before the rollback and 2 after it. It stands for the random part of a branch's id. */
 typedef History {
   byte epoch;
-  byte branches[EPOCHS + 1]; /* The timeline in which a recovery began each epoch, or 0. */
-  bool has_member            /* Whether the server's last process is a member. */
+  byte branches[EPOCHS + 1] /* The timeline in which a recovery began each epoch, or 0. */
 }
 
 History cluster, snapshot, stored_view;
@@ -32,7 +32,6 @@ hidden byte i, branch_epoch, is_admitted, history_holds;
 
 inline copy_history(source, target) {
   target.epoch = source.epoch;
-  target.has_member = source.has_member;
   for (i : 1 .. EPOCHS) {
     target.branches[i] = source.branches[i]
   }
@@ -52,19 +51,25 @@ inline start_server() {
   if
   :: stored_view.epoch > 0 ->
     find_branch(stored_view.epoch);
-    is_admitted = !HAS(STORED_BRANCHES) || cluster.branches[branch_epoch] == stored_view.branches[branch_epoch]
+    /* A leader that is behind a stored view accepts no server. */
+    is_admitted = (stored_view.epoch <= cluster.epoch
+      && (!HAS(STORED_BRANCHES) || cluster.branches[branch_epoch] == stored_view.branches[branch_epoch]))
   :: else ->
     find_branch(disk_epoch);
-    is_admitted = !HAS(MISSING_VIEW) || branch_epoch == 0 || cluster.has_member
+    is_admitted = !HAS(MISSING_VIEW) || (branch_epoch == 0 && (!HAS(EPOCH_AHEAD) || disk_epoch <= cluster.epoch))
   fi;
 #ifdef REPLAY
   printf("> disk_epoch=%d view_epoch=%d reused_epoch=%d admitted=%d\n",
     disk_epoch, stored_view.epoch, reused_epoch, is_admitted);
 #endif
-  history_holds = !is_admitted || disk_timeline == timeline || disk_epoch < reused_epoch;
+  history_holds = !is_admitted || disk_timeline == timeline || needs_recovery || disk_epoch < reused_epoch;
   assert(history_holds);
   is_running = is_admitted;
-  cluster.has_member = cluster.has_member && !is_admitted
+  if
+  :: is_admitted -> copy_history(cluster, stored_view)
+  :: else
+  fi;
+  skip
 }
 
 init {
@@ -72,23 +77,20 @@ init {
 end:
   do
   :: d_step { !needs_recovery && cluster.epoch < EPOCHS -> cluster.epoch++ }
-  /* A fence and a reopening, which leaves another server as the only member. */
+  /* A fence and a reopening. */
   :: d_step {
-      cluster.epoch + 2 <= EPOCHS ->
+      cluster.epoch + 2 <= EPOCHS && !(needs_recovery && is_running) ->
       cluster.epoch = cluster.epoch + 2;
       cluster.branches[cluster.epoch] = timeline;
-      cluster.has_member = false;
       reused_epoch = (needs_recovery -> cluster.epoch : reused_epoch);
       needs_recovery = false
     }
   :: d_step {
-      is_running ->
-      cluster.has_member = true;
+      is_running && !needs_recovery ->
       disk_epoch = cluster.epoch;
       disk_timeline = timeline;
       copy_history(cluster, stored_view)
     }
-  :: d_step { cluster.has_member = false }
   :: d_step { is_running = false }
   :: d_step { !is_running -> stored_view.epoch = 0 }
   :: d_step { snapshot.epoch == 0 -> copy_history(cluster, snapshot) }
@@ -98,6 +100,6 @@ end:
       timeline = 2;
       needs_recovery = true
     }
-  :: d_step { !is_running && !needs_recovery -> start_server() }
+  :: d_step { !is_running -> start_server() }
   od
 }

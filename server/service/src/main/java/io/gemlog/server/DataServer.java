@@ -66,7 +66,8 @@ public final class DataServer implements Node {
         new ShardServices(node, storage, views.getView(), controllers.getClock(), metrics);
     this.viewStore = new ViewStore(node, views, controllers, storage);
     this.salvages = new SalvageFile(node);
-    this.registration = new Registration(node, storage, views, controllers, this::startReplication);
+    this.registration =
+        new Registration(node, storage, views, controllers, viewStore, this::startReplication);
   }
 
   /** Starts a server, as a {@link Node.Factory}. */

@@ -2,7 +2,6 @@ package io.gemlog.replication.control;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.runtime.NodeFailureException;
@@ -16,12 +15,10 @@ import java.util.Map;
  * cluster's history. Owned by the event loop.
  *
  * <p>Records that precede every recovery are tested by their position. Later ones may be from
- * before a rollback that reused their epochs, unless the disk's last process is still a member: a
- * recovery leaves one member, and every other has joined it since.
+ * before a rollback that has reused their epochs, or will reuse them. No incarnation proves
+ * otherwise, since a rollback reuses those too.
  */
 final class MissingViewCheck {
-  private final Member lastProcess;
-
   /** The latest epoch in the replica and the segments of each shard. */
   private final Map<Integer, Long> storedEpochsByShard = new HashMap<>();
 
@@ -29,8 +26,7 @@ final class MissingViewCheck {
   private final Map<Integer, Long> provenEpochsByShard = new HashMap<>();
 
   /** {@code partialView} precedes the damage in a file, and {@link RollbackCheck} compares it. */
-  MissingViewCheck(Member lastProcess, Storage storage, ClusterView partialView) {
-    this.lastProcess = lastProcess;
+  MissingViewCheck(Storage storage, ClusterView partialView) {
     for (int key : storage.getShards()) {
       int shard = Segment.getShardOfKey(key);
       storedEpochsByShard.merge(shard, getLatestEpoch(storage.openShard(key)), Math::max);
@@ -52,10 +48,9 @@ final class MissingViewCheck {
     for (ShardConfiguration current : delta.shards()) {
       long storedEpoch = storedEpochsByShard.getOrDefault(current.shard(), 0L);
       long branchEpoch = current.recoveries().lineage().findBranchStart(storedEpoch);
-      if (branchEpoch <= provenEpochsByShard.getOrDefault(current.shard(), 0L)) {
-        continue;
-      }
-      if (!current.members().contains(lastProcess)) {
+      // At feature level 1, a forced recovery compares the replicas of disks that are ahead.
+      boolean ahead = storedEpoch > current.epoch() && delta.metadata().featureLevel() >= 2;
+      if (ahead || branchEpoch > provenEpochsByShard.getOrDefault(current.shard(), 0L)) {
         throw new NodeFailureException(
             "the disk has no intact view in file=%s or file=%s, so its records of epoch=%d in shard=%d may be from a history that a rollback has replaced: keep this data directory, and start with an empty one. If the cluster was not rolled back without this disk, you may instead replace file=%s with that of a running server"
                 .formatted(
@@ -65,7 +60,6 @@ final class MissingViewCheck {
                     current.shard(),
                     ViewStore.FILE_NAME));
       }
-      provenEpochsByShard.put(current.shard(), branchEpoch);
     }
   }
 }

@@ -41,6 +41,7 @@ public final class Registration {
   private final Storage storage;
   private final ClusterView view;
   private final ControllerLink controllers;
+  private final ViewStore viewStore;
   private final Consumer<Member> onReady;
   private final ServerLocation location;
   private final long processId;
@@ -54,6 +55,7 @@ public final class Registration {
       Storage storage,
       ViewTracker views,
       ControllerLink controllers,
+      ViewStore viewStore,
       Consumer<Member> onReady) {
     Settings settings = node.settings();
     Address address = settings.get(NodeSettings.ADDRESS);
@@ -62,6 +64,7 @@ public final class Registration {
     this.storage = storage;
     this.view = views.getView();
     this.controllers = controllers;
+    this.viewStore = viewStore;
     this.onReady = onReady;
     this.location =
         new ServerLocation(
@@ -147,7 +150,8 @@ public final class Registration {
     }
     self = info.toMember();
     state = State.WRITING_INCARNATION;
-    controllers.markRegistered(self.incarnation(), this::writeIncarnation);
+    controllers.markRegistered(
+        self.incarnation(), () -> viewStore.writeFirstView(this::writeIncarnation));
   }
 
   private void writeIncarnation() {

@@ -75,6 +75,10 @@ final class ViewFile {
     file.runWhenDurable(this::writeChanges);
   }
 
+  void runWhenDurable(Runnable task) {
+    file.runWhenDurable(task);
+  }
+
   private void writeWholeView() {
     file.replaceContents(
         writer -> {

@@ -32,6 +32,7 @@ public final class ViewStore {
   private final ViewTracker views;
   private final ViewFile file;
   private final ViewFile copyFile;
+  private final boolean needsFirstView;
   private boolean needsCopy;
 
   /** The stored view, if it has feature level 2, until the controllers accept this server. */
@@ -61,8 +62,10 @@ public final class ViewStore {
         index ->
             new StoredView(
                 stored.getDeltaAfter(index), readable ? diskIncarnation : 0, address, tails));
-    if (!original.hasIntactView() && !copy.hasIntactView()) {
-      missingViewCheck = new MissingViewCheck(lastProcess, storage, latest);
+    boolean lacksView = !original.hasIntactView() && !copy.hasIntactView();
+    this.needsFirstView = lacksView && storage.getShards().isEmpty();
+    if (lacksView) {
+      missingViewCheck = new MissingViewCheck(storage, latest);
     }
     views.addListener(this::checkHistory);
     if (latest.getFeatureLevel() >= 2) {
@@ -76,6 +79,20 @@ public final class ViewStore {
               controllers.send(announcement);
             }
           });
+    }
+  }
+
+  /**
+   * Runs {@code onDurable} once a disk without records has a view, and at once for any other disk.
+   * Its first record must follow that view, or the {@link MissingViewCheck} could keep it out.
+   * Before the first placement, no recovery has occurred for which that check looks.
+   */
+  void writeFirstView(Runnable onDurable) {
+    if (needsFirstView && views.getView().getShardCount() > 0) {
+      writeChanges(views.getView().getDeltaAfter(0));
+      file.runWhenDurable(onDurable);
+    } else {
+      onDurable.run();
     }
   }
 

@@ -4,12 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,18 +84,41 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  void memberWithoutViewsJoinsAfterAPowerCut() {
+  void diskWithoutViewsStaysOutIfItReturnsBeforeTheRecovery() {
+    List<Snapshot> oldDisks = appendOldAndReturnEarlierDisks();
+    deleteViewsOfPrimary();
+    restoreOtherDisks(oldDisks);
+    startNodes(cluster.getControllers());
+
+    assertThat(startPrimary().getFailure()).hasMessageContaining("no intact view");
+  }
+
+  @Test
+  void diskWithoutViewsStaysOutIfAMemberHasItsIncarnation() {
+    List<Snapshot> oldDisks = appendOldAndReturnEarlierDisks();
+    deleteViewsOfPrimary();
+    Snapshot replacedDisk = primary.getDisk().takeSnapshot();
+    restoreOtherDisks(oldDisks);
+    primary.getDisk().restoreSnapshot(oldDisks.get(cluster.getNodes().indexOf(primary)));
+    startNodes(cluster.getNodes());
+    cluster.getServers().forEach(this::powerOff);
+    primary.getDisk().restoreSnapshot(replacedDisk);
+
+    assertThat(startPrimary().getFailure()).hasMessageContaining("no intact view");
+  }
+
+  @Test
+  void newDiskStoresItsViewBeforeItIsReady() {
     cluster.getServers().forEach(this::powerOff);
     recoverCluster();
-    cluster.getServers().forEach(this::powerOff);
-    deleteViewsOfPrimary();
+    wipe(primary);
+    var reports = messages.select(Report.class).from(primary);
+    primary.setDowntime(Duration.ZERO);
 
-    var process = startPrimary();
-    restart(backup1, backup2);
-    waitUntil(() -> cluster.getUnconvergedShards().isEmpty());
+    simulation.runUntil(reports::wasSent, ofSeconds(10));
+    powerOff(primary);
 
-    assertThat(process.getFailure()).isNull();
-    assertEntries("a");
+    assertThat(primary.getDisk().listFiles()).contains(ViewStore.FILE_NAME);
   }
 
   @Test
@@ -252,6 +277,26 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
       awaitResult(cluster.getAdmin().undrain(previous.getId()));
     }
     runFor(ofSeconds(5));
+  }
+
+  /** Restarts every node, appends "old", and powers all off. Returns their disks from before. */
+  private List<Snapshot> appendOldAndReturnEarlierDisks() {
+    List<Snapshot> oldDisks = stopAndCopyDisks(cluster.getNodes());
+    startNodes(cluster.getNodes());
+    append("old");
+    runFor(ofSeconds(2));
+    cluster.getNodes().forEach(this::powerOff);
+    network.removeObserver(cluster.getMonitor());
+    return oldDisks;
+  }
+
+  private void restoreOtherDisks(List<Snapshot> disks) {
+    for (int index = 0; index < disks.size(); index++) {
+      ClusterNode node = cluster.getNodes().get(index);
+      if (!node.equals(primary)) {
+        node.getDisk().restoreSnapshot(disks.get(index));
+      }
+    }
   }
 
   private void deleteViewsOfPrimary() {
