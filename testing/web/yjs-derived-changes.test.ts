@@ -9,7 +9,7 @@ import {
 import { StoredDocument } from "../../client/browser/src/yjs/stored-document.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
-import { loadEditor } from "./yjs-fixtures.js";
+import { loadEditor, openEditor } from "./yjs-fixtures.js";
 
 let cluster: Cluster;
 let url: string;
@@ -203,4 +203,60 @@ test("a snapshot keeps deleted content if gc is turned off after the provider's 
   expect(Y.createDocFromSnapshot(reader.doc, version).getText().toJSON()).toBe(
     "first version",
   );
+});
+
+test("a viewer stays saved if a subdocument moves directly after a cleanup", async () => {
+  const writerClient = await openClientWith("read,append");
+  const writer = await loadEditor(writerClient, "moved-marks");
+  const guid = "moved-marks/page";
+  const insertPage = () =>
+    writer.doc.getMap("pages").set("page", new Y.Doc({ guid }));
+  insertPage();
+  await writer.provider.flush();
+  const { provider, doc } = await loadEditor(
+    await openClientWith("read"),
+    "moved-marks",
+  );
+  const page = await loadEditor(provider.client, guid, {}, [...doc.subdocs][0]);
+  doc.on("subdocs", ({ loaded }) =>
+    loaded.forEach((child) => openEditor(provider.client, guid, {}, child)),
+  );
+  page.provider.disconnect();
+  await writerClient.append(guid, encodeRedundantFormatting());
+  // The cleanup stays unsaved, as it does until its append is refused.
+  page.provider.once("sync", () => page.provider.disconnect());
+  page.provider.connect();
+  await pollValue(page.getText).toBe("word");
+  expect(page.provider.hasUnsavedChanges).toBe(true);
+
+  insertPage();
+  await pollValue(() => page.doc.isDestroyed).toBe(true);
+  await provider.flush();
+
+  expect(provider.saveState).toBe("saved");
+});
+
+test.fails("a viewer keeps format marks whose text arrives later", async () => {
+  const [ada, bob] = [new Y.Doc(), new Y.Doc()];
+  ada.getText().insert(0, "draft ");
+  Y.applyUpdate(bob, Y.encodeStateAsUpdate(ada));
+  ada.getText().delete(0, 5);
+  bob.getText().format(0, 5, { bold: true });
+  const writer = await openClientWith("read,append");
+  const appendDocuments = () =>
+    writer.append(
+      "late-text",
+      encodeEntry([ada, bob].map((doc) => Y.encodeStateAsUpdate(doc))),
+    );
+  await appendDocuments();
+  const viewer = await loadEditor(await openClientWith("read"), "late-text");
+
+  bob.getText().insert(2, "bold");
+  await appendDocuments();
+  await pollValue(viewer.getText).toBe("bold ");
+
+  expect(viewer.text.toDelta()[0]).toEqual({
+    insert: "bold",
+    attributes: { bold: true },
+  });
 });

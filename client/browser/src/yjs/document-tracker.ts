@@ -130,6 +130,9 @@ export class DocumentTracker {
   ): void {
     if (this.providers.size === 0) {
       const previous = this.destination?.client;
+      destination.redundantMarks.inheritDeletions(
+        this.destination?.redundantMarks,
+      );
       this.destination = destination;
       if (previous) {
         this.listRemovedDocuments().forEach((removed) =>
@@ -334,6 +337,9 @@ export class DocumentTracker {
 
   private applyRetained(retained: RetainedUpdate): void {
     this.hasInheritedChanges = true;
+    this.destination?.redundantMarks.inheritDeletions(
+      retained.destination?.redundantMarks,
+    );
     this.destination ??= retained.destination;
     const applyState = () => Y.applyUpdate(this.doc, retained.update);
     const [callbacks] = this.providers.values();

@@ -22,6 +22,13 @@ export class RedundantMarks {
     }
   };
 
+  /** Adds those that an earlier provider of the same content has recorded. */
+  inheritDeletions(previous?: RedundantMarks): void {
+    if (previous) {
+      this.deletions = Y.mergeDeleteSets([this.deletions, previous.deletions]);
+    }
+  }
+
   recordTransactionsEnd(): void {
     this.followsRemoteUpdate = false;
   }
