@@ -14,6 +14,6 @@
 
 An earlier run without the fix, begun before the reports had settled, had 2 and 7, and 2 more before the first request.
 
-**Still open.** While the 1,000 servers registered and the shards were first placed, two of three runs had further elections. Each cluster formed. That was not profiled, and has no test.
+**Still open.** While the 1,000 servers registered and the shards were first placed, two of three runs had further elections. Each cluster formed. Two of eight later runs had an election at the placement. Two profiles of runs without one show that the leader decides the entry of 1.2 MB in one iteration of its loop, which takes 120 to 190 ms of the election timeout's 300. Dividing that entry would expose a view with only some shards, and was not attempted. `FirstPlacementTest.largePlacementCausesNoElection` charges twice that time, and is expected to fail.
 
 **Untested.** 1,000 real servers, a bulk load on the controllers' machines, and many simultaneous requests, for each of which the loop encodes the result.

@@ -1,6 +1,6 @@
 # K32: pauses when a repair starts beside a busy log
 
-**Open.** Found by the project's benchmarks. No fix was attempted.
+**Open.** Found by the project's benchmarks.
 
 The [earlier reproduction](subscriber-lag.md#reproduction), with four servers, the controllers and the generator unpinned on the same cores of a busy machine, one run each:
 
@@ -11,4 +11,6 @@ The [earlier reproduction](subscriber-lag.md#reproduction), with four servers, t
 
 Neither run had a failed save, a wrong answer or a removal of a healthy server. The second had twelve similar pauses while it started and loaded its data, so they do not need a repair.
 
-The long read appears once CPU is short. Its cause is still unknown: the read threads' priority was [ruled out](hot-path.md#suspected-regressions-of-the-second-pass). It has no test, since the simulator's computation takes no time and no test asserts a speed. 400 servers remain untested.
+The long read appears once CPU is short. Two more runs on two cores had longest reads of 7.5 and 4.1 s. In the second, the kernel's scheduler statistics showed that the read threads together ran on 0.17 to 0.35 cores during the repair, while three to five of them waited for a core. Reads of history therefore probably queue for those threads, until the client's overload limit refuses them. A higher priority [made no difference](hot-path.md#suspected-regressions-of-the-second-pass), and no other fix was attempted. 400 servers remain untested.
+
+`ReadOverloadScenarioTest.readsDoNotQueueWhileTheReadThreadsLackCpuTime` gives the read threads that share of the time, without a repair, and is expected to fail.

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedProcess;
+import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client with the default timeout asks for several times the reads that the disk can serve. */
 final class ReadOverloadScenarioTest extends ShardScenario {
@@ -32,12 +36,16 @@ final class ReadOverloadScenarioTest extends ShardScenario {
             .with(StorageSettings.READ_THREADS, 1));
   }
 
-  @Test
-  void refusesTheExcessAndServesOtherReadsAndAppends() {
+  @BeforeEach
+  void appendEntries() {
     for (int index = 0; index < ENTRY_COUNT; index++) {
       awaitResult(client.append(LOG, Incompressible.createBytes(index, 1_000)));
     }
     runFor(ofSeconds(1));
+  }
+
+  @Test
+  void refusesTheExcessAndServesOtherReadsAndAppends() {
     cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(19, 20)));
     readRepeatedly();
     runFor(ofSeconds(20));
@@ -53,6 +61,38 @@ final class ReadOverloadScenarioTest extends ShardScenario {
     assertThat(reads)
         .filteredOn(read -> read.isDone() && !read.isCompletedExceptionally())
         .hasSizeGreaterThan(200);
+  }
+
+  @Test
+  void readsDoNotQueueWhileTheReadThreadsRunHalfOfTheTime() {
+    assertThat(measureReadBacklog(/* stall= */ ofMillis(80))).isLessThan(ofSeconds(2));
+  }
+
+  /** During a repair on two cores, the read threads ran for a sixteenth of their runnable time. */
+  @Test
+  @ExpectedToFail(
+      value = "reads queue for the primary's read threads until the client's overload limit",
+      withExceptions = AssertionError.class)
+  void readsDoNotQueueWhileTheReadThreadsLackCpuTime() {
+    assertThat(measureReadBacklog(/* stall= */ ofMillis(150))).isLessThan(ofSeconds(2));
+  }
+
+  /**
+   * Stops the primary's read threads for {@code stall} of every 160 ms, and returns how long the
+   * reads that are pending after 8 s still take.
+   */
+  private Duration measureReadBacklog(Duration stall) {
+    for (int period = 0; period < 200; period++) {
+      simulation.schedule(
+          ofMillis(160L * period),
+          () -> primary.getDisk().stallWorker(Storage.READ_WORKER_NAME, stall));
+    }
+    readRepeatedly();
+    runFor(ofSeconds(8));
+
+    long startNanos = simulation.getNowNanos();
+    awaitResult(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)));
+    return Duration.ofNanos(simulation.getNowNanos() - startNanos);
   }
 
   private void readRepeatedly() {
