@@ -633,3 +633,22 @@ test("destroy fails a flush that waits only for a subdocument", async () => {
 
   await expect(flushed).rejects.toThrow("destroyed");
 });
+
+test("an observer's edit of a moving subdocument does not repeat its queued updates", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc } = await loadPages(client, "stamped");
+  proxy.setOnline(false);
+  let page = addSubdocument(doc, "stamped/page");
+  page.getArray("images").push([new Uint8Array(300 << 10)]);
+  doc.getMap("pages").observe(() => page.getText().insert(0, "x"));
+
+  for (let index = 0; index < 4; index++) {
+    page = addSubdocument(doc, page.guid);
+  }
+  proxy.setOnline(true);
+  await provider.flush();
+
+  // The image exceeds a batch, so it has an entry of its own.
+  expect(await client.getLastEntryNumber(page.guid)).toBeLessThanOrEqual(3);
+  expect(await readStoredText(page.guid)).toBe("xxxx");
+});

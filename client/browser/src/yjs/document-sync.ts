@@ -78,9 +78,13 @@ export class DocumentSync {
     const index = this.queue.updates.length;
     applyState?.();
     if (!this.isLoaded()) {
+      // An instance that is edited during its removal passes its queue twice.
+      const queued = new Set(this.listQueuedUpdates());
       this.queue.updates = [
         ...this.queue.updates.slice(0, index),
-        ...updates.map((update) => ({ update, version: 0 })),
+        ...updates
+          .filter((update) => !queued.has(update))
+          .map((update) => ({ update, version: 0 })),
         ...this.queue.updates.slice(index + 1),
       ];
     }
