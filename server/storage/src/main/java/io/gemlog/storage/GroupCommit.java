@@ -111,6 +111,7 @@ final class GroupCommit {
   void close(Runnable callback) {
     sync(callback);
     closed = true;
+    submitTask.request();
   }
 
   void requestCheckpoint() {
@@ -154,7 +155,9 @@ final class GroupCommit {
   }
 
   private void submitBatch() {
-    if (!syncRequested || wal.isWriting() || memtables.getFrozenCount() >= MAX_FROZEN_COUNT) {
+    // The last batch freezes no memtable, and must not wait for a flush that lacks disk space.
+    boolean awaitsFlush = !closed && memtables.getFrozenCount() >= MAX_FROZEN_COUNT;
+    if (!syncRequested || wal.isWriting() || awaitsFlush) {
       return;
     }
     syncRequested = false;

@@ -363,6 +363,32 @@ class FullDiskTest {
     fixture.assertEntries(0, NAMES.getFirst(), 1, 120);
   }
 
+  @Test
+  void storageClosesWhileWaitingFlushesDelayItsSyncs() {
+    AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.RUN_PREFIX, 0);
+    fixture.settings = fixture.settings.with(StorageSettings.WAL_SEGMENT_SIZE, "128KiB");
+    fixture.machine.losePower();
+    fixture.disk.wipe();
+    fixture.start();
+    fixture.storage.writeIncarnation(1);
+    shrinkDisk.set(true);
+    ShardStorage shard = fixture.storage.openShard(0);
+    for (int count = 0; count < 6 && shard.getDurableSequence() == count; count++) {
+      shard.appendRecord(
+          StorageFixture.createAppend(shard, NAMES.getFirst(), createRandomBytes(16 << 10)));
+      shard.commitNextRecord();
+      fixture.simulation.runFor(Duration.ofMillis(20));
+    }
+    long lastSequence = shard.getLastSequence();
+    assertThat(shard.getDurableSequence()).isLessThan(lastSequence);
+
+    fixture.stop();
+
+    fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    assertThat(fixture.restartAfterPowerLoss().cleanShutdown()).isTrue();
+    assertThat(fixture.storage.openShard(0).getLastSequence()).isEqualTo(lastSequence);
+  }
+
   /**
    * Returns a flag. From the next start, and once it is set, the next file with {@code prefix} is
    * created on a disk with only {@code freeBytes}.
