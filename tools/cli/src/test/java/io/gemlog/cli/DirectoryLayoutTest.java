@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 final class DirectoryLayoutTest {
@@ -37,6 +38,12 @@ final class DirectoryLayoutTest {
         .assertFailure(1, "is not empty", directory.toString(), fileName);
 
     assertThat(directory.toFile().list()).containsExactly(fileName);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the pattern lacks that name", withExceptions = AssertionError.class)
+  void recordOfSalvagesIsAccepted(@TempDir Path directory) throws IOException {
+    emptyVolumeAndOwnDirectoryAreAccepted(NodeId.Role.SERVER, "salvages", directory);
   }
 
   @Test
