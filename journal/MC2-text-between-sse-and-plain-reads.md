@@ -5,5 +5,6 @@
 - **Cause:** One offset stood for two positions: a plain read has sent every byte before it, while SSE [withholds](H9-malformed-text.md) an incomplete character and has turned a CR into a line break.
 - **Fix:** Such an SSE offset ends in those bytes. A plain read from it joins them to its first entry, and SSE from an offset without them sends the LF.
 - **Rejected:** Base64 for every split character, since the stock `subscribeText` decodes each response alone. Withholding the whole entry, which would stall text that is split at every append.
-- **Cost:** During an upgrade, an older server answers the new offsets with 400, and a CRLF that is split at an older server's SSE offset becomes two line breaks. Event ids are unchanged, so an `EventSource` is unaffected.
-- **Tests:** `HttpPositionAcceptanceTest`: `plainReadContinuesAnEventStreamWithinACharacterOrLineBreak`, `eventStreamCompletesTheLineBreakOfAPlainRead`.
+- **Regressions** (MT1, MT2), found by a tester of the fix (a model): A quoted `If-Match` with such an offset got 400. Event ids lacked the bytes at first, to spare an `EventSource` the 400 below, so one that was passed as `offset` doubled a line break. SSE also read the bytes from the log, which a trim could have removed. Ids now have them, and SSE takes them from the offset.
+- **Cost:** During an upgrade, an older server answers the new offsets with 400, and a CRLF that is split at an older server's SSE offset becomes two line breaks.
+- **Tests:** `HttpPositionAcceptanceTest`: `plainReadContinuesAnEventStreamWithinACharacterOrLineBreak`, `eventStreamCompletesTheLineBreakOfAPlainRead`, `eventIdWithinACharacterIsAConditionAndSurvivesATrim`.

@@ -518,10 +518,39 @@ final class HttpPositionAcceptanceTest {
     api.send("POST", path + "/text", "\ntwo", "Content-Type", "text/plain");
 
     var afterRead = api.openStream(path + "/text?offset=1&live=sse");
-    var afterEvent = api.openStream(path + "/text?offset=-1&live=sse", "Last-Event-ID", "1");
+    var afterEvent = api.openStream(path + "/text?offset=-1&live=sse", "Last-Event-ID", "1_0d");
+    var afterReconnection = api.openStream(path + "/text?offset=1&live=sse", "Last-Event-ID", "1");
 
+    assertThat(afterReconnection.body().limit(3))
+        .containsExactly("event: data", "data:", "data:two");
     assertThat(afterRead.body().limit(3)).containsExactly("event: data", "data:", "data:two");
     assertThat(afterEvent.body().limit(2)).containsExactly("event: data", "data:two");
+  }
+
+  @Test
+  void eventIdWithinACharacterIsAConditionAndSurvivesATrim() {
+    api.send("PUT", path + "/text", "", "Content-Type", "text/plain");
+    byte[] bytes = "€".getBytes(UTF_8);
+    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+      client.append(log + "/text", Arrays.copyOf(bytes, 2)).join();
+      List<String> ids =
+          api.openStream(path + "/text?offset=-1&live=sse")
+              .body()
+              .filter(line -> line.startsWith("id:"))
+              .map(line -> line.substring(3))
+              .limit(2)
+              .toList();
+      String id = ids.getFirst();
+      assertThat(ids).containsOnly(id);
+      assertThat(id).endsWith("1_e282");
+      client.append(log + "/text", new byte[] {bytes[2]}).join();
+      client.trim(log + "/text", 2).join();
+
+      assertThat(api.send("DELETE", path + "/text", "", "If-Match", "\"" + id + "\"").statusCode())
+          .isEqualTo(412);
+      assertThat(api.openStream(path + "/text?live=sse&offset=" + id).body().limit(2))
+          .containsExactly("event: data", "data:€");
+    }
   }
 
   @Test

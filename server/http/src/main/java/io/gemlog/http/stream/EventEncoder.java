@@ -2,7 +2,6 @@ package io.gemlog.http.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.gemlog.http.transport.Offsets;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -39,11 +38,10 @@ final class EventEncoder implements Iterator<byte[]> {
   }
 
   /** Returns the control event with {@code offset}, which is the position after {@code page}. */
-  static byte[] encodeControlEvent(Page page, String offset, byte[] carry, long cursor) {
+  static byte[] encodeControlEvent(Page page, String offset, long cursor) {
     String event =
         "event: control\ndata:{\"streamNextOffset\":\""
             + offset
-            + Offsets.formatCarry(carry)
             + "\""
             + (page.closed ? ",\"streamClosed\":true" : ",\"streamCursor\":\"" + cursor + "\"")
             + (page.upToDate ? ",\"upToDate\":true}" : "}")

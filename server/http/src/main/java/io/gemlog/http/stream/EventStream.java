@@ -72,6 +72,8 @@ final class EventStream extends LiveReader {
     long position = page.getFirstEntryNumber() - 1;
     if (encoding != EventEncoding.TEXT) {
       carry = SplitText.NO_CARRY;
+    } else if (cursor.offsetCarry.length > 0) {
+      carry = cursor.offsetCarry;
     } else if (carryPosition != position) {
       readCarry(position, page.heapBytes <= MAX_UNCHARGED_PAGE_BYTES ? page : null);
       return;
@@ -80,9 +82,7 @@ final class EventStream extends LiveReader {
     } else if (SplitText.isIncompleteCharacter(carry) && continuesByteRead()) {
       encoding = EventEncoding.BASE64;
       cursorBase = MIN_BYTE_READ_CURSOR;
-    } else if (SplitText.isReturn(carry)
-        && hasBytesBeforeOffset()
-        && exchange.findHeader(StreamHeaders.LAST_EVENT_ID) == null) {
+    } else if (SplitText.isReturn(carry) && cursor.followsRawBytes) {
       carry = SplitText.NO_CARRY;
     }
     startResponse(page);
@@ -112,14 +112,10 @@ final class EventStream extends LiveReader {
    * characters.
    */
   private boolean continuesByteRead() {
-    return hasBytesBeforeOffset()
+    return cursor.followsRawBytes
+        && exchange.findHeader(StreamHeaders.LAST_EVENT_ID) == null
         && exchange.findParameter("cursor") == null
         && !MEDIA_TYPE.equals(exchange.findHeader(HttpHeaderNames.ACCEPT));
-  }
-
-  private boolean hasBytesBeforeOffset() {
-    String offset = exchange.findParameter("offset");
-    return offset != null && !offset.equals("now") && cursor.offsetCarry.length == 0;
   }
 
   private void sendPage(Page page) {

@@ -135,7 +135,14 @@ final class Page {
                 : createContent(
                     () ->
                         new EventEncoder(
-                            this, encoding, carry, offsets.formatOffset(endEntryNumber))));
+                            this,
+                            encoding,
+                            carry,
+                            offsets.formatOffset(
+                                endEntryNumber,
+                                encoding == EventEncoding.TEXT
+                                    ? SplitText.advanceCarry(carry, entries)
+                                    : SplitText.NO_CARRY))));
   }
 
   byte[] encodeControlEvent(Offsets offsets, byte[] carry, long cursor) {
@@ -144,7 +151,7 @@ final class Page {
       controlCursor = cursor;
       controlEvent =
           EventEncoder.encodeControlEvent(
-              this, offsets.formatOffset(endEntryNumber), carry, cursor);
+              this, offsets.formatOffset(endEntryNumber, carry), cursor);
     }
     return controlEvent;
   }

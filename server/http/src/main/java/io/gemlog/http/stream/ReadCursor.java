@@ -45,6 +45,9 @@ final class ReadCursor {
   /** The {@link SplitText} carry in the request's offset, which an event stream has issued. */
   final byte[] offsetCarry;
 
+  /** Whether the request has an offset without a carry, as a plain read issues it. */
+  final boolean followsRawBytes;
+
   /** The number of the last entry that the client has. */
   private long position;
 
@@ -78,7 +81,9 @@ final class ReadCursor {
       throw HttpError.ofInvalid("a live read needs the parameter offset or last");
     }
     this.lastEntryCount = last == null ? 0 : parseLastEntryCount(last);
-    this.offsetCarry = Offsets.parseCarry(offset == null ? "" : offset);
+    String start = lastEventId == null ? offset : lastEventId;
+    this.offsetCarry = Offsets.parseCarry(start == null ? "" : start);
+    this.followsRawBytes = start != null && !start.equals("now") && offsetCarry.length == 0;
     if (lastEventId != null) {
       this.position = exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
     } else {

@@ -2,7 +2,6 @@ package io.gemlog.http.stream;
 
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
-import io.gemlog.http.transport.Offsets;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -40,7 +39,7 @@ final class StreamHeaders {
 
   /** That of a GET has further fields, and a proxy that compresses a response makes it weak. */
   private static final Pattern ENTITY_TAG =
-      Pattern.compile("(?:W/)?\"(?:[0-9]+:)?([0-9_]+)(?::[a-z]+:[0-9a-f]+)?\"");
+      Pattern.compile("(?:W/)?\"(?:[0-9]+:)?([0-9a-f_]+)(?::[a-z]+:[0-9a-f]+)?\"");
 
   private StreamHeaders() {}
 
@@ -90,9 +89,7 @@ final class StreamHeaders {
       long lastEntryNumber,
       byte[] carry,
       boolean closed) {
-    headers.add(
-        NEXT_OFFSET,
-        exchange.getOffsets().formatOffset(lastEntryNumber) + Offsets.formatCarry(carry));
+    headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(lastEntryNumber, carry));
     if (closed) {
       headers.add(CLOSED, TRUE);
     }

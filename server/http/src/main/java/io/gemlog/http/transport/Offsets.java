@@ -47,12 +47,13 @@ public final class Offsets {
     return clusterTag + "_" + padNumber(entryNumber);
   }
 
-  /** Returns the end of an offset whose reader has not received the bytes {@code carry} as such. */
-  public static String formatCarry(byte[] carry) {
-    return carry.length == 0 ? "" : "_" + HexFormat.of().formatHex(carry);
+  /** Returns the offset of a reader that has not received the bytes {@code carry} as such. */
+  public String formatOffset(long entryNumber, byte[] carry) {
+    return formatOffset(entryNumber)
+        + (carry.length == 0 ? "" : "_" + HexFormat.of().formatHex(carry));
   }
 
-  /** Returns the bytes that {@link #formatCarry} added to {@code offset}. */
+  /** Returns the carry with which {@code offset} was formatted. */
   public static byte[] parseCarry(String offset) {
     Matcher matcher = OFFSET.matcher(offset);
     String digits = matcher.matches() ? matcher.group(3) : null;
