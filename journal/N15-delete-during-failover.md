@@ -24,7 +24,7 @@
 
 **Fourth fix.** A learner had no tombstone if its source compacted the log during a round, the tombstone lay beyond the end of that round, and another server supplied the rest. A developer (a model) reproduced that in the simulator and on real processes. A repair can omit a tombstone in the same way. Such a replica always has the later update and the trim or delete that made it obsolete. If it may have copied any missed change, the search therefore counts a missed obsolete update as a tombstone. Sending the tombstone early was rejected, since the learner would then skip the log's retained entries before it.
 
-**Its cost.** After a start, a catch-up or a repair of the primary, a subscription can get `INVALID` before the compaction that would cause it anyway. In 150 schedules of `RandomReaderScenarioTest`, the same two had that error before and after. That test had refused the documented error, and now accepts it after an update and a later trim or delete.
+**Its cost.** After a start, a catch-up or a repair of the primary, a subscription can get `INVALID` before the compaction that would cause it anyway. The documented condition for that error is therefore weaker: a compaction *may have* erased a missed update. In 150 schedules of `RandomReaderScenarioTest`, the same two had that error before and after. That test had refused the documented error, and now accepts it only if the subscription resumed before an update that a later trim or delete made obsolete.
 
 **Still open.** A merge by an earlier version leaves the same changes as a trim alone. Only the failed attempt above can cover that, and its errors would outlast the upgrade. During an upgrade, an HTTP server of an earlier version passes the new error to a long-poll as status 400.
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -338,6 +339,36 @@ class FullDiskTest {
     shard.appendRecord(
         StorageFixture.createAppend(shard, NAMES.getFirst(), createRandomBytes(32 << 10)));
     fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(fixture.machine.getProcess().getFailure()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the free space after a failed write shows that the disk was full",
+      withExceptions = AssertionError.class)
+  void flushIsRetriedIfSpaceIsFreedDirectlyAfterItsFailure() {
+    AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.RUN_PREFIX, 0);
+    UnaryOperator<Disk> shrinkingWrapper = fixture.diskWrapper;
+    fixture.diskWrapper =
+        disk ->
+            shrinkingWrapper.apply(
+                (Disk)
+                    Proxy.newProxyInstance(
+                        Disk.class.getClassLoader(),
+                        new Class<?>[] {Disk.class},
+                        (_, method, arguments) -> {
+                          if (method.getName().equals("getFreeBytes")) {
+                            fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+                          }
+                          return method.invoke(disk, arguments);
+                        }));
+    fixture.restartAfterPowerLoss();
+    fixture.appendEntries(0, NAMES.getFirst(), 1);
+    shrinkDisk.set(true);
+
+    fixture.storage.requestErasure();
+    fixture.runBackgroundWork();
 
     assertThat(fixture.machine.getProcess().getFailure()).isNull();
   }

@@ -17,6 +17,9 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
+import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.Settings;
 import io.gemlog.storage.StorageSettings;
 import java.nio.ByteBuffer;
@@ -24,6 +27,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.stream.LongStream;
@@ -58,6 +63,13 @@ final class RandomReaderScenarioTest {
     private final List<Caller> readers = Stream.generate(this::createReader).limit(3).toList();
     private final List<ModelSubscriber> subscribers = new ArrayList<>();
     private final List<CompletableFuture<?>> checks = new ArrayList<>();
+
+    private final MessageScript.Selection<Replicate> replications =
+        messages.select(Replicate.class);
+    private final MessageScript.Selection<Subscribe> resumptions =
+        messages
+            .select(Subscribe.class)
+            .where(request -> !request.observation().equals(Subscribe.Observation.NONE));
 
     Schedule(long seed, int entryBits) {
       super(
@@ -114,9 +126,6 @@ final class RandomReaderScenarioTest {
               .mapToObj(number -> createEntry(log, number))
               .toList();
       LogProperties updates = random.nextInt(15) == 0 ? drawProperties() : LogProperties.EMPTY;
-      if (!updates.isEmpty()) {
-        log.lastUpdateIndex = log.states.size();
-      }
       addWrite(
           log,
           writer.appendBatchIf(log.name, WriteCondition.NONE, entries, updates),
@@ -124,7 +133,6 @@ final class RandomReaderScenarioTest {
     }
 
     private void removeEntries(ModelLog log) {
-      log.lastErasableIndex = log.lastUpdateIndex;
       LogState state = log.states.getLast();
       long last = state.lastEntryNumber();
       if (random.nextBoolean()) {
@@ -224,6 +232,29 @@ final class RandomReaderScenarioTest {
       }
     }
 
+    /** Returns whether a compaction may erase a property update after the resumption's mark. */
+    private boolean hasMissedAnObsoleteUpdate(Subscribe resumption) {
+      SortedMap<Long, LogChange> missedChanges = new TreeMap<>();
+      for (Replicate sent : replications.getSent()) {
+        if (sent.record().change() instanceof LogChange change
+            && change.name().equals(resumption.name())
+            && sent.record().sequence() > resumption.observation().sequence() + 1) {
+          missedChanges.put(sent.record().sequence(), change);
+        }
+      }
+      long minUpdateEntryNumber = Long.MAX_VALUE;
+      for (LogChange change : missedChanges.values()) {
+        if (change instanceof LogChange.Append append && !append.propertyUpdates().isEmpty()) {
+          long entryNumber = append.entries().count() == 0 ? 0 : append.getLastEntryNumber();
+          minUpdateEntryNumber = Math.min(minUpdateEntryNumber, entryNumber);
+        } else if (change instanceof LogChange.Reset reset
+            && reset.state().firstEntryNumber() > minUpdateEntryNumber) {
+          return true;
+        }
+      }
+      return false;
+    }
+
     private long drawEntryNumber(ModelLog log) {
       return Math.max(1, log.states.getLast().lastEntryNumber() + 5 - drawSize(10));
     }
@@ -299,7 +330,11 @@ final class RandomReaderScenarioTest {
                 when rejected.getReason() == RejectedException.Reason.INVALID -> {
               assertThat(rejected).hasMessageContaining("cannot be verified");
               assertThat(condition.expectedProperties().isEmpty()).isFalse();
-              assertThat(log.lastErasableIndex).isGreaterThan(startIndex);
+              assertThat(resumptions.getSent())
+                  .filteredOn(request -> request.name().toString().equals(log.name))
+                  .filteredOn(request -> request.condition().equals(condition))
+                  .filteredOn(request -> request.fromEntryNumber() >= nextEntryNumber)
+                  .anyMatch(Schedule.this::hasMissedAnObsoleteUpdate);
             }
             case RejectedException rejected ->
                 assertThat(rejected.getReason()).isEqualTo(RejectedException.Reason.CLOSED);
@@ -350,10 +385,6 @@ final class RandomReaderScenarioTest {
     final List<LogState> states = new ArrayList<>(List.of(LogState.NEVER_WRITTEN));
 
     int acknowledgedIndex;
-    int lastUpdateIndex;
-
-    /** The index of the last property update that a trim or delete has followed. */
-    int lastErasableIndex;
 
     ModelLog(String name) {
       this.name = name;
