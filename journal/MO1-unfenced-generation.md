@@ -6,5 +6,5 @@
 - **Fix:** The coordinator forms the group only after every server that showed a view has stored the generation in its file `arbiter`. Those then refuse the earlier group as arbiters. A leader that needs no arbiter refuses all commands once a server shows it a later generation. A repeated recovery takes a generation above the stored ones.
 - **Rejected:** Preferring the group with more decisions. Servers may have acted on either.
 - **Cost:** One round trip and sync for each recovery. After an attempt that some server has stored, the command must be completed even if the missing controllers return. A server with a stalled disk must be stopped first.
-- **What remains:** At feature level 1 nothing is stored, since a server may run 0.1.0. There, a group restarts only with a majority plus one, so the case needs five controllers, or missing ones that kept running against the runbook.
+- **What remains:** Some cases at feature level 1; see [MG1](MG1-generation-at-level-1.md).
 - **Tests:** `InterruptedForcedRecoveryScenarioTest`, and the model's rules `GENERATION_FENCE` and `GENERATION_CHECK`.

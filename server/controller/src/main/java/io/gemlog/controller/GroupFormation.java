@@ -27,7 +27,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +163,9 @@ final class GroupFormation {
   void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
     if (collection != null) {
       collection.addView(serverId, view, diskIncarnation);
+      if (group.getArbiterDirectory().findState(serverId) != null) {
+        collection.addArbiter(serverId);
+      }
     }
   }
 
@@ -195,12 +197,9 @@ final class GroupFormation {
             + group.getRespondingControllers().getFirst().sender().id()
                 % MAX_DISTINCT_COORDINATORS
                 * (GENERATION_STEP / MAX_DISTINCT_COORDINATORS);
-    // At feature level 1, a server may run a version that stores no generation.
-    Set<Integer> serverIds =
-        new TreeSet<>(adopted.getFeatureLevel() < 2 ? Set.of() : views.getServerIdsWithView());
     fenceEarlierGenerations(
         generation,
-        serverIds,
+        views.selectServerIdsToFence(),
         loop.getNanoTime() + FENCE_TIMEOUT_NANOS,
         () -> {
           if (isRecoveryNeeded(rolledBack)) {

@@ -31,6 +31,7 @@ final class ViewCollection {
   private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
   private final Set<Integer> serverIdsWithView = new HashSet<>();
+  private final Set<Integer> arbiterServerIds = new HashSet<>();
   private final ReportedTails tails = new ReportedTails();
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
@@ -77,8 +78,15 @@ final class ViewCollection {
     return view.getShardCount() > 0 && knownId != 0 && bootstrapId != 0 && knownId != bootstrapId;
   }
 
-  Set<Integer> getServerIdsWithView() {
-    return serverIdsWithView;
+  /** Notes that a responding server can store a generation, which one of version 1 cannot. */
+  void addArbiter(int serverId) {
+    arbiterServerIds.add(serverId);
+  }
+
+  /** Returns the servers that must store the next generation before its group is formed. */
+  Set<Integer> selectServerIdsToFence() {
+    return new TreeSet<>(
+        selectLatestView().getFeatureLevel() < 2 ? arbiterServerIds : serverIdsWithView);
   }
 
   Set<Integer> getRunningServerIds() {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds the epoch of a new primary to the configuration's {@code EpochBoundaries} if a former holder
  * or a learner may have records that the epoch replaces, since a salvage would otherwise take those
- * records for acknowledged ones. Writes wait for that only in the first case, so that a shard with
- * all of its members never depends on the controllers. Owned by the loop.
+ * records for acknowledged ones. Writes wait for that only in the first case, so that a handoff
+ * during an undisturbed move does not depend on the controllers. Owned by the loop.
  */
 final class EpochRecorder {
   /** During a rolling upgrade, the leader may decide the proposal without recording the epoch. */

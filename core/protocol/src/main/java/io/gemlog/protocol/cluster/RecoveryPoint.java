@@ -52,10 +52,10 @@ public record RecoveryPoint(long epoch, Position tail, @Nullable Position seal, 
   /**
    * Returns whether the recovery left out the record at {@code uncommitted} without a proof that no
    * client got its acknowledgment. A salvage has none, nor has the first recovery after a forced
-   * one, which skips epochs.
+   * one, which skips epochs. It counts them from the adopted epoch, which the tail may exceed.
    */
   boolean mayExcludeAcknowledged(Position uncommitted) {
-    return (seal != null || epoch - tail.epoch() >= ShardConfiguration.LOST_VERSION_LIMIT)
+    return (seal != null || epoch - tail.epoch() >= ShardConfiguration.LOST_VERSION_LIMIT / 2)
         && uncommitted.isAfter(tail)
         && excludesPosition(uncommitted);
   }

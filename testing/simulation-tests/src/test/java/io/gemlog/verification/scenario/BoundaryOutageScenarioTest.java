@@ -38,6 +38,32 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a former witness is a holder until the move ends, so writes wait for the boundary",
+      withExceptions = AssertionError.class)
+  void handoffDuringAMoveNeedsOneDecisionAfterAMemberRestarted() {
+    ClusterNode learner = listSpareServers().getFirst();
+    messages.select(RequestStream.class).from(learner).drop();
+    awaitResult(cluster.getAdmin().drain(backup2.getId()));
+    waitUntil(() -> !getConfiguration().getLearners().isEmpty());
+    powerOff(backup1);
+    waitUntil(() -> getConfiguration().hasCopyOn(learner.getId()));
+    restart(backup1);
+    waitUntil(() -> getMembers().size() == 3);
+    messages
+        .select(Propose.class)
+        .where(propose -> propose.proposer().serverId() != primary.getId())
+        .drop();
+    awaitResult(cluster.getAdmin().drain(primary.getId()));
+    waitUntil(() -> !getMembers().getFirst().equals(primary));
+
+    var append = client.append(LOG, encode("b"));
+    runFor(ofSeconds(5));
+
+    assertThat(append).isCompleted();
+  }
+
+  @Test
   void backupLimitsNoAcknowledgmentUntilTheControllersDecide() {
     var limitingProposals = selectLimitingProposals();
     cluster.getControllers().forEach(this::powerOff);

@@ -53,6 +53,7 @@ final class ControllerOutageScenarioTest extends ShardScenario {
         .forEach(this::powerOff);
     runFor(ofSeconds(5));
     assertThat(acknowledgments.wasSent()).isTrue();
+    assertThat(getMembers()).doesNotContain(backup2);
     powerOff(backup2);
 
     assertServing();

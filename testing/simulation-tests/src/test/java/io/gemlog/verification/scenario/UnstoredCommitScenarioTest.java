@@ -3,6 +3,8 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.replication.control.ViewStore;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,36 @@ final class UnstoredCommitScenarioTest extends ShardScenario {
     awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
 
     assertKeptUntilAccepted();
+  }
+
+  @Test
+  void diskKeepsTheAppendAfterAForcedRecoveryFromAnOutdatedView() {
+    Snapshot outdated = backup1.getDisk().takeSnapshot();
+    for (ClusterNode successor : List.of(backup1, primary)) {
+      failOver(successor);
+      recoverCluster();
+    }
+    appendAloneAndPowerOff();
+    wipe(controllers);
+    for (ClusterNode survivor : List.of(backup1, backup2)) {
+      Snapshot disk = survivor.getDisk().takeSnapshot();
+      survivor
+          .getDisk()
+          .restoreSnapshot(
+              disk.withFileFrom(outdated, ViewStore.FILE_NAME)
+                  .withFileFrom(outdated, ViewStore.COPY_FILE_NAME));
+    }
+    network.removeObserver(cluster.getMonitor());
+    restart(controllers);
+    restart(backup1, backup2);
+    awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    runFor(ofSeconds(10));
+    assertThat(getBlockedShards()).isEmpty();
+
+    restart(primary);
+    runFor(ofSeconds(20));
+
+    assertThat(readDisk(primary)).containsExactly("a", "b");
   }
 
   @Test
