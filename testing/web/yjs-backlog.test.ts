@@ -7,7 +7,7 @@ import {
 } from "../../client/browser/src/yjs/entry-format.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
-import { loadEditor } from "./yjs-fixtures.js";
+import { loadEditor, openEditor } from "./yjs-fixtures.js";
 
 let cluster: Cluster;
 let url: string;
@@ -247,3 +247,18 @@ test("a compaction after a deletion keeps only the new content", async () => {
     3,
   );
 });
+
+test.fails(
+  "over 10 MiB of transactions are saved after a small edit from before connect",
+  async () => {
+    const doc = new Y.Doc();
+    doc.getText().insert(0, "Title");
+    const { provider } = openEditor(openClient(url), "early-title", {}, doc);
+
+    for (let index = 0; index < 11; index++) {
+      doc.getArray("images").push([new Uint8Array(1 << 20)]);
+    }
+
+    expect(await flushUntilRefused(provider)).toBeUndefined();
+  },
+);
