@@ -3,5 +3,5 @@
 - **Found by:** an independent tester of the storage fixes (a model).
 - **Symptom:** After a salvage and the loss of `server-identity`, the start is refused until that file is moved away.
 - **Cause:** The pattern in `DirectoryLayout` lacks the name.
-- **Still open:** No fix has been tried. Adding the name to the pattern should suffice.
-- **Test:** `DirectoryLayoutTest.recordOfSalvagesIsAccepted` is expected to fail.
+- **Fix:** The pattern has it.
+- **Test:** `DirectoryLayoutTest.recordOfSalvagesIsAccepted`.

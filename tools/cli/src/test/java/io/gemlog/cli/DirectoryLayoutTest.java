@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 final class DirectoryLayoutTest {
@@ -41,7 +40,6 @@ final class DirectoryLayoutTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the pattern lacks that name", withExceptions = AssertionError.class)
   void recordOfSalvagesIsAccepted(@TempDir Path directory) throws IOException {
     emptyVolumeAndOwnDirectoryAreAccepted(NodeId.Role.SERVER, "salvages", directory);
   }
