@@ -10,4 +10,4 @@
 
 **Cost.** A member that has lost both files halts too. A new disk in a running cluster needs one more synced file before it is ready.
 
-**What remains.** A disk of 0.1.0, or one that registered before the first placement, stores its first view in the background. If every such write fails until after a recovery and a restart, it halts, and the message names the remedy.
+**What remains.** [ML1](ML1-first-view-of-an-upgraded-disk.md) extended the last fix to disks of 0.1.0. One that registered before the first placement stores its first view in the background. If every such write fails until after a recovery and a restart, it halts, and the message names the remedy.

@@ -62,9 +62,8 @@ public final class ViewStore {
         index ->
             new StoredView(
                 stored.getDeltaAfter(index), readable ? diskIncarnation : 0, address, tails));
-    boolean lacksView = !original.hasIntactView() && !copy.hasIntactView();
-    this.needsFirstView = lacksView && storage.getShards().isEmpty();
-    if (lacksView) {
+    this.needsFirstView = !original.hasIntactView() && !copy.hasIntactView();
+    if (needsFirstView) {
       missingViewCheck = new MissingViewCheck(storage, latest);
     }
     views.addListener(this::checkHistory);
@@ -83,8 +82,8 @@ public final class ViewStore {
   }
 
   /**
-   * Runs {@code onDurable} once a disk without records has a view, and at once for any other disk.
-   * Its first record must follow that view, or the {@link MissingViewCheck} could keep it out.
+   * Runs {@code onDurable} once the disk has a view, which is at once if it had one at the start.
+   * Its next record must follow that view, or the {@link MissingViewCheck} could keep it out.
    * Before the first placement, no recovery has occurred for which that check looks.
    */
   void writeFirstView(Runnable onDurable) {

@@ -112,6 +112,19 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     cluster.getServers().forEach(this::powerOff);
     recoverCluster();
     wipe(primary);
+
+    assertPrimaryStoresItsViewBeforeItIsReady();
+  }
+
+  @Test
+  void diskWithRecordsButNoViewStoresOneBeforeItIsReady() {
+    powerOff(primary);
+    deleteViewsOfPrimary();
+
+    assertPrimaryStoresItsViewBeforeItIsReady();
+  }
+
+  private void assertPrimaryStoresItsViewBeforeItIsReady() {
     var reports = messages.select(Report.class).from(primary);
     primary.setDowntime(Duration.ZERO);
 
