@@ -82,7 +82,9 @@ final class EventStream extends LiveReader {
     } else if (SplitText.isIncompleteCharacter(carry) && continuesByteRead()) {
       encoding = EventEncoding.BASE64;
       cursorBase = MIN_BYTE_READ_CURSOR;
-    } else if (SplitText.isReturn(carry) && cursor.followsRawBytes) {
+    } else if (SplitText.isReturn(carry)
+        && cursor.followsRawBytes
+        && exchange.getOffsets().includesCarry()) {
       carry = SplitText.NO_CARRY;
     }
     startResponse(page);

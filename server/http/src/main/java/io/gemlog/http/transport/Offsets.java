@@ -24,6 +24,7 @@ public final class Offsets {
 
   private String clusterTag;
   private long bootstrapId;
+  private int featureLevel;
 
   Offsets(String clusterId) {
     CRC32C checksum = new CRC32C();
@@ -39,6 +40,17 @@ public final class Offsets {
     }
   }
 
+  public void setFeatureLevel(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
+
+  /**
+   * At feature level 1, the next request may reach a server that refuses an offset with a carry.
+   */
+  public boolean includesCarry() {
+    return featureLevel >= 2;
+  }
+
   public String getClusterTag() {
     return clusterTag;
   }
@@ -50,7 +62,7 @@ public final class Offsets {
   /** Returns the offset of a reader that has not received the bytes {@code carry} as such. */
   public String formatOffset(long entryNumber, byte[] carry) {
     return formatOffset(entryNumber)
-        + (carry.length == 0 ? "" : "_" + HexFormat.of().formatHex(carry));
+        + (carry.length == 0 || !includesCarry() ? "" : "_" + HexFormat.of().formatHex(carry));
   }
 
   /** Returns the carry with which {@code offset} was formatted. */
