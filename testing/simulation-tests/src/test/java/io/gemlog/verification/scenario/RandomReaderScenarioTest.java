@@ -288,6 +288,7 @@ final class RandomReaderScenarioTest {
       private long nextEntryNumber;
       private long demand;
       private boolean cancelled;
+      private boolean missedObsoleteUpdate;
 
       ModelSubscriber(ModelLog log, WriteCondition condition) {
         this.log = log;
@@ -330,11 +331,7 @@ final class RandomReaderScenarioTest {
                 when rejected.getReason() == RejectedException.Reason.INVALID -> {
               assertThat(rejected).hasMessageContaining("cannot be verified");
               assertThat(condition.expectedProperties().isEmpty()).isFalse();
-              assertThat(resumptions.getSent())
-                  .filteredOn(request -> request.name().toString().equals(log.name))
-                  .filteredOn(request -> request.condition().equals(condition))
-                  .filteredOn(request -> request.fromEntryNumber() >= nextEntryNumber)
-                  .anyMatch(Schedule.this::hasMissedAnObsoleteUpdate);
+              assertThat(missedObsoleteUpdate).isTrue();
             }
             case RejectedException rejected ->
                 assertThat(rejected.getReason()).isEqualTo(RejectedException.Reason.CLOSED);
@@ -364,6 +361,13 @@ final class RandomReaderScenarioTest {
       @Override
       public void onError(Throwable failure) {
         failures.add(failure);
+        missedObsoleteUpdate =
+            failure instanceof RejectedException
+                && resumptions.getSent().stream()
+                    .filter(request -> request.name().toString().equals(log.name))
+                    .filter(request -> request.condition().equals(condition))
+                    .filter(request -> request.fromEntryNumber() >= nextEntryNumber)
+                    .anyMatch(Schedule.this::hasMissedAnObsoleteUpdate);
       }
 
       @Override
