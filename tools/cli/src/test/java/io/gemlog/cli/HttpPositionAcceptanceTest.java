@@ -554,6 +554,29 @@ final class HttpPositionAcceptanceTest {
   }
 
   @Test
+  @ExpectedToFail(value = "a delete looks like a trim", withExceptions = AssertionError.class)
+  void carryOfADeletedLogStaysOutOfTheRecreatedOne() {
+    api.send("PUT", path + "/text", "old\r", "Content-Type", "text/plain");
+    api.send("DELETE", path + "/text", "");
+    api.send("PUT", path + "/text", "\nnew", "Content-Type", "text/plain");
+
+    assertThat(api.send("GET", path + "/text?offset=1_0d", "").body()).isEqualTo("\nnew");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "such an id equals the offset of a plain read",
+      withExceptions = AssertionError.class)
+  void eventIdFromBeforeTheUpgradeDoublesNoLineBreak() {
+    api.send("PUT", path + "/text", "one\r", "Content-Type", "text/plain");
+    api.send("POST", path + "/text", "\ntwo", "Content-Type", "text/plain");
+
+    var events = api.openStream(path + "/text?offset=-1&live=sse", "Last-Event-ID", "1");
+
+    assertThat(events.body().limit(2)).containsExactly("event: data", "data:two");
+  }
+
+  @Test
   void producerIdHoldsTheLongestEncodedDocumentId() {
     api.send("PUT", path + "/text", "", "Content-Type", "text/plain");
     String producerId = "%E8".repeat(Limits.MAX_NAME_BYTES) + "-4294967295";

@@ -1,8 +1,10 @@
 package io.gemlog.verification.scenario;
 
+import static io.gemlog.protocol.Checks.checkState;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.ArbiterMessage.RecordLogEnd;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -10,9 +12,7 @@ import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * At feature level 1, no server hears of a forced recovery, and the other controllers repeat it.
- */
+/** Outages and interrupted forced recoveries of the controllers at feature level 1. */
 final class Level1GenerationScenarioTest extends ShardScenario {
   private final ClusterNode coordinator = cluster.getControllers().getLast();
   private final ClusterNode[] others =
@@ -25,9 +25,7 @@ final class Level1GenerationScenarioTest extends ShardScenario {
 
   @Test
   void secondRecoveryPrevailsIfAServerIsUpgraded() {
-    powerOff(backup1);
-    backup1.getMachine().setMaxProtocolVersion(2);
-    recoverCluster();
+    upgradeServer(backup1);
 
     assertSecondRecoveryPrevails();
   }
@@ -38,6 +36,67 @@ final class Level1GenerationScenarioTest extends ShardScenario {
       withExceptions = IllegalStateException.class)
   void secondRecoveryPrevailsIfNoServerIsUpgraded() {
     assertSecondRecoveryPrevails();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the leader ignores a stored generation until that server reconnects at level 2",
+      withExceptions = AssertionError.class)
+  void failoverWorksAfterAnAbandonedRecovery() {
+    upgradeServer(primary);
+    upgradeServer(backup1);
+    powerOff(others);
+    runFor(ofSeconds(5));
+    messages.select(RecordLogEnd.class).to(backup1).drop();
+    var fences =
+        messages
+            .select(RecordLogEnd.class)
+            .to(primary)
+            .where(request -> request.logEnd().generation() > 0);
+    var _ = cluster.getAdmin().forceRecovery();
+    waitUntil(fences::wasSent);
+    runFor(ofSeconds(1));
+    powerOff(coordinator);
+    recoverCluster();
+    // Discards the connections that were attempted during the outage.
+    cluster.getControllers().forEach(controller -> controller.getMachine().crash());
+    recoverCluster();
+    awaitResult(cluster.getAdmin().forceRecovery());
+    upgradeServer(backup2);
+    runFor(ofSeconds(10));
+    checkState(cluster.getMonitor().getView().getFeatureLevel() == 2, "the upgrade is incomplete");
+
+    powerOff(primary);
+    restart(primary);
+    runFor(ofSeconds(10));
+    powerOff(backup2);
+    runFor(ofSeconds(10));
+
+    assertThat(cluster.getMonitor().getView().getShard(0).findMember(backup2.getId()))
+        .as("the failed member")
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an abandoned connection displaces the open one in NodeVersions",
+      withExceptions = AssertionError.class)
+  void upgradeCompletesAfterAnOutageOfTwoControllers() {
+    upgradeServer(primary);
+    upgradeServer(backup1);
+    powerOff(others);
+    runFor(ofSeconds(10));
+    recoverCluster();
+    upgradeServer(backup2);
+    runFor(ofSeconds(10));
+
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).outdatedNodes()).isEmpty();
+  }
+
+  private void upgradeServer(ClusterNode server) {
+    powerOff(server);
+    server.getMachine().setMaxProtocolVersion(2);
+    recoverCluster();
   }
 
   private void assertSecondRecoveryPrevails() {
