@@ -14,5 +14,5 @@
 - **Fix:** `MissingViewCheck` compares the epochs of the disk's records with the cluster's branches. Records that precede every recovery are tested by their position, as before. For later ones, the server halts and keeps its files. So it does if its records are ahead of the controllers.
 - **Failed attempt:** The first version had [two gaps and a false alarm](MR1-MR2-disk-without-a-view.md).
 - **Rejected:** Joining as an empty learner. That sets aside what may be the last copy, without an operator.
-- **Cost:** Such a server also halts if it missed no rollback, once one of its shards has had a recovery. An operator who knows that gives it another server's `view`.
+- **Cost:** Such a server also halts if it missed no rollback, once one of its shards has had a recovery. An operator who knows that gives it another server's `view`. One of 20,000 seeds on `06a03a8`, 41012722, corrupts both files and fails at that halt; the simulator does not excuse it. `serverWithoutViewsJoinsIfItMissedNoRollback` is expected to fail.
 - **Tests:** `diskWithReusedEpochsAndNoIntactViewStaysOut` and `removedServerWithoutViewsJoinsWithTheViewOfAnother` in that class, and the model's rule `MISSING_VIEW`.

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk but the primary's returns to a snapshot, and the cluster continues without it. */
 final class PartialRollbackScenarioTest extends DiskExchangeScenario {
@@ -135,13 +136,27 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  void removedServerWithoutViewsJoinsWithTheViewOfAnother() {
+  @ExpectedToFail(
+      value = "nothing tells its disk from one that missed a rollback",
+      withExceptions = AssertionError.class)
+  void serverWithoutViewsJoinsIfItMissedNoRollback() {
+    deleteViewsOfPrimaryAfterARecovery();
+
+    assertThat(startPrimary().getFailure()).isNull();
+  }
+
+  private void deleteViewsOfPrimaryAfterARecovery() {
     cluster.getServers().forEach(this::powerOff);
     recoverCluster();
     powerOff(primary);
     append("b");
     runFor(ofSeconds(1));
     deleteViewsOfPrimary();
+  }
+
+  @Test
+  void removedServerWithoutViewsJoinsWithTheViewOfAnother() {
+    deleteViewsOfPrimaryAfterARecovery();
     assertThat(startPrimary().getFailure()).hasMessageContaining("no intact view");
 
     replaceFileOfPrimary(ViewStore.FILE_NAME, backup1.getDisk().takeSnapshot());
