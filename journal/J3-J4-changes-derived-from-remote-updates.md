@@ -15,3 +15,5 @@
 **Cost.** A viewer makes one refused request for each cleanup. A parent stays `offline` if only another kind of provider stores a subdocument.
 
 **Tests.** `yjs-derived-changes.test.ts` and `yjs-subdocuments.test.ts`.
+
+**Later:** [another design](yjs-unsaved-edits.md) has replaced or completed this.

@@ -7,3 +7,5 @@
 - **Rejected:** Resetting Yjs's list of transactions would skip the failed one's bookkeeping of subdocuments, whose edits would then count as saved.
 - **Cost:** The application must copy the content to a new `Y.Doc` to save it.
 - **Test:** `yjs-derived-changes.test.ts`: "flush fails after an update listener has thrown ...".
+
+**Later:** [another design](yjs-unsaved-edits.md) has replaced or completed this.

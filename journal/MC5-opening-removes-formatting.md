@@ -6,3 +6,5 @@
 - **Fix:** Only the last transaction of an up-to-date page runs that cleanup.
 - **Cost:** Some redundant marks stay until the next formatting of their text.
 - **Test:** `yjs-derived-changes.test.ts`: "loading keeps format marks that were redundant ...".
+
+**Later:** [another design](yjs-unsaved-edits.md) has replaced or completed this.

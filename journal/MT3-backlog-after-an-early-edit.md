@@ -5,3 +5,5 @@
 - **Cause:** A connection's queue starts empty. It cannot complete the log, so the sender falls back to the whole difference in one append.
 - **Still open:** No fix has been tried. `connect()` could queue the document's state, and the sender could reduce that to what the log lacks. That changes the path of every reconnection, and there was no time for an independent test of it.
 - **Test:** One of `yjs-backlog.test.ts` is expected to fail.
+
+**Later:** [another design](yjs-unsaved-edits.md) has replaced or completed this.

@@ -6,3 +6,5 @@
 - **Fix:** A provider inherits that record from the previous instance or provider.
 - **Still open:** A viewer cannot store its cleanup. If text later arrives between the deleted marks and no editor has made the same cleanup, it shows that text without its format until a reload. No fix has been tried. Skipping every cleanup would avoid it, but would leave redundant marks in all documents.
 - **Tests:** `yjs-derived-changes.test.ts`: "a viewer stays saved if a subdocument moves ...". "a viewer keeps format marks whose text arrives later" is expected to fail.
+
+**Later:** [another design](yjs-unsaved-edits.md) has replaced or completed this.

@@ -248,17 +248,85 @@ test("a compaction after a deletion keeps only the new content", async () => {
   );
 });
 
-test.fails(
-  "over 10 MiB of transactions are saved after a small edit from before connect",
-  async () => {
-    const doc = new Y.Doc();
-    doc.getText().insert(0, "Title");
-    const { provider } = openEditor(openClient(url), "early-title", {}, doc);
+test("over 10 MiB of transactions are saved after a small edit from before connect", async () => {
+  const doc = new Y.Doc();
+  doc.getText().insert(0, "Title");
+  const { provider } = openEditor(openClient(url), "early-title", {}, doc);
 
+  for (let index = 0; index < 11; index++) {
+    doc.getArray("images").push([new Uint8Array(1 << 20)]);
+  }
+
+  expect(await flushUntilRefused(provider)).toBeUndefined();
+  const reader = await loadEditor(openClient(url), "early-title");
+  expect(reader.getText()).toBe("Title");
+  expect(reader.doc.getArray("images").length).toBe(11);
+});
+
+test("a document of over 10 MiB saves a backlog after an edit between disconnect and connect", async () => {
+  const { provider, doc, text } = await loadEditor(openClient(url), "album", {
+    compactionThresholdBytes: Infinity,
+  });
+  const pushImages = () => {
     for (let index = 0; index < 11; index++) {
       doc.getArray("images").push([new Uint8Array(1 << 20)]);
     }
+  };
+  pushImages();
+  await provider.flush();
+  provider.disconnect();
+  text.insert(0, "Title");
 
-    expect(await flushUntilRefused(provider)).toBeUndefined();
+  provider.connect();
+  pushImages();
+
+  expect(await flushUntilRefused(provider)).toBeUndefined();
+  const reader = await loadEditor(openClient(url), "album");
+  expect(reader.getText()).toBe("Title");
+  expect(reader.doc.getArray("images").length).toBe(22);
+});
+
+test.each([
+  { destroyed: "provider", loaded: true },
+  { destroyed: "provider", loaded: false },
+  { destroyed: "doc", loaded: true },
+] as const)(
+  "an edit directly before destroy of the $destroyed is saved, with loaded=$loaded",
+  async ({ destroyed, loaded }) => {
+    const log = `last-edit-${destroyed}-${loaded}`;
+    const client = openClient(url);
+    const editor = loaded
+      ? await loadEditor(client, log)
+      : openEditor(client, log);
+
+    editor.text.insert(0, "before");
+    editor[destroyed].destroy();
+    editor.text.insert(0, "after");
+
+    const reader = await loadEditor(openClient(url), log);
+    await pollValue(reader.getText).toBe("before");
+    expect(editor.errors).toEqual([]);
   },
 );
+
+test("a destroyed provider reports an edit that the client's close drops", async () => {
+  const client = openClient(url);
+  const observed = await loadEditor(client, "dropped-observed");
+  const unobserved = await loadEditor(client, "dropped-unobserved");
+  unobserved.provider._observers.delete("error");
+  const logError = vi.spyOn(console, "error").mockReturnValue();
+  onTestFinished(() => logError.mockRestore());
+
+  observed.text.insert(0, "lost");
+  unobserved.text.insert(0, "lost");
+  observed.provider.destroy();
+  client.close();
+  unobserved.provider.destroy();
+
+  await pollValue(() => observed.errors.join()).toContain(
+    "log=dropped-observed has unsaved changes",
+  );
+  expect(logError.mock.calls.join()).toContain(
+    "log=dropped-unobserved has unsaved changes",
+  );
+});

@@ -152,18 +152,32 @@ test.each([
   },
 );
 
-test.each(["local", "remote"])(
-  "flush fails after an update listener has thrown on a %s edit",
-  async (source) => {
+test.each([
+  { event: "update", source: "local" },
+  { event: "update", source: "remote" },
+  { event: "beforeTransaction", source: "local" },
+  { event: "afterTransactionCleanup", source: "local" },
+] as const)(
+  "edits are saved after a listener of $event has thrown on a $source edit",
+  async ({ event, source }) => {
     const client = await openClientWith("read,append");
-    const log = `throwing-${source}`;
-    const { provider, doc, text, errors, saveText } = await loadEditor(
+    const log = `throwing-${event}-${source}`;
+    const doc = new Y.Doc();
+    let throwing = false;
+    // This listener precedes the provider's.
+    doc.on(event, () => {
+      if (throwing) {
+        throwing = false;
+        throw new Error("quota exceeded");
+      }
+    });
+    const { provider, text, errors, saveText } = await loadEditor(
       client,
       log,
+      {},
+      doc,
     );
-    doc.once("update", () => {
-      throw new Error("quota exceeded");
-    });
+    throwing = true;
     if (source === "local") {
       expect(() => text.insert(0, "first")).toThrow("quota exceeded");
     } else {
@@ -171,15 +185,62 @@ test.each(["local", "remote"])(
       await pollValue(() => errors.length).toBe(1);
     }
 
-    await expect(saveText(" second")).rejects.toThrow("listener");
+    await saveText(" second");
 
-    expect(provider.saveState).toBe("offline");
-    const copy = new Y.Doc();
-    Y.applyUpdate(copy, Y.encodeStateAsUpdate(doc));
-    await (await loadEditor(client, log, {}, copy)).provider.flush();
+    expect(provider.saveState).toBe("saved");
     expect((await loadEditor(client, log)).getText()).toBe("first second");
   },
 );
+
+test("edits are saved after listeners have thrown on a subdocument's insertion and destruction", async () => {
+  const client = await openClientWith("read,append");
+  const { doc, saveText } = await loadEditor(client, "throwing-page");
+  const throwError = () => {
+    throw new Error("quota exceeded");
+  };
+  const page = new Y.Doc();
+  doc.once("subdocs", throwError);
+  page.once("destroy", throwError);
+  const pages = doc.getMap("pages");
+  expect(() => pages.set("page", page)).toThrow("quota exceeded");
+  expect(() => pages.delete("page")).toThrow("quota exceeded");
+
+  await saveText("later");
+
+  expect((await loadEditor(client, "throwing-page")).getText()).toBe("later");
+});
+
+test("flush fails if a listener has thrown before the provider's creation", async () => {
+  const client = await openClientWith("read,append");
+  const doc = new Y.Doc();
+  doc.once("update", () => {
+    throw new Error("quota exceeded");
+  });
+  expect(() => doc.getText().insert(0, "first")).toThrow("quota exceeded");
+  const { provider, saveText } = await loadEditor(client, "broken", {}, doc);
+
+  await expect(saveText(" second")).rejects.toThrow("listener");
+
+  expect(provider.saveState).toBe("offline");
+  const copy = new Y.Doc();
+  Y.applyUpdate(copy, Y.encodeStateAsUpdate(doc));
+  await (await loadEditor(client, "broken", {}, copy)).provider.flush();
+  expect((await loadEditor(client, "broken")).getText()).toBe("first second");
+});
+
+test("a viewer stays saved if another provider delivers redundant format marks", async () => {
+  const entry = encodeRedundantFormatting();
+  const { provider, doc, getText } = await loadEditor(
+    await openClientWith("read"),
+    "relayed",
+  );
+  decodeEntry(entry).forEach((update) => Y.applyUpdate(doc, update, "relay"));
+
+  await (await openClientWith("read,append")).append("relayed", entry);
+
+  await provider.flush();
+  expect(getText()).toBe("word");
+});
 
 test("a snapshot keeps deleted content if gc is turned off after the provider's creation", async () => {
   const client = await openClientWith("read,append,manage");
@@ -205,7 +266,7 @@ test("a snapshot keeps deleted content if gc is turned off after the provider's 
   );
 });
 
-test("a viewer stays saved if a subdocument moves directly after a cleanup", async () => {
+test("a viewer stays saved if a subdocument with redundant format marks moves", async () => {
   const writerClient = await openClientWith("read,append");
   const writer = await loadEditor(writerClient, "moved-marks");
   const guid = "moved-marks/page";
@@ -223,11 +284,10 @@ test("a viewer stays saved if a subdocument moves directly after a cleanup", asy
   );
   page.provider.disconnect();
   await writerClient.append(guid, encodeRedundantFormatting());
-  // The cleanup stays unsaved, as it does until its append is refused.
   page.provider.once("sync", () => page.provider.disconnect());
   page.provider.connect();
   await pollValue(page.getText).toBe("word");
-  expect(page.provider.hasUnsavedChanges).toBe(true);
+  expect(page.provider.hasUnsavedChanges).toBe(false);
 
   insertPage();
   await pollValue(() => page.doc.isDestroyed).toBe(true);
@@ -236,7 +296,7 @@ test("a viewer stays saved if a subdocument moves directly after a cleanup", asy
   expect(provider.saveState).toBe("saved");
 });
 
-test.fails("a viewer keeps format marks whose text arrives later", async () => {
+test("a viewer keeps format marks whose text arrives later", async () => {
   const [ada, bob] = [new Y.Doc(), new Y.Doc()];
   ada.getText().insert(0, "draft ");
   Y.applyUpdate(bob, Y.encodeStateAsUpdate(ada));

@@ -1,6 +1,5 @@
 import type * as Y from "yjs";
 import type { GemlogClient } from "../client.js";
-import type { RedundantMarks } from "./redundant-marks.js";
 import type { SaveProgress } from "./save-progress.js";
 
 /** The delay after a failure that the client does not retry, such as a full disk or a refused token. */
@@ -14,7 +13,6 @@ export interface Context {
   /** The origin of the changes that come from the log. */
   origin: unknown;
   progress: SaveProgress;
-  redundantMarks: RedundantMarks;
   compactionThresholdBytes: number;
   /** Stops the part. */
   signal: AbortSignal;

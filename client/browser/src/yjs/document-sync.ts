@@ -134,17 +134,9 @@ export class DocumentSync {
     return error;
   }
 
-  /**
-   * After a remote transaction, Yjs deletes the format marks that are redundant in that state. Unless
-   * the state `isLatest`, a later update may have put text between them.
-   */
-  private applyUpdates(updates: Uint8Array[], isLatest: boolean): void {
+  private applyUpdates(updates: Uint8Array[]): void {
     const { doc, origin, onError } = this.context;
     this.hadPendingDeletions = doc.store.pendingDs !== null;
-    const skipCleanup = (transaction: Y.Transaction) => {
-      transaction._needFormattingCleanup &&= isLatest;
-    };
-    doc.on("afterTransaction", skipCleanup);
     try {
       Y.transact(
         doc,
@@ -159,14 +151,12 @@ export class DocumentSync {
     } catch (observerError) {
       onError(toError(observerError));
     }
-    doc.off("afterTransaction", skipCleanup);
   }
 
   private handlePage(read: LogRead, page: Page): void {
     const { onError, onStateChange } = this.context;
-    const groups = groupUpdates(read.stored.applyPage(page, onError));
-    for (const updates of groups) {
-      this.applyUpdates(updates, page.upToDate && updates === groups.at(-1));
+    for (const updates of groupUpdates(read.stored.applyPage(page, onError))) {
+      this.applyUpdates(updates);
       if (read.context.signal.aborted) {
         return; // An observer has disconnected the provider.
       }

@@ -4,6 +4,10 @@ import {
   keepClientIdOnInsertion,
   replaceInheritedClientId,
 } from "./client-id.js";
+import {
+  deferListenerExceptions,
+  disableFormattingCleanup,
+} from "./document-hooks.js";
 import { RemovedDocument, type Destination } from "./removed-document.js";
 
 export interface TrackedProvider {
@@ -79,6 +83,8 @@ export class DocumentTracker {
     this.changed = doc.store.clients.size > 0;
     replaceInheritedClientId(doc);
     keepClientIdOnInsertion(doc);
+    disableFormattingCleanup(doc);
+    deferListenerExceptions(doc, () => this.parent?.doc);
     doc.on("beforeTransaction", (transaction) => {
       replaceInheritedClientId(doc);
       this.changed = this.isChanged();
@@ -130,9 +136,6 @@ export class DocumentTracker {
   ): void {
     if (this.providers.size === 0) {
       const previous = this.destination?.client;
-      destination.redundantMarks.inheritDeletions(
-        this.destination?.redundantMarks,
-      );
       this.destination = destination;
       if (previous) {
         this.listRemovedDocuments().forEach((removed) =>
@@ -147,6 +150,11 @@ export class DocumentTracker {
     if (this.providers.delete(provider)) {
       this.changed &&= hasUnsavedChanges;
     }
+  }
+
+  /** Whether the document was removed from its parent, and its unsaved changes were taken over. */
+  isRetained(): boolean {
+    return this.retained;
   }
 
   /** Must follow each change of this document's save state. */
@@ -337,9 +345,6 @@ export class DocumentTracker {
 
   private applyRetained(retained: RetainedUpdate): void {
     this.hasInheritedChanges = true;
-    this.destination?.redundantMarks.inheritDeletions(
-      retained.destination?.redundantMarks,
-    );
     this.destination ??= retained.destination;
     const applyState = () => Y.applyUpdate(this.doc, retained.update);
     const [callbacks] = this.providers.values();

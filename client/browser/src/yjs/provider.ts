@@ -1,8 +1,8 @@
 import { ObservableV2 } from "lib0/observable";
 import { Awareness } from "y-protocols/awareness";
-import type * as Y from "yjs";
+import * as Y from "yjs";
 import type { GemlogClient } from "../client.js";
-import { checkInteger, hasCode, RejectedError } from "../errors.js";
+import { checkInteger, hasCode, RejectedError, toError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import { updateAwarenessClientId } from "./client-id.js";
 import type { Context } from "./context.js";
@@ -13,7 +13,7 @@ import {
   type DocumentTracker,
   type FlushPass,
 } from "./document-tracker.js";
-import { RedundantMarks } from "./redundant-marks.js";
+import { RemovedDocument } from "./removed-document.js";
 import { SaveProgress } from "./save-progress.js";
 import type {
   ConnectionStatus,
@@ -30,7 +30,6 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly ownsAwareness: boolean;
   private readonly compactionThresholdBytes: number;
   private readonly progress = new SaveProgress();
-  private readonly redundantMarks = new RedundantMarks();
   private readonly tracker: DocumentTracker;
   /** Is unsaved until the ancestors' logs, through which a reload finds each edit, are known to exist. */
   private readonly ancestorCheck = new DeletionCheck(
@@ -53,6 +52,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   /** Resolves once the document has been stored again after the latest gap in its log. */
   private restoration?: Promise<void>;
   private eventsScheduled = false;
+  private destroyed = false;
   private emitted: Pick<
     GemlogProvider,
     "status" | "synced" | "saveState" | "error"
@@ -85,7 +85,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     updateAwarenessClientId(this.awareness, clientID);
     this.tracker.addProvider(
       this,
-      { client, log, redundantMarks: this.redundantMarks },
+      { client, log },
       {
         isConnected: () => this.connection !== undefined,
         hasOwnChanges: () => this.hasOwnChanges(),
@@ -109,7 +109,6 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.checkAncestorLogs();
     }
     doc.on("beforeTransaction", this.handleTransactionStart);
-    doc.on("afterTransaction", this.redundantMarks.recordTransaction);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
     doc.on("update", this.handleUpdate);
     doc.on("destroy", this.handleDocumentDestroy);
@@ -174,7 +173,6 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       doc: this.doc,
       origin: this,
       progress: this.progress,
-      redundantMarks: this.redundantMarks,
       compactionThresholdBytes: this.compactionThresholdBytes,
       signal: controller.signal,
       onStateChange: () => this.scheduleEvents(),
@@ -186,6 +184,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       onError: (error) => queueMicrotask(() => this.emit("error", [error])),
     };
     this.connection = { controller, sync: new DocumentSync(context) };
+    if (this.doc.store.clients.size > 0) {
+      // With this base, the later transactions complete the log, and need not fit one append together.
+      this.connection.sync.addUpdate(Y.encodeStateAsUpdate(this.doc));
+    }
     new AwarenessSync(context, this.awareness);
     this.scheduleEvents();
   }
@@ -240,14 +242,17 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     await this.connection.sync.compactLog();
   }
 
-  /** Leaves the client open. It does not wait for unsaved changes, which `flush` does. */
+  /** Leaves the client open, which goes on saving the unsaved changes. Only `flush` waits for them. */
   override destroy(): void {
+    if (!this.destroyed && this.hasOwnChanges() && !this.tracker.isRetained()) {
+      void this.saveInBackground();
+    }
+    this.destroyed = true;
     this.stopPermanently(
       new Error(`the provider of log=${this.log} is destroyed`),
     );
     this.removeStatusListener();
     this.doc.off("beforeTransaction", this.handleTransactionStart);
-    this.doc.off("afterTransaction", this.redundantMarks.recordTransaction);
     this.doc.off("afterAllTransactions", this.handleTransactionsEnd);
     this.doc.off("update", this.handleUpdate);
     this.doc.off("destroy", this.handleDocumentDestroy);
@@ -255,6 +260,36 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.awareness.destroy();
     }
     super.destroy();
+  }
+
+  /** Reports a failure to the current `error` listeners, or to the console if there are none. */
+  private async saveInBackground(): Promise<void> {
+    const { client, log, connection } = this;
+    const listeners = [
+      ...(this._observers.get("error") ?? []),
+    ] as ProviderEvents["error"][];
+    const copy = new RemovedDocument(
+      this.doc,
+      connection?.sync.listQueuedUpdates() ?? [],
+      connection
+        ? { client, log }
+        : (this.finalError ?? new Error("the provider is disconnected")),
+      /* local= */ false,
+      () => undefined,
+    );
+    try {
+      await copy.flushDocument();
+    } catch (cause) {
+      const error = new Error(
+        `the destroyed provider of log=${log} has unsaved changes: ${toError(cause).message}`,
+        { cause },
+      );
+      copy.stopSaving(error);
+      if (listeners.length === 0) {
+        console.error(error);
+      }
+      listeners.forEach((listener) => listener(error));
+    }
   }
 
   private readonly handleDocumentDestroy = () => this.destroy();
@@ -268,15 +303,15 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   };
 
   /**
-   * Must not run within a transaction. If a listener of the document throws during the cleanup of a
-   * transaction, Yjs never completes that or any later one, and emits no more `update` events.
+   * Must not run within a transaction. Yjs emits no more `update` events after an exception that
+   * `deferListenerExceptions` cannot intercept: one from before the first provider, or from `gcFilter`.
    */
   private checkTransactionEnd(): void {
     this.inTransaction = this.doc._transactionCleanups.length > 0;
     if (this.inTransaction && !this.transactionError) {
       this.transactionError = new RejectedError(
         "invalid",
-        `the Y.Doc of log=${this.log} reports no more changes, because one of its event listeners has thrown`,
+        `the Y.Doc of log=${this.log} reports no more changes, because its gcFilter has thrown, or an event listener did before its first provider was created`,
       );
       this.scheduleEvents();
     }
@@ -284,7 +319,6 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   private readonly handleTransactionsEnd = () => {
     this.inTransaction = false;
-    this.redundantMarks.recordTransactionsEnd();
   };
 
   private readonly handleUpdate = (

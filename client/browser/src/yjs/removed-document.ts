@@ -7,11 +7,11 @@ import { DocumentSync } from "./document-sync.js";
 import { SaveProgress } from "./save-progress.js";
 
 /** Where a document's provider has saved it. */
-export type Destination = Pick<Context, "client" | "log" | "redundantMarks">;
+export type Destination = Pick<Context, "client" | "log">;
 
 /**
  * Saves a copy of a subdocument that was removed with unsaved changes. A move to a parent that this
- * editor has not loaded is indistinguishable from a deletion.
+ * editor has not loaded is indistinguishable from a deletion. It also saves what a destroyed provider left.
  */
 export class RemovedDocument {
   /** Whether a new instance of the subdocument has taken over the changes. */

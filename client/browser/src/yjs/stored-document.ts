@@ -97,22 +97,16 @@ export class StoredDocument {
   }
 
   /** Takes time in proportion to the document's size. */
-  hasDeletions(
-    deletions: Y.Snapshot["ds"],
-    ignoredDeletions: Y.Snapshot["ds"] = Y.createDeleteSet(),
-  ): boolean {
-    const stored = Y.mergeDeleteSets([
-      Y.snapshot(this.doc).ds,
-      ignoredDeletions,
-    ]);
+  hasDeletions(deletions: Y.Snapshot["ds"]): boolean {
+    const stored = Y.snapshot(this.doc).ds;
     return Y.equalDeleteSets(stored, Y.mergeDeleteSets([stored, deletions]));
   }
 
-  hasDocument(local: Y.Doc, ignoredDeletions?: Y.Snapshot["ds"]): boolean {
+  hasDocument(local: Y.Doc): boolean {
     const { sv: clocks, ds: deletions } = Y.snapshot(local);
     return (
       [...clocks].every(([client, clock]) => this.hasClock(client, clock)) &&
-      this.hasDeletions(deletions, ignoredDeletions)
+      this.hasDeletions(deletions)
     );
   }
 
@@ -121,6 +115,10 @@ export class StoredDocument {
     return this.hasDocument(local)
       ? undefined
       : Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
+  }
+
+  omitStoredInsertions(update: Uint8Array): Uint8Array {
+    return Y.diffUpdate(update, Y.encodeStateVector(this.doc));
   }
 
   /** Returns whether the log would have all of `local` after the append of `updates`. */

@@ -74,10 +74,15 @@ export class UpdateSender {
   /** The difference may exceed the limit of an append, although none of its transactions does. */
   private splitDifference(difference: Uint8Array): Uint8Array[] {
     const { doc } = this.context;
-    const shrinkUpdate = (update: Uint8Array) =>
-      update.length > MAX_UPDATE_BYTES
-        ? omitDeletedContent(update, doc)
-        : update;
+    const shrinkUpdate = (update: Uint8Array) => {
+      const missing =
+        update.length > MAX_BATCH_BYTES
+          ? this.stored.omitStoredInsertions(update)
+          : update;
+      return missing.length > MAX_UPDATE_BYTES
+        ? omitDeletedContent(missing, doc)
+        : missing;
+    };
     const maxBytes = this.isContentRefused()
       ? MAX_UPDATE_BYTES
       : MAX_BATCH_BYTES;
@@ -107,10 +112,9 @@ export class UpdateSender {
       this.error = undefined;
       onStateChange();
     } catch (error) {
-      const { doc, redundantMarks } = this.context;
       if (
         hasCode(error, "forbidden") &&
-        this.stored.hasDocument(doc, redundantMarks.deletions)
+        this.stored.hasDocument(this.context.doc)
       ) {
         queue.length = 0;
         progress.recordSave(progress.version);
