@@ -79,6 +79,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Many logs on one browser connection](browser-transport.md)
 - [Retries and failover in the browser client](browser-failover.md)
 - [A Yjs provider of our own](yjs-provider.md)
+- [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
 - [Where security lives](security.md)
 - [The command line and the local cluster](command-line.md)
 - [Metrics and status](observability.md)
