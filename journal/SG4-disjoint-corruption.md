@@ -7,4 +7,3 @@
 - **Rejected:** Opening a run only at its first hash covers only first blocks.
 - **Cost:** A query no longer reports damage that it does not reach. The scrub does.
 - **Tests:** `CorruptBlockScanTest`. The tester's case passes on real processes.
-- **Still open:** If the corrupt blocks of all replicas overlap in both keys and sequences, the repair stalls although they may hold different changes. No replica can then prove which change is the next. Nothing is deleted. A fix would have to unite the intact blocks of all replicas and prove the result complete, trims included; it was not attempted. The test that shows it is marked as expected to fail.

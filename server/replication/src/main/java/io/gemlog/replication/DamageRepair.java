@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * committed the range can supply it, so it asks the members, then the targets, and then every other
  * server, which may hold a retired replica. Each source, this replica included, supplies the
  * changes up to its own next damaged block, so one intact copy of each block suffices. Failing
- * that, it combines shorter replicas and segments.
+ * that, it combines shorter replicas and segments, or tries a {@link BlockUnion}.
  *
  * <p>Only a running member does this. A source omits the changes that a committed trim or delete
  * has made obsolete, so another replica must also catch up: see {@link SegmentRepair}.
@@ -40,6 +40,9 @@ final class DamageRepair {
   private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A union reads the whole replica, so its interval doubles up to this. */
+  private static final long MAX_UNION_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -51,6 +54,9 @@ final class DamageRepair {
   private @Nullable Search search;
   private long nextSearchNanos;
   private long checkedVersion;
+  private boolean searchFailed;
+  private long nextUnionNanos;
+  private long unionIntervalNanos = RETRY_INTERVAL_NANOS;
 
   /** When the replica last had no damage, or repaired a range. */
   private long progressNanos;
@@ -60,6 +66,7 @@ final class DamageRepair {
     this.replica = replica;
     this.segmentRepair = new SegmentRepair(context, replica);
     this.progressNanos = context.loop().getNanoTime();
+    this.nextUnionNanos = progressNanos;
   }
 
   void onTick(long nowNanos) {
@@ -77,6 +84,9 @@ final class DamageRepair {
     // A compaction may have removed a partly restored chunk.
     remainingRanges.keySet().retainAll(ranges);
     if (ranges.isEmpty()) {
+      searchFailed = false;
+      nextUnionNanos = nowNanos;
+      unionIntervalNanos = RETRY_INTERVAL_NANOS;
       progressNanos = nowNanos;
     } else if (nowNanos >= nextSearchNanos) {
       // A random range, so that one that no server can supply does not block the others.
@@ -119,6 +129,7 @@ final class DamageRepair {
     private boolean suppliedByPeer;
     private boolean finished;
     private @Nullable Peer source;
+    private @Nullable BlockUnion union;
     private boolean fetching;
     private long connectDeadlineNanos;
 
@@ -211,12 +222,17 @@ final class DamageRepair {
     private void restoreFromIntervals(Map<Integer, Inventory> inventories) {
       int serverId = context.self().serverId();
       inventories.put(serverId, new InventoryExchange(context, replica).createInventory());
-      List<StoredInterval> intervals =
+      List<StoredInterval> allIntervals =
           StoredInterval.listAll(
-                  inventories, replica.getStorage(), replica.getConfiguration().recoveries())
-              .stream()
-              .filter(interval -> !interval.isInReplicaOf(serverId))
-              .toList();
+              inventories, replica.getStorage(), replica.getConfiguration().recoveries());
+      List<StoredInterval> intervals =
+          allIntervals.stream().filter(interval -> !interval.isInReplicaOf(serverId)).toList();
+      if (context.loop().getNanoTime() >= nextUnionNanos
+          && (searchFailed || intervals.stream().anyMatch(this::isCompleteReplica))) {
+        union = new BlockUnion(context, replica, allIntervals, this);
+        union.restoreNextRange();
+        return;
+      }
       List<StoredInterval> cover =
           StoredInterval.selectCover(intervals, getRemainingRange(), context.loop().getRandom());
       if (cover.isEmpty()) {
@@ -226,8 +242,19 @@ final class DamageRepair {
       }
     }
 
+    /** Such a replica has just failed to supply the range, so it is probably damaged too. */
+    private boolean isCompleteReplica(StoredInterval interval) {
+      return interval.segment() == null
+          && interval.throughSequence() >= damaged.range().throughSequence();
+    }
+
     @Override
     public void onComplete() {
+      if (union != null) {
+        LOGGER.info("Repairing shard={} from the intact blocks of all servers", replica.getShard());
+        finish();
+        return;
+      }
       LOGGER.debug(
           "Several replicas and segments supplied the repair of shard={}", replica.getShard());
       restorePage(new ChangePage(List.of(), /* last= */ true), () -> {});
@@ -238,6 +265,11 @@ final class DamageRepair {
       LOGGER.debug(
           "No server supplied the damaged {} of shard={}: {}", damaged, replica.getShard(), reason);
       nextSearchNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
+      searchFailed = true;
+      if (union != null) {
+        unionIntervalNanos = Math.min(2 * unionIntervalNanos, MAX_UNION_INTERVAL_NANOS);
+        nextUnionNanos = context.loop().getNanoTime() + unionIntervalNanos;
+      }
       finish();
     }
 
@@ -317,6 +349,9 @@ final class DamageRepair {
     void finish() {
       finished = true;
       partialRepair.close();
+      if (union != null) {
+        union.close();
+      }
       releaseSource();
       search = null;
     }

@@ -47,8 +47,8 @@ final class PartialRepair implements SegmentCallback {
   private boolean closed;
 
   /**
-   * While {@code salvaging}, it restores whatever has survived: it skips unreadable records, and
-   * searches the rest of each segment for committed ones.
+   * While {@code salvaging}, it restores whatever has survived: it skips unreadable records and
+   * blocks, and searches the rest of each segment for committed ones.
    */
   PartialRepair(ReplicationContext context, Replica replica, boolean salvaging, Listener listener) {
     this.context = context;
@@ -190,8 +190,19 @@ final class PartialRepair implements SegmentCallback {
                   .segments()
                   .readRecords(
                       replica.getShard(), segment, fetch.remaining().afterSequence(), this));
+    } else if (fetch.holder().equals(context.self())) {
+      transfers.runWhenWritable(
+          () ->
+              replica
+                  .getStorage()
+                  .readIntactChanges(
+                      fetch.remaining(),
+                      context.settings().transferPageBytes(),
+                      withResultHandler(this::onPage)));
     } else if (peer == null) {
       retryFetch();
+    } else if (segment == null && salvaging) {
+      transfers.fetchIntactChanges(peer, replica.getShard(), fetch.remaining(), this::onPage);
     } else if (segment == null) {
       transfers.fetchChanges(peer, replica.getShard(), fetch.remaining(), this::onPage);
     } else {

@@ -73,6 +73,14 @@ final class DataDirectory {
     return new TreeSet<>(openFiles.keySet());
   }
 
+  List<String> listFiles(String prefix) throws IOException {
+    return disk.listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  void createEmptyFile(String name) throws IOException {
+    disk.openFile(name).close();
+  }
+
   boolean hasFile(String name) throws IOException {
     return disk.listFiles().contains(name);
   }
@@ -157,7 +165,7 @@ final class DataDirectory {
 
   /** Returns the names of the files that {@link #quarantineFiles} has renamed. */
   List<String> listQuarantinedFiles() throws IOException {
-    return disk.listFiles().stream().filter(name -> name.startsWith(QUARANTINE_PREFIX)).toList();
+    return listFiles(QUARANTINE_PREFIX);
   }
 
   /** Replaces a file atomically and durably, after all earlier creations have become durable. */

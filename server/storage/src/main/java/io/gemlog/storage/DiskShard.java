@@ -263,6 +263,21 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public void checkRedundancy(List<DamagedRange> ranges, Callback<Boolean> callback) {
+    ShardLogs logs = getAppliedState().logs;
+    List<ChunkId> chunkIds = ranges.stream().map(DamagedRange::chunkId).toList();
+    List<Chunk> chunks =
+        damage.getUnrepairedChunks(getReplicaId()).stream()
+            .filter(chunk -> chunkIds.contains(chunk.getId()))
+            .toList();
+    queries.submitListing(
+        logs,
+        new RedundancyCheck(
+            chunks, logs.encodeIndex(), logs::computeFingerprint, propertyLoader.findUsableRuns()),
+        callback);
+  }
+
+  @Override
   public void restoreChanges(List<StoredChange> changes) {
     changes.forEach(getAppliedState().logs::restoreChange);
     groupCommit.checkMemtableSize();

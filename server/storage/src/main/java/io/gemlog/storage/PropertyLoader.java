@@ -47,6 +47,10 @@ final class PropertyLoader {
     }
   }
 
+  @Nullable List<Run> findUsableRuns() {
+    return compactor.findUsableRuns();
+  }
+
   private static Result readProperties(
       ShardView view, @Nullable List<Run> propertyRuns, LogName name) throws DamagedChunkException {
     if (propertyRuns == null) {
@@ -59,7 +63,7 @@ final class PropertyLoader {
     }
   }
 
-  private static LogProperties readPatches(ShardView view, List<Run> propertyRuns, LogName name)
+  static LogProperties readPatches(ShardView view, List<Run> propertyRuns, LogName name)
       throws DamagedChunkException {
     PropertyPatch patch = PropertyPatch.REMOVE_ALL;
     RunCursor.Options options = view.createSeekOptions(new BlockBuffers());

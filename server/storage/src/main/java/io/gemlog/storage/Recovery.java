@@ -92,14 +92,31 @@ record Recovery(
           stopPosition);
       state.markDamaged();
     }
+    List<String> listedNames = SegmentManifest.listSegments(directory);
+    List<String> missingNames = new ArrayList<>(listedNames);
+    segments.forEach(segment -> missingNames.remove(segment.name()));
+    // After a stop, the position shows whether a missing segment had any batch.
+    if (!missingNames.isEmpty() && stopPosition == 0) {
+      LOG.error("The write-ahead log may be incomplete: files={} are missing", missingNames);
+      state.markDamaged();
+    }
 
     // The nonce is never 0, which a segment's initial contents would match.
     long nonce = random.nextLong() | 1;
     Checkpoint checkpoint = flusher.flushMemtable(replay.position(), nonce);
     checkpoint.save(directory);
+    for (String name : missingNames) {
+      SegmentManifest.removeSegment(directory, name);
+    }
     for (WalSegments.Segment segment : replay.unreadableSegments()) {
       segments.remove(segment);
+      SegmentManifest.removeSegment(directory, segment.name());
       directory.quarantineFile(segment.name());
+    }
+    for (WalSegments.Segment segment : segments) {
+      if (!listedNames.contains(segment.name())) {
+        SegmentManifest.addSegment(directory, segment.name());
+      }
     }
     if (skipUnreadablePages) {
       directory.deleteFile(DataDirectory.SKIP_UNREADABLE_PAGES);

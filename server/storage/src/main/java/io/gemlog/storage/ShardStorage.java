@@ -12,6 +12,7 @@ import io.gemlog.protocol.shard.StoredChange;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,13 @@ public interface ShardStorage extends RecordLog {
   void readIntactChanges(
       ChangeRange range, Set<ChunkId> abandonedChunks, int maxBytes, Callback<ChangePage> callback);
 
+  /** Reads like {@link #readChanges}, but omits the blocks that are known to be damaged. */
+  default void readIntactChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
+    Set<ChunkId> damagedChunks =
+        getDamagedRanges().stream().map(DamagedRange::chunkId).collect(Collectors.toSet());
+    readIntactChanges(range, damagedChunks, maxBytes, callback);
+  }
+
   /**
    * Returns an upper bound of the sequences whose changes were copied from another replica. Such a
    * copy can omit an obsolete property update whose tombstone has a higher sequence than the copy.
@@ -163,6 +171,12 @@ public interface ShardStorage extends RecordLog {
    * damaged range can include far more changes than its chunk.
    */
   void selectMissingChanges(List<StoredChange> changes, Callback<List<StoredChange>> callback);
+
+  /**
+   * Passes true if the replica provably needs no change of {@code ranges} that it lacks elsewhere.
+   * This reads the whole replica.
+   */
+  void checkRedundancy(List<DamagedRange> ranges, Callback<Boolean> callback);
 
   /** Stores further copies of {@code changes}, which are part of a damaged range. */
   void restoreChanges(List<StoredChange> changes);

@@ -52,6 +52,20 @@ record ShardView(
         NO_SCAN);
   }
 
+  /** Returns a view whose cursors skip {@code chunks}, as if they had been repaired. */
+  ShardView skipChunks(Set<ChunkId> chunks) {
+    return new ShardView(replicaId, buffers, runs, chunks, directories);
+  }
+
+  ChangeCursor openFullCursor() {
+    return openCursorFrom(
+        /* firstName= */ null,
+        /* throughKey= */ null,
+        new SequenceRange(0, Long.MAX_VALUE),
+        new BlockBuffers(),
+        Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runs.size())));
+  }
+
   ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
     ChangeKey afterKey = range.afterKey();
     ChangeKey throughKey = range.throughKey();

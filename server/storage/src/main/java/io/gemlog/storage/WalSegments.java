@@ -23,7 +23,7 @@ final class WalSegments {
   /** The log between two checkpoints has up to twice a memtable's size. */
   private static final int MAX_FREE_MEMTABLE_SIZES = 4;
 
-  /** A segment file, whose directory entry is durable. */
+  /** A segment file, whose directory entry and entry in the {@link SegmentManifest} are durable. */
   record Segment(String name, DiskFile file, long sizeBytes) {}
 
   /** Where a batch goes. */
@@ -69,6 +69,7 @@ final class WalSegments {
     String name = directory.allocateName(DataDirectory.WAL_PREFIX);
     Segment segment = fillSegment(directory, name, Math.min(FIRST_SEGMENT_BYTES, maxBytes));
     directory.syncDirectory();
+    SegmentManifest.addSegment(directory, name);
     return segment;
   }
 
@@ -133,7 +134,10 @@ final class WalSegments {
     workers.submitAction(
         workers.maintenance,
         "deleting a write-ahead log segment",
-        () -> directory.deleteFile(segment.name),
+        () -> {
+          SegmentManifest.removeSegment(directory, segment.name);
+          directory.deleteFile(segment.name);
+        },
         () -> {});
   }
 
@@ -182,6 +186,7 @@ final class WalSegments {
       return Optional.empty();
     }
     directory.syncDirectory();
+    SegmentManifest.addSegment(directory, name);
     return Optional.of(segment);
   }
 

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A corrupt block must fail only the keys that it may hold. */
 class CorruptBlockScanTest {
@@ -47,21 +46,6 @@ class CorruptBlockScanTest {
                 createView(writeRun(0, 1, 2), corruptBlock(writeRun(3, 4, 5, 6, 7, 8), 0)),
                 createView(writeRun(0, 1, 2, 3, 4, 5), corruptBlock(writeRun(6, 7, 8), 0))))
         .containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "no replica can prove that its corrupt block has no change before the next intact one",
-      withExceptions = AssertionError.class)
-  void replicasWhoseCorruptBlocksSpanTheSameKeysSupplyEveryChange() throws Exception {
-    assertThat(
-            collectIndexes(
-                WHOLE_RANGE,
-                createView(corruptBlock(writeRun(0, 3), 0), writeRun(1, 2, 4, 5)),
-                createView(corruptBlock(writeRun(1, 4), 0), writeRun(0, 2, 3, 5)),
-                createView(corruptBlock(writeRun(2, 5), 0), writeRun(0, 1, 3, 4))))
-        .containsExactly(0, 1, 2, 3, 4, 5);
   }
 
   @ParameterizedTest

@@ -11,13 +11,13 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryTest {
   private static final LogName NAME = LogName.of("doc/1");
@@ -88,14 +88,15 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no other file records the end of the log while the server runs",
-      withExceptions = AssertionError.class)
   void segmentThatIsMissingAfterACrashIsDamage() throws IOException {
     writeBatches(5);
     deleteSegments();
 
     assertThat(fixture.restartAfterPowerLoss().damaged()).isTrue();
+
+    fixture.storage.writeIncarnation(1);
+    fixture.sync();
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
   }
 
   @Test
@@ -224,7 +225,9 @@ class RecoveryTest {
   private static void corruptRandomFile(StorageFixture target, RandomGenerator random)
       throws IOException {
     Disk disk = target.machine.startProcess().getDisk();
-    String name = disk.listFiles().get(random.nextInt(disk.listFiles().size()));
+    List<String> names =
+        disk.listFiles().stream().filter(name -> target.disk.getFileSize(name) > 0).toList();
+    String name = names.get(random.nextInt(names.size()));
     try (DiskFile file = disk.openFile(name)) {
       long offset = random.nextLong(file.getSize());
       byte[] noise = new byte[random.nextInt(1, 64)];

@@ -316,17 +316,22 @@ public sealed interface PeerMessage extends Message {
   }
 
   /** Asks for the first page of {@code range}. The source keeps no state between pages. */
-  record FetchChanges(int shard, long requestId, ChangeRange range) implements ShardMessage {
+  record FetchChanges(int shard, long requestId, ChangeRange range, boolean omitsDamagedBlocks)
+      implements ShardMessage {
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeVarLong(requestId);
       range.writeTo(writer);
+      writer.writeBoolean(omitsDamagedBlocks);
     }
 
     static FetchChanges readFrom(ByteReader reader) {
       return new FetchChanges(
-          reader.readVarInt(), reader.readVarLong(), ChangeRange.readFrom(reader));
+          reader.readVarInt(),
+          reader.readVarLong(),
+          ChangeRange.readFrom(reader),
+          reader.readBoolean());
     }
   }
 

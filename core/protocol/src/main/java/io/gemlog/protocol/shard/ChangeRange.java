@@ -1,5 +1,6 @@
 package io.gemlog.protocol.shard;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ public record ChangeRange(
         && key.sequence() <= throughSequence
         && (afterKey == null || key.compareTo(afterKey) > 0)
         && (throughKey == null || key.compareTo(throughKey) <= 0);
+  }
+
+  /** Returns whether this range may have a change of the log {@code name}. */
+  public boolean includesName(LogName name) {
+    return (afterKey == null || name.compareTo(afterKey.name()) >= 0)
+        && (throughKey == null || name.compareTo(throughKey.name()) <= 0);
   }
 
   public void writeTo(ByteWriter writer) {

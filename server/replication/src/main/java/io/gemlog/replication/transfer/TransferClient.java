@@ -105,13 +105,34 @@ public final class TransferClient {
       ChangeRange range,
       boolean paced,
       Consumer<@Nullable ChangePage> callback) {
+    submitFetch(
+        source,
+        requestId -> new FetchChanges(shard, requestId, range, /* omitsDamagedBlocks= */ false),
+        paced,
+        callback);
+  }
+
+  /** Like {@link #fetchChanges}, but the page omits the changes in the source's damaged blocks. */
+  public void fetchIntactChanges(
+      Peer source, int shard, ChangeRange range, Consumer<@Nullable ChangePage> callback) {
+    submitFetch(
+        source,
+        requestId -> new FetchChanges(shard, requestId, range, /* omitsDamagedBlocks= */ true),
+        /* paced= */ true,
+        callback);
+  }
+
+  private void submitFetch(
+      Peer source,
+      LongFunction<Message> request,
+      boolean paced,
+      Consumer<@Nullable ChangePage> callback) {
     throttle.submitStep(
         Throttle.Priority.CONTINUATION,
         onFinished ->
             fetchPage(
                 source,
-                shard,
-                range,
+                request,
                 page -> {
                   long sizeBytes = page == null ? 0 : page.estimateBytes();
                   receivedBytes += sizeBytes;
@@ -122,7 +143,7 @@ public final class TransferClient {
   }
 
   private void fetchPage(
-      Peer source, int shard, ChangeRange range, Consumer<@Nullable ChangePage> callback) {
+      Peer source, LongFunction<Message> request, Consumer<@Nullable ChangePage> callback) {
     Consumer<@Nullable Message> onReply =
         reply -> {
           ChangePage page = reply instanceof ChangesResult result ? result.page() : null;
@@ -130,11 +151,10 @@ public final class TransferClient {
               || storage.getMemory().admitsTransfer(PAGE_COPY_COUNT * page.estimateBytes())) {
             callback.accept(page);
           } else {
-            loop.schedule(REFETCH_DELAY_NANOS, () -> fetchPage(source, shard, range, callback));
+            loop.schedule(REFETCH_DELAY_NANOS, () -> fetchPage(source, request, callback));
           }
         };
-    runWhenWritable(
-        () -> sendRequest(source, requestId -> new FetchChanges(shard, requestId, range), onReply));
+    runWhenWritable(() -> sendRequest(source, request, onReply));
   }
 
   /** Passes the inventory of {@code source}, or null after any failure, to {@code callback}. */

@@ -133,9 +133,7 @@ public final class TransferSource {
     }
     double lag = computeLag(request.range(), storage.getCommitSequence());
     int maxBytes = selectPageBytes(lag);
-    storage.readChanges(
-        request.range(),
-        maxBytes,
+    ShardStorage.Callback<ChangePage> callback =
         new ShardStorage.Callback<>() {
           @Override
           public void onResult(ChangePage page) {
@@ -148,7 +146,12 @@ public final class TransferSource {
           public void onUnavailable(String reason) {
             refusal.run();
           }
-        });
+        };
+    if (request.omitsDamagedBlocks()) {
+      storage.readIntactChanges(request.range(), maxBytes, callback);
+    } else {
+      storage.readChanges(request.range(), maxBytes, callback);
+    }
   }
 
   /** Returns the records committed after {@code range}, as a fraction of it, or 0 for a repair. */

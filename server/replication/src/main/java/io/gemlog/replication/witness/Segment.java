@@ -17,7 +17,6 @@ import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
-import io.gemlog.storage.ChunkId;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.RecordLog;
 import io.gemlog.storage.ShardStorage;
@@ -25,8 +24,6 @@ import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageMemory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The records that this server has stored as a witness during one appointment. Owned by the loop.
@@ -178,14 +175,10 @@ public final class Segment implements RecordLog {
       ShardStorage.Callback<ChangePage> handler =
           callback.withResultHandler(
               page -> passRecords(callback, decodeConsecutiveRecords(page, afterSequence)));
-      Set<ChunkId> damagedChunks =
-          entries.getDamagedRanges().stream()
-              .map(ShardStorage.DamagedRange::chunkId)
-              .collect(Collectors.toSet());
-      if (damagedChunks.isEmpty()) {
+      if (entries.getDamagedRanges().isEmpty()) {
         entries.readChanges(range, maxBytes, handler);
       } else {
-        entries.readIntactChanges(range, damagedChunks, maxBytes, handler);
+        entries.readIntactChanges(range, maxBytes, handler);
       }
       return;
     }

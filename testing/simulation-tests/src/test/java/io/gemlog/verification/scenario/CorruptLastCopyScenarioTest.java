@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
@@ -295,6 +296,12 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     // The directory and the footer are in the last eighth.
     primary.getDisk().flipBit(run, random.nextLong(primary.getDisk().getFileSize(run) * 7));
     restart(backup1, backup2);
+    waitUntil(() -> !getBlockedShards().isEmpty() || getMembers().size() == 3);
+    if (getBlockedShards().isEmpty()) {
+      // The block had only obsolete changes, and was retired without a salvage.
+      forEachSoleMember(() -> states.forEach(this::assertComplete));
+      return;
+    }
 
     salvageAsAdvised();
     runFor(ofMillis(random.nextInt(seed % 2 == 0 ? 40 : 1_000)));
@@ -319,6 +326,14 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     }
     assertThat(lostCount).isBetween(0L, (long) MAX_ENTRIES_PER_BLOCK);
     assertThat(getMembers().stream().map(this::describeLogs).distinct()).hasSize(1);
+  }
+
+  private void assertComplete(String log, LogState expected) {
+    LogSlice slice = awaitResult(client.read(log, expected.firstEntryNumber(), 1_000));
+    assertThat(slice.state()).isEqualTo(expected);
+    assertThat(slice.entries())
+        .hasSize((int) (expected.lastEntryNumber() - expected.firstEntryNumber() + 1))
+        .allSatisfy(entry -> assertThat(entry.data()).isEqualTo(createEntry(log, entry.number())));
   }
 
   private List<String> describeLogs(ClusterNode server) {
