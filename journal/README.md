@@ -14,6 +14,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Recovery points and damage repair](recovery-points.md)
 - [The exceptions to P1 and P2](cold-recovery-and-salvage-limits.md)
 - [Repair from partial copies](repair-from-partial-copies.md)
+- [Blocks that are corrupt on every replica](overlapping-corrupt-blocks.md)
+- [Noticing a deleted write-ahead segment](segment-manifest.md)
 - [Catch-up](catch-up.md)
 - [One throttle for transfers](transfer-pacing.md)
 - [Restart of the whole cluster](cluster-restart.md)
