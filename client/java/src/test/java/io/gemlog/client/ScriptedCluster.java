@@ -71,8 +71,7 @@ final class ScriptedCluster {
                     new ShardConfiguration(
                         shard, index, index, members, List.of(), RecoveryHistory.EMPTY))
             .toList();
-    return new ClusterDelta(
-        0, index, ClusterMetadata.LEVEL_1, SHARD_COUNT, List.of(), infos, shards);
+    return new ClusterDelta(0, index, ClusterMetadata.NONE, SHARD_COUNT, List.of(), infos, shards);
   }
 
   void changePrimary(int primaryId) {

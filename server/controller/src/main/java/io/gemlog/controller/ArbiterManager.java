@@ -27,13 +27,13 @@ import org.slf4j.LoggerFactory;
 final class ArbiterManager {
   private static final Logger LOG = LoggerFactory.getLogger(ArbiterManager.class);
 
-  private final RaftGroup<?> group;
+  private final RaftGroup group;
   private final ClusterState state;
   private final Liveness liveness;
   private final long term;
   private boolean changing;
 
-  ArbiterManager(RaftGroup<?> group, ClusterState state, Liveness liveness) {
+  ArbiterManager(RaftGroup group, ClusterState state, Liveness liveness) {
     this.group = group;
     this.state = state;
     this.liveness = liveness;
@@ -47,7 +47,7 @@ final class ArbiterManager {
   private void startNextChange(@Nullable ArbiterId responder) {
     if (changing
         || group.getLeaderTerm() != term
-        || state.getView().getFeatureLevel() < 2
+        || !state.getView().getMetadata().hasBootstrapId()
         || !liveness.isWarm()) {
       return;
     }

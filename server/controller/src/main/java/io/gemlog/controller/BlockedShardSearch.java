@@ -70,9 +70,7 @@ final class BlockedShardSearch {
             .filter(latest -> hasDiskOf(latest) && !runningMembers.contains(latest))
             .map(Member::serverId)
             .toList();
-    if (view.getFeatureLevel() < 2 && restartedCount < 2 && absent.isEmpty()) {
-      return findLevel1Refusal(shard);
-    }
+
     boolean needsAllHolders = shard.fence() != null && !shard.fence().floorExact();
     if ((restartedCount > 1 && !needsAllHolders) || absent.isEmpty()) {
       return null;
@@ -87,20 +85,6 @@ final class BlockedShardSearch {
             reason + ", unless that disk is destroyed",
             "gemlog admin declare-lost " + ServerInfo.formatId(absent.getFirst()))
         : new BlockedShard(shard.shard(), reason, BlockedShard.WAIT_COMMAND);
-  }
-
-  /** Feature level 1 recovers a shard only from its members' disks, and has no salvage. */
-  private @Nullable BlockedShard findLevel1Refusal(ShardConfiguration shard) {
-    String refusal =
-        shard.members().stream().anyMatch(this::hasDiskOf)
-            ? incompleteReasons.get(shard.shard())
-            : "the disks of all members=" + shard.members() + " are lost";
-    return refusal.isEmpty()
-        ? null
-        : new BlockedShard(
-            shard.shard(),
-            refusal + ": upgrade every node, since a recovery or salvage needs featureLevel=2",
-            "gemlog admin status");
   }
 
   private boolean hasDiskOf(Member member) {

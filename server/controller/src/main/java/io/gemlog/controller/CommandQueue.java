@@ -39,7 +39,7 @@ final class CommandQueue {
   private record Pending(Command command, int bytes, Consumer<Optional<Message>> callback) {}
 
   private final EventLoop loop;
-  private final RaftGroup<List<Optional<Message>>> group;
+  private final RaftGroup group;
   private final ConfigurationLog log;
   private final BooleanSupplier isBehindServers;
   private final DeferredTask sendTask;
@@ -50,10 +50,7 @@ final class CommandQueue {
   private boolean rolledBack;
 
   CommandQueue(
-      EventLoop loop,
-      RaftGroup<List<Optional<Message>>> group,
-      ConfigurationLog log,
-      BooleanSupplier isBehindServers) {
+      EventLoop loop, RaftGroup group, ConfigurationLog log, BooleanSupplier isBehindServers) {
     this.loop = loop;
     this.group = group;
     this.log = log;
@@ -119,7 +116,7 @@ final class CommandQueue {
           if (group.getLeaderTerm() != term) {
             return;
           }
-          if (applied.isEmpty()) {
+          if (!applied) {
             // Within its term, a leader refuses an entry only while too many are uncommitted.
             loop.schedule(
                 RETRY_DELAY_NANOS,
@@ -135,10 +132,9 @@ final class CommandQueue {
             rolledBack = true;
             LOG.error("The configuration log is behind a server's view; refusing all commands");
           }
-          List<Optional<Message>> replies =
-              entry.replies().isEmpty() ? applied.get() : entry.replies();
+
           for (int index = 0; index < batch.size(); index++) {
-            batch.get(index).callback().accept(replies.get(index));
+            batch.get(index).callback().accept(entry.replies().get(index));
           }
           sendTask.request();
         });

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -38,7 +37,6 @@ import io.gemlog.runtime.Settings;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -67,14 +65,10 @@ public final class Controller implements Node {
   private final String clusterId;
   private final ConfigurationLog log;
   private final ViewPublisher publisher;
-  private final RaftGroup<List<Optional<Message>>> group;
+  private final RaftGroup group;
   private final GroupFormation formation;
   private final Executor placementWorker;
   private final Set<Connection> servers = new LinkedHashSet<>();
-  private final NodeVersions versions = new NodeVersions();
-
-  /** The sessions of nodes that a higher feature level would exclude. */
-  private final Set<Session> outdatedSessions = new LinkedHashSet<>();
 
   /** The bootstrap id in the snapshot that the disk held at the start, or 0. */
   private final long storedBootstrapId;
@@ -98,7 +92,7 @@ public final class Controller implements Node {
             settings.get(NodeSettings.CONTROLLERS));
     log = new ConfigurationLog(this::handleStateChange);
     group =
-        new RaftGroup<>(
+        new RaftGroup(
             context,
             createHello(context),
             this::getBootstrapId,
@@ -114,7 +108,7 @@ public final class Controller implements Node {
       throw new IOException("the stored configuration log is malformed: " + e.getMessage(), e);
     }
     group.addAddresses(publisher.selectControllers(stored.getState().getView()));
-    formation = new GroupFormation(context.loop(), group, versions, this::sendToServers);
+    formation = new GroupFormation(context.loop(), group, this::sendToServers);
     placementWorker = context.disk().createWorker("placement", 1);
   }
 
@@ -159,7 +153,7 @@ public final class Controller implements Node {
 
   private void handleStateChange() {
     group.addAddresses(publisher.selectControllers(getView()));
-    List.copyOf(outdatedSessions).forEach(Session::checkVersion);
+
     publisher.requestPush();
   }
 
@@ -178,11 +172,11 @@ public final class Controller implements Node {
     if (term > 0) {
       group.replicateEntry(
           new byte[0],
-          result -> {
+          applied -> {
             if (group.getLeaderTerm() != term) {
               return;
             }
-            if (result.isEmpty()) {
+            if (!applied) {
               leaderTerm = 0;
               context.loop().schedule(CommandQueue.RETRY_DELAY_NANOS, this::updateRole);
               return;
@@ -191,8 +185,7 @@ public final class Controller implements Node {
             CommandQueue commands =
                 new CommandQueue(
                     context.loop(), group, log, () -> serverViewIndex > getView().getIndex());
-            leader =
-                new Leader(context, placementWorker, group, log.getState(), commands, versions);
+            leader = new Leader(context, placementWorker, group, log.getState(), commands);
             sendToServers(leader.getLeadership());
           });
     }
@@ -251,7 +244,7 @@ public final class Controller implements Node {
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
-          formation.handleStoredView((int) peer.id(), stored);
+          formation.handleView((int) peer.id(), stored.delta(), stored.diskIncarnation());
         }
         case Register register when role == Role.SERVER && isForeignDisk(register) ->
             refusePeer(
@@ -261,8 +254,9 @@ public final class Controller implements Node {
             when role == Role.SERVER
                 && leader != null
                 && peer.hasBootstrapId()
-                && getView().getFeatureLevel() < 2 ->
-            // The server has seen feature level 2, so this log is behind it.
+                && !getView().getMetadata().hasBootstrapId() ->
+            // The server has seen the migration from release 0.1.0, so this log is behind it.
+
             serverViewIndex = Math.max(serverViewIndex, getView().getIndex() + 1);
         case ControlMessage command when role == Role.SERVER -> {
           if (leader != null) {
@@ -329,13 +323,7 @@ public final class Controller implements Node {
       }
       peer = hello;
       connection.send(createHello(context).withBootstrapId(getBootstrapId()));
-      if (hello.role() == Role.CLIENT || !checkVersion()) {
-        return;
-      }
-      versions.addConnection(hello, connection);
-      if (connection.getVersion() < SessionMessage.PROTOCOL_VERSION) {
-        outdatedSessions.add(this);
-      }
+
       if (hello.role() == Role.SERVER) {
         servers.add(connection);
         if (leader != null) {
@@ -347,13 +335,7 @@ public final class Controller implements Node {
     /** Each message repeats this, since a bootstrap may have followed the handshake. */
     private boolean checkBootstrapId(Hello hello) {
       String mismatch = hello.findBootstrapMismatch(getBootstrapId());
-      if (hello.role() == Role.SERVER
-          && hello.incarnation() > 0
-          && !hello.hasBootstrapId()
-          && ClusterMetadata.isOriginalId(getBootstrapId())) {
-        mismatch =
-            "the server registered with an earlier bootstrap, at featureLevel=1: it can join only with an empty data directory";
-      }
+
       if (mismatch != null) {
         refusePeer(mismatch);
       }
@@ -365,15 +347,6 @@ public final class Controller implements Node {
           && !leader.isRolledBack()
           && !requireNonNull(peer).hasBootstrapId()
           && log.isForeignDisk(register);
-    }
-
-    /** Returns whether the node supports the feature level, and refuses it otherwise. */
-    private boolean checkVersion() {
-      String refusal = getView().getMetadata().findVersionRefusal(connection.getVersion());
-      if (refusal != null) {
-        refusePeer(refusal);
-      }
-      return refusal == null;
     }
 
     private void refusePeer(String reason) {
@@ -396,10 +369,7 @@ public final class Controller implements Node {
         relay.onClose(refused, reason);
       }
       publisher.removeFollower(connection);
-      outdatedSessions.remove(this);
-      if (peer != null) {
-        versions.removeConnection(peer, connection);
-      }
+
       if (servers.remove(connection)) {
         int serverId = (int) requireNonNull(peer).id();
         group.getArbiterDirectory().removeConnection(serverId, connection);

@@ -18,7 +18,6 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
-import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -52,8 +51,8 @@ final class GroupFormation {
   private static final int MAX_DISTINCT_COORDINATORS = 256;
 
   private final EventLoop loop;
-  private final RaftGroup<?> group;
-  private final NodeVersions versions;
+  private final RaftGroup group;
+
   private final Consumer<Message> serverBroadcast;
   private @Nullable ViewCollection collection;
 
@@ -63,14 +62,10 @@ final class GroupFormation {
   /** Why the latest attempt at a forced recovery formed no group, or null. */
   private @Nullable String obstacle;
 
-  GroupFormation(
-      EventLoop loop,
-      RaftGroup<?> group,
-      NodeVersions versions,
-      Consumer<Message> serverBroadcast) {
+  GroupFormation(EventLoop loop, RaftGroup group, Consumer<Message> serverBroadcast) {
     this.loop = loop;
     this.group = group;
-    this.versions = versions;
+
     this.serverBroadcast = serverBroadcast;
   }
 
@@ -96,8 +91,7 @@ final class GroupFormation {
               + controllers.stream().map(ProbeResult::sender).toList());
     }
     if (isCoordinator(controllers)) {
-      ClusterMetadata metadata =
-          ClusterMetadata.ofNewCluster(versions.getLowestVersion(), loop.getRandom());
+      ClusterMetadata metadata = ClusterMetadata.ofNewCluster(loop.getRandom());
       group.formGroup(
           0,
           ByteWriter.encode(
@@ -163,16 +157,6 @@ final class GroupFormation {
   void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
     if (collection != null) {
       collection.addView(serverId, view, diskIncarnation);
-      if (group.getArbiterDirectory().findState(serverId) != null) {
-        collection.addArbiter(serverId);
-      }
-    }
-  }
-
-  void handleStoredView(int serverId, StoredView stored) {
-    handleView(serverId, stored.delta(), stored.diskIncarnation());
-    if (collection != null) {
-      collection.getTails().addServer(serverId, stored.address(), stored.tails());
     }
   }
 
@@ -232,19 +216,18 @@ final class GroupFormation {
   }
 
   private void formNextGeneration(ViewCollection views, long generation) {
-    ConfigurationLog log = replayLog();
     ClusterView adopted = views.selectLatestView();
     ClusterState state =
-        log.getState()
+        replayLog()
+            .getState()
             .adoptView(
                 adopted.getDeltaAfter(0),
                 generation,
                 getAddresses(group.getRespondingControllers()),
                 loop.getClockMillis());
     AdoptionRules.fenceUncertainShards(
-        state, views.getRunningServerIds(), views.getLostServerIds(), views.getTails());
-    views.listLaterProcesses(adopted).forEach(log::admitDiskOf);
-    group.formGroup(generation, log.encodeAdoptedSnapshot(state));
+        state, views.getRunningServerIds(), views.getLostServerIds());
+    group.formGroup(generation, ByteWriter.encode(state::writeTo));
   }
 
   /** Returns whether this controller has the highest log, and the lowest id among equals. */

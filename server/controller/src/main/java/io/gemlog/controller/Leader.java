@@ -1,18 +1,15 @@
 package io.gemlog.controller;
 
-import static io.gemlog.protocol.message.SessionMessage.PROTOCOL_VERSION;
-
 import io.gemlog.controller.placement.Planner;
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.Command;
 import io.gemlog.controller.state.Command.Assignment;
 import io.gemlog.controller.state.Command.Barrier;
+import io.gemlog.controller.state.Command.Migrate;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.controller.state.Command.SetControllers;
-import io.gemlog.controller.state.Command.SetMetadata;
 import io.gemlog.controller.state.Command.SetTargets;
-import io.gemlog.controller.state.RequestEntry;
 import io.gemlog.controller.state.ServerRules;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
@@ -79,11 +76,11 @@ final class Leader {
 
   private final EventLoop loop;
   private final Executor worker;
-  private final RaftGroup<?> group;
+  private final RaftGroup group;
   private final ClusterState state;
   private final CommandQueue commands;
   private final Map<Connection, Integer> adminCommandCounts = new HashMap<>();
-  private final NodeVersions versions;
+
   private final Liveness liveness;
   private final RelayedContacts relayedContacts;
   private final RegistrationGuard registrations;
@@ -98,21 +95,19 @@ final class Leader {
 
   private int remainingRehearsals = REHEARSAL_COUNT;
   private boolean planInFlight;
-  private boolean featureLevelSubmitted;
 
   Leader(
       NodeContext context,
       Executor worker,
-      RaftGroup<?> group,
+      RaftGroup group,
       ClusterState state,
-      CommandQueue commands,
-      NodeVersions versions) {
+      CommandQueue commands) {
     this.loop = context.loop();
     this.worker = worker;
     this.group = group;
     this.state = state;
     this.commands = commands;
-    this.versions = versions;
+
     liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
     relayedContacts = new RelayedContacts(loop, state);
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);
@@ -122,7 +117,7 @@ final class Leader {
             context.settings().get(ControllerSettings.MAX_LEARNERS),
             loop.getRandom());
     arbiters = new ArbiterManager(group, state, liveness);
-    statuses = new StatusReporter(loop, worker, state, liveness, versions, group);
+    statuses = new StatusReporter(loop, worker, state, liveness, group);
     leadership = new Leadership(group.getLeaderTerm());
     placementTask = new DeferredTask(loop, this::placeShards);
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
@@ -230,15 +225,8 @@ final class Leader {
   }
 
   private void submitRequest(Message request, Connection connection) {
-    if (state.getView().getFeatureLevel() > 1 || RequestEntry.isSupported(request)) {
-      submitAdminCommand(
-          new Request(request), connection, reply -> reply.ifPresent(connection::send));
-    } else {
-      connection.send(
-          AdminResult.ofRefusal(
-              "the command needs featureLevel=2: first upgrade, or declare lost, the nodes "
-                  + versions.findOutdatedNodes(state, group.getMemberStatuses())));
-    }
+    submitAdminCommand(
+        new Request(request), connection, reply -> reply.ifPresent(connection::send));
   }
 
   private void respondAfterBarrier(Connection connection, Supplier<Message> answer) {
@@ -279,6 +267,10 @@ final class Leader {
   private void handleRegister(Register register, Connection connection) {
     connection.send(leadership);
     if (ServerRules.isAcceptable(state, register) && registrations.tryAdmit(register, connection)) {
+      if (!state.getView().getMetadata().hasBootstrapId()) {
+        // Only now, since a server that has a bootstrap id would show that this log is behind.
+        commands.submitCommand(new Migrate(ClusterMetadata.ofMigratedCluster(loop.getRandom())));
+      }
       commands.submitCommand(new Request(register));
     }
   }
@@ -286,10 +278,8 @@ final class Leader {
   private void handleReport(Report report, Connection connection) {
     connection.send(leadership);
     ClusterView view = state.getView();
-    if (view.getFeatureLevel() >= 2) {
-      // An empty delta carries the decision count, which causes no push by itself.
-      connection.send(new ViewUpdate(view.getDeltaAfter(view.getIndex())));
-    }
+    // An empty delta carries the decision count, which causes no push by itself.
+    connection.send(new ViewUpdate(view.getDeltaAfter(view.getIndex())));
     if (!state.isCurrent(report.sender())) {
       return;
     }
@@ -336,11 +326,8 @@ final class Leader {
     routineReports.clear();
     publishControllers();
     arbiters.updateArbiters();
-    raiseFeatureLevel();
     placeShards();
-    if (remainingRehearsals > 0
-        && state.getView().getShardCount() > 0
-        && state.getView().getFeatureLevel() >= 2) {
+    if (remainingRehearsals > 0 && state.getView().getShardCount() > 0) {
       remainingRehearsals--;
       commands.rehearseCommands(FailoverRehearsal.createCommands(state.getView()));
     }
@@ -350,18 +337,6 @@ final class Leader {
               state.getView(),
               liveness::getAvailability,
               member -> liveness.isRunning(member) || relayedContacts.isRunning(member)));
-    }
-  }
-
-  private void raiseFeatureLevel() {
-    ClusterMetadata metadata = state.getView().getMetadata();
-    if (metadata.featureLevel() < PROTOCOL_VERSION
-        && !featureLevelSubmitted
-        && versions.findOutdatedNodes(state, group.getMemberStatuses()).isEmpty()) {
-      featureLevelSubmitted =
-          commands.submitCommand(
-              new SetMetadata(metadata.withFeatureLevel(PROTOCOL_VERSION, loop.getRandom())),
-              _ -> LOG.info("Raised the cluster to featureLevel={}", PROTOCOL_VERSION));
     }
   }
 

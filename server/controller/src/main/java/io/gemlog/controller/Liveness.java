@@ -183,8 +183,7 @@ final class Liveness {
 
   /** Returns what to submit now for {@code proposal}: see {@link SoleMemberGuard}. */
   Optional<Proposal> filterProposal(Member proposer, Proposal proposal) {
-    if ((proposal.getCopySet().size() != 1 && !proposal.isDryRun())
-        || state.getView().getFeatureLevel() < 2) {
+    if (proposal.getCopySet().size() != 1 && !proposal.isDryRun()) {
       return Optional.of(proposal);
     }
     ShardConfiguration shard = state.getView().getShard(proposal.shard());

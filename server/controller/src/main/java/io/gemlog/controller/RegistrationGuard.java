@@ -62,9 +62,7 @@ final class RegistrationGuard {
   private void pingOwner(Waiting waiting) {
     Connection owner = requireNonNull(reportingConnections.get(waiting.owner().id()));
     waitingByOwner.put(owner, waiting);
-    if (owner.getVersion() >= 2) {
-      owner.send(new Ping());
-    }
+    owner.send(new Ping());
   }
 
   void handlePong(Connection owner) {

@@ -29,23 +29,18 @@ final class StatusReporter {
   private final Executor worker;
   private final ClusterState state;
   private final Liveness liveness;
-  private final NodeVersions versions;
-  private final RaftGroup<?> group;
+
+  private final RaftGroup group;
   private final List<Connection> waiting = new ArrayList<>();
   private boolean scanning;
 
   StatusReporter(
-      EventLoop loop,
-      Executor worker,
-      ClusterState state,
-      Liveness liveness,
-      NodeVersions versions,
-      RaftGroup<?> group) {
+      EventLoop loop, Executor worker, ClusterState state, Liveness liveness, RaftGroup group) {
     this.loop = loop;
     this.worker = worker;
     this.state = state;
     this.liveness = liveness;
-    this.versions = versions;
+
     this.group = group;
   }
 
@@ -88,8 +83,6 @@ final class StatusReporter {
   private ClusterStatus buildStatus(ShardCounts counts, List<BlockedShard> blocked) {
     return new ClusterStatus(
         counts.view.getIndex(),
-        state.getView().getFeatureLevel(),
-        versions.findOutdatedNodes(state, group.getMemberStatuses()),
         counts.view.getShardCount(),
         state.getExpectedServerCount(),
         counts.servingCount,

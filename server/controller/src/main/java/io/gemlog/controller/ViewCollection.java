@@ -1,9 +1,7 @@
 package io.gemlog.controller;
 
-import io.gemlog.controller.state.ReportedTails;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.Collections;
@@ -31,8 +29,7 @@ final class ViewCollection {
   private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
   private final Set<Integer> serverIdsWithView = new HashSet<>();
-  private final Set<Integer> arbiterServerIds = new HashSet<>();
-  private final ReportedTails tails = new ReportedTails();
+
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
   /**
@@ -66,7 +63,6 @@ final class ViewCollection {
         serverIdsWithView.add(serverId);
       }
       diskIncarnationsByServerId.put(serverId, diskIncarnation);
-      // A restarted server of protocol version 1 responds like a running one, but without shards.
       if (diskIncarnation == RUNNING && delta.shardCount() > 0) {
         runningServerIds.add(serverId);
       }
@@ -78,37 +74,13 @@ final class ViewCollection {
     return view.getShardCount() > 0 && knownId != 0 && bootstrapId != 0 && knownId != bootstrapId;
   }
 
-  /** Notes that a responding server can store a generation, which one of version 1 cannot. */
-  void addArbiter(int serverId) {
-    arbiterServerIds.add(serverId);
-  }
-
   /** Returns the servers that must store the next generation before its group is formed. */
   Set<Integer> selectServerIdsToFence() {
-    return new TreeSet<>(
-        selectLatestView().getFeatureLevel() < 2 ? arbiterServerIds : serverIdsWithView);
+    return new TreeSet<>(serverIdsWithView);
   }
 
   Set<Integer> getRunningServerIds() {
     return runningServerIds;
-  }
-
-  /**
-   * Returns the last process of each disk that the operator has counted as this cluster's, if it
-   * started after {@code view}. Such a disk may have replaced the one that the log knows.
-   */
-  List<Member> listLaterProcesses(ClusterView view) {
-    return view.getServers().stream()
-        .map(
-            server ->
-                new Member(server.id(), diskIncarnationsByServerId.getOrDefault(server.id(), 0L)))
-        .filter(process -> serverCount > 0 && process.incarnation() != RUNNING)
-        .filter(process -> process.incarnation() > view.getServer(process.serverId()).incarnation())
-        .toList();
-  }
-
-  ReportedTails getTails() {
-    return tails;
   }
 
   List<Integer> getLostServerIds() {
@@ -122,7 +94,7 @@ final class ViewCollection {
   ClusterView selectLatestView() {
     boolean serversAreLater =
         serverView.getIndex() >= logView.getIndex()
-            || (serverView.getFeatureLevel() >= 2
+            || (serverView.getMetadata().hasBootstrapId()
                 && serverView.getMetadata().decisionCount() >= logView.getMetadata().decisionCount()
                 && serverView.getIndex() / ClusterView.GENERATION_STEP
                     == logView.getIndex() / ClusterView.GENERATION_STEP);
@@ -141,6 +113,9 @@ final class ViewCollection {
           .formatted(formatIds(foreignServerIds.stream()));
     }
     ClusterView view = selectLatestView();
+    if (!view.getMetadata().hasBootstrapId()) {
+      return "the cluster has not been migrated from release 0.1.0, which needs a majority of its controllers with intact disks: start them, or run the forced recovery with the previous release";
+    }
     String running = formatIds(lostServerIds.stream().filter(id -> hasRespondedFromDisk(view, id)));
     if (!running.isEmpty()) {
       return "--lost names " + running + ", which is running";
@@ -149,19 +124,7 @@ final class ViewCollection {
     if (!unknown.isEmpty()) {
       return "--lost names " + unknown + ", which has never registered";
     }
-    String outdated =
-        formatIds(
-            diskIncarnationsByServerId.keySet().stream()
-                .filter(
-                    id ->
-                        diskIncarnationsByServerId.getOrDefault(id, 0L) == RUNNING
-                            && !runningServerIds.contains(id)));
-    if (!outdated.isEmpty()
-        && view.getFeatureLevel() < 2
-        && selectShardsWithoutRunningServer(view).findAny().isPresent()) {
-      return "first upgrade %s: a restarted server of protocolVersion=1 can show neither a view nor its replicas"
-          .formatted(outdated);
-    }
+
     String missing =
         formatIds(
             selectAwaitedServerIds(view).stream()
@@ -220,13 +183,13 @@ final class ViewCollection {
 
   /**
    * A disk that is empty, predates the latest start or has lost its view cannot show what the
-   * server knew. At feature level 1, a server may never have stored one.
+   * server knew.
    */
   private boolean hasRespondedFromDisk(ClusterView view, int serverId) {
     ServerInfo server = view.findServer(serverId);
     long minIncarnation = server != null && server.ready() ? server.incarnation() : 1;
     return diskIncarnationsByServerId.getOrDefault(serverId, 0L) >= minIncarnation
-        && (view.getFeatureLevel() < 2 || serverIdsWithView.contains(serverId));
+        && serverIdsWithView.contains(serverId);
   }
 
   static String formatIds(Stream<Integer> serverIds) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
@@ -87,11 +86,10 @@ class ControllerTest {
     group.checkProgress();
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, recovery needs 3 of 3", "2, an old disk has lost entries"})
-  void oldDiskCannotOutvoteAMissingController(int featureLevel, String expectedReason) {
+  @Test
+  void oldDiskCannotOutvoteAMissingController() {
     SimulatedGroup group = new SimulatedGroup(4, 3);
-    group.machines.forEach(machine -> machine.setMaxProtocolVersion(featureLevel));
+
     group.bootstrapCluster(4);
     group.awaitFullGroup();
     SimulatedDisk.Snapshot oldDisk = group.machines.get(1).getDisk().takeSnapshot();
@@ -104,7 +102,7 @@ class ControllerTest {
     group.startController(2);
 
     assertThatThrownBy(() -> group.awaitResult(group.admin.getStatus()))
-        .hasMessageContaining(expectedReason)
+        .hasMessageContaining("an old disk has lost entries")
         .hasMessageContaining("force-recovery");
     group.startController(0);
     group.checkProgress();

@@ -65,7 +65,7 @@ class ViewPublisherTest {
             .toList();
     view.applyDelta(
         new ClusterDelta(
-            index - 1, index, ClusterMetadata.LEVEL_1, SHARD_COUNT, List.of(), List.of(), shards));
+            index - 1, index, ClusterMetadata.NONE, SHARD_COUNT, List.of(), List.of(), shards));
   }
 
   private static final class Follower implements Connection {

@@ -17,7 +17,6 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
-import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
@@ -108,7 +107,7 @@ abstract class ReplicatorFixture {
         new ClusterDelta(
             index - 1,
             index,
-            new ClusterMetadata(SessionMessage.PROTOCOL_VERSION, 1, index),
+            new ClusterMetadata(1, index),
             /* shardCount= */ 1,
             /* controllers= */ List.of(),
             SERVER_IDS.stream().map(ReplicatorFixture::createServerInfo).toList(),

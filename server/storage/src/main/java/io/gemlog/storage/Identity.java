@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /** What a data directory belongs to. Only an upgrade of the format rewrites it. */
 record Identity(String clusterId, int serverId, long diskId, NameHasher hasher) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
 
   static Identity create(Settings settings, RandomGenerator random) {
@@ -27,7 +27,7 @@ record Identity(String clusterId, int serverId, long diskId, NameHasher hasher) 
   static Identity load(DataDirectory directory, Settings settings) throws IOException {
     ByteReader reader = directory.readFile(DataDirectory.IDENTITY);
     int version = reader.readInt();
-    if (version != OLDEST_FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
       checkMatch("format-version", version, FORMAT_VERSION);
     }
     Identity identity =

@@ -91,8 +91,7 @@ final class SimulatedConnection implements Connection {
     }
     if (!network.isDropped(machine, peer.machine, message)) {
       Message sent = message instanceof Hello hello ? machine.limitVersion(hello) : message;
-      negotiation.recordSent(sent);
-      MessageCodec.selectVersion(getVersion(), output);
+      MessageCodec.selectVersion(negotiation.recordSent(sent), output);
       MessageCodec.writeMessage(sent, output);
     }
     network.notifyObservers(machine, peer.machine, message);

@@ -40,7 +40,7 @@ final class AdminDecommissionCommand extends AdminCommand.ServerCommand {
                   status -> countReplicas(admin, status) == 0,
                   status -> describeProgress(admin, status));
       String result = admin.decommission(serverId).join();
-      if (isLive(drained) && admin.getView().join().getFeatureLevel() >= 2) {
+      if (isLive(drained)) {
         admin.eraseRemovedData(List.of(serverId), getWaitLimit()).join();
       } else {
         streams.printDiagnostic(

@@ -44,7 +44,7 @@ final class AdminStatusCommand extends Subcommand {
         return;
       }
       streams.printLine(summarizeShards(report));
-      streams.printLine(describeFeatureLevel(report));
+
       if (!report.arbiters().isEmpty()) {
         streams.printLine("Arbiters: " + String.join(", ", report.arbiters()));
       }
@@ -84,15 +84,6 @@ final class AdminStatusCommand extends Subcommand {
             report.degradedShards().size(),
             report.blockedShards().size(),
             report.movingShardCount());
-  }
-
-  private static String describeFeatureLevel(ClusterReport report) {
-    return "Feature level "
-        + report.featureLevel()
-        + (report.outdatedNodes().isEmpty()
-            ? ""
-            : ", until these nodes run the new version: "
-                + String.join(", ", report.outdatedNodes()));
   }
 
   private static List<Table> createTables(ClusterReport report) {

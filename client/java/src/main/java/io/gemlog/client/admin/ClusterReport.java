@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * shards.
  */
 public record ClusterReport(
-    int featureLevel,
-    List<String> outdatedNodes,
     int shardCount,
     int expectedServerCount,
     int servingShardCount,
@@ -78,8 +76,6 @@ public record ClusterReport(
     Map<Integer, Load> loads = new HashMap<>();
     statistics.forEach(server -> loads.put(server.serverId(), createLoad(server)));
     return new ClusterReport(
-        status.featureLevel(),
-        status.outdatedNodes(),
         status.shardCount(),
         status.expectedServerCount(),
         status.servingShardCount(),

@@ -148,6 +148,8 @@ final class Exchange {
       } else if (message instanceof Refusal refusal
           && refusal.requestId() == Refusal.CONNECTION_ID) {
         handleRefusal(refusal.message(), refusal.code() == RefusalCode.FORBIDDEN);
+      } else if (message instanceof Hello hello && hello.findVersionMismatch() != null) {
+        handleRefusal(requireNonNull(hello.findVersionMismatch()), /* permanent= */ true);
       } else if (message instanceof Hello hello
           && hello.findBootstrapMismatch(bootstrapId) != null) {
         onClose(false, "belongs to another cluster");
@@ -170,15 +172,7 @@ final class Exchange {
       }
     }
 
-    /** Only after the Hellos has the connection negotiated the version in which to encode it. */
     private void sendRequest(Connection connection) {
-      if (connection.getVersion() < request.getMinVersion()) {
-        handleRefusal(
-            "the request needs protocolVersion=%d: upgrade this node"
-                .formatted(request.getMinVersion()),
-            /* permanent= */ true);
-        return;
-      }
       polledBytes.put(connection, connection.getReceivedBytes());
       connection.send(request);
       onRequestSent.run();

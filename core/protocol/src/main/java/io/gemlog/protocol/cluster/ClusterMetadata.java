@@ -3,25 +3,32 @@ package io.gemlog.protocol.cluster;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the configuration log publishes about the cluster as a whole.
  *
- * @param featureLevel the protocol version that every node must support. It never falls
  * @param bootstrapId a random id that distinguishes this cluster from another with the same {@code
- *     cluster-id}, or 0 at feature level 1
+ *     cluster-id}. It is 0 in a state of release 0.1.0, until the migration assigns one
  * @param decisionCount a number of decisions of the log, all of which the view reflects. Unlike the
  *     view's index, it rises for as long as servers write
  */
-public record ClusterMetadata(int featureLevel, long bootstrapId, long decisionCount) {
-  public static final ClusterMetadata LEVEL_1 = new ClusterMetadata(1, 0, 0);
+public record ClusterMetadata(long bootstrapId, long decisionCount) {
+  /** The metadata of an empty view, and of a state of release 0.1.0. */
+  public static final ClusterMetadata NONE = new ClusterMetadata(0, 0);
 
-  /** Replaces the bootstrap id of a node whose cluster is or was at feature level 1. Never sent. */
-  public static final long LEVEL_1_BOOTSTRAP_ID = -1;
+  /** Stands for the id of a cluster that awaits its migration from release 0.1.0. Never sent. */
+  public static final long UNASSIGNED_BOOTSTRAP_ID = -1;
 
-  public static ClusterMetadata ofNewCluster(int level, RandomGenerator random) {
-    return new ClusterMetadata(level, level >= 2 ? generateEvenId(random) + 1 : 0, 0);
+  /** Version 2 encodes a feature level. Below this one, it has no bootstrap id. */
+  static final int VERSION_2_FEATURE_LEVEL = 2;
+
+  public static ClusterMetadata ofNewCluster(RandomGenerator random) {
+    return new ClusterMetadata(generateEvenId(random) + 1, 0);
+  }
+
+  /** Returns the metadata with which a cluster of release 0.1.0 continues. */
+  public static ClusterMetadata ofMigratedCluster(RandomGenerator random) {
+    return new ClusterMetadata(generateEvenId(random), 0);
   }
 
   /** Returns whether the cluster has had {@code bootstrapId} since its creation. */
@@ -29,35 +36,33 @@ public record ClusterMetadata(int featureLevel, long bootstrapId, long decisionC
     return bootstrapId % 2 == 1;
   }
 
-  /** Returns this metadata at {@code level}, with a bootstrap id if that level has one. */
-  public ClusterMetadata withFeatureLevel(int level, RandomGenerator random) {
-    return new ClusterMetadata(
-        level,
-        level >= 2 && bootstrapId == 0 ? generateEvenId(random) : bootstrapId,
-        decisionCount);
-  }
-
   private static long generateEvenId(RandomGenerator random) {
     return 2 * random.nextLong(1, Long.MAX_VALUE / 2);
   }
 
-  /** Returns why the cluster must refuse a node of {@code protocolVersion}, or null. */
-  public @Nullable String findVersionRefusal(int protocolVersion) {
-    return protocolVersion >= featureLevel
-        ? null
-        : "protocolVersion=%d is below the cluster's featureLevel=%d: upgrade this node"
-            .formatted(protocolVersion, featureLevel);
+  public boolean hasBootstrapId() {
+    return bootstrapId != 0;
+  }
+
+  public ClusterMetadata withDecisionCount(long count) {
+    return new ClusterMetadata(bootstrapId, count);
   }
 
   public void writeTo(ByteWriter writer) {
+    if (writer.getVersion() == 2) {
+      writer.writeVarLong(VERSION_2_FEATURE_LEVEL);
+    }
     if (writer.getVersion() >= 2) {
-      writer.writeVarLong(featureLevel).writeLong(bootstrapId).writeVarLong(decisionCount);
+      writer.writeLong(bootstrapId).writeVarLong(decisionCount);
     }
   }
 
   public static ClusterMetadata readFrom(ByteReader reader) {
+    if (reader.getVersion() == 2) {
+      reader.readVarInt();
+    }
     return reader.getVersion() >= 2
-        ? new ClusterMetadata(reader.readVarInt(), reader.readLong(), reader.readVarLong())
-        : LEVEL_1;
+        ? new ClusterMetadata(reader.readLong(), reader.readVarLong())
+        : NONE;
   }
 }

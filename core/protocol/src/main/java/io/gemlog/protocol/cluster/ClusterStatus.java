@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The health of a cluster, as the controller leader sees it.
  *
- * @param outdatedNodes the nodes that keep {@code featureLevel} from rising, because they run an
- *     earlier version or are not connected to the leader
  * @param shardCount 0 until the shards are placed
  * @param expectedServerCount the number of ready servers for which the first placement waits
  * @param servingShardCount the shards whose members and witnesses are all running
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     long viewIndex,
-    int featureLevel,
-    List<String> outdatedNodes,
     int shardCount,
     int expectedServerCount,
     int servingShardCount,
@@ -200,9 +196,9 @@ public record ClusterStatus(
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(viewIndex);
-    if (writer.getVersion() >= 2) {
-      writer.writeVarLong(featureLevel);
-      writer.writeList(outdatedNodes, (node, output) -> output.writeString(node));
+    if (writer.getVersion() == 2) {
+      // The feature level, and an empty list of outdated nodes.
+      writer.writeVarLong(ClusterMetadata.VERSION_2_FEATURE_LEVEL).writeVarLong(0);
     }
     writer.writeVarLong(shardCount).writeVarLong(expectedServerCount);
     writer.writeVarLong(servingShardCount).writeVarLong(movingShardCount);
@@ -218,10 +214,13 @@ public record ClusterStatus(
   }
 
   public static ClusterStatus readFrom(ByteReader reader) {
+    long viewIndex = reader.readVarLong();
+    if (reader.getVersion() == 2) {
+      reader.readVarInt();
+      reader.readList(ByteReader::readString);
+    }
     return new ClusterStatus(
-        reader.readVarLong(),
-        reader.getVersion() >= 2 ? reader.readVarInt() : 1,
-        reader.getVersion() >= 2 ? reader.readList(ByteReader::readString) : List.of(),
+        viewIndex,
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt(),

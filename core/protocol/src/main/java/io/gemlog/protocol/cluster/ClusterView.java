@@ -33,7 +33,7 @@ public final class ClusterView {
 
   private long lastServerChangeIndex;
   private List<Address> controllers = List.of();
-  private ClusterMetadata metadata = ClusterMetadata.LEVEL_1;
+  private ClusterMetadata metadata = ClusterMetadata.NONE;
   private long index;
 
   public long getIndex() {
@@ -44,16 +44,18 @@ public final class ClusterView {
     return metadata;
   }
 
-  /** Returns the bootstrap id or {@link ClusterMetadata#LEVEL_1_BOOTSTRAP_ID}, or 0 while empty. */
+  /**
+   * Returns the bootstrap id or {@link ClusterMetadata#UNASSIGNED_BOOTSTRAP_ID}, or 0 while empty.
+   */
   public long getLocalBootstrapId() {
     return index > 0 && metadata.bootstrapId() == 0
-        ? ClusterMetadata.LEVEL_1_BOOTSTRAP_ID
+        ? ClusterMetadata.UNASSIGNED_BOOTSTRAP_ID
         : metadata.bootstrapId();
   }
 
-  /** Returns the protocol version that every node supports. */
+  /** Returns 2, or 1 for a view of release 0.1.0. No server is ready in such a view. */
   public int getFeatureLevel() {
-    return metadata.featureLevel();
+    return metadata.hasBootstrapId() ? 2 : 1;
   }
 
   /** Returns the number of shards, which is 0 until the cluster is bootstrapped. */
@@ -104,9 +106,7 @@ public final class ClusterView {
   }
 
   public void incrementDecisionCount() {
-    metadata =
-        new ClusterMetadata(
-            getFeatureLevel(), metadata.bootstrapId(), metadata.decisionCount() + 1);
+    metadata = metadata.withDecisionCount(metadata.decisionCount() + 1);
   }
 
   /**
@@ -121,7 +121,7 @@ public final class ClusterView {
     }
     index = delta.index();
     controllers = delta.controllers();
-    if (delta.metadata().featureLevel() >= getFeatureLevel()) {
+    if (delta.metadata().hasBootstrapId() || !metadata.hasBootstrapId()) {
       metadata = delta.metadata();
     }
     if (shards.length != delta.shardCount()) {

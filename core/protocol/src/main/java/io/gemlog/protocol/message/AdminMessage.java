@@ -82,11 +82,6 @@ public sealed interface AdminMessage extends Message {
       writer.writeVarLong(shard).writeVarLong(lastEntryNumber);
     }
 
-    @Override
-    public int getMinVersion() {
-      return 2;
-    }
-
     static ImportLoss readFrom(ByteReader reader) {
       return new ImportLoss(reader.readVarInt(), reader.readVarLong());
     }
@@ -97,11 +92,6 @@ public sealed interface AdminMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(lastEntryNumber);
-    }
-
-    @Override
-    public int getMinVersion() {
-      return 2;
     }
 
     static ReserveEntryNumbers readFrom(ByteReader reader) {
@@ -153,11 +143,6 @@ public sealed interface AdminMessage extends Message {
       writer.writeVarLong(serverCount);
     }
 
-    @Override
-    public int getMinVersion() {
-      return 2;
-    }
-
     static CountedForceRecovery readFrom(ByteReader reader) {
       return new CountedForceRecovery(ForceRecovery.readFrom(reader), reader.readVarInt());
     }
@@ -168,11 +153,6 @@ public sealed interface AdminMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(controllerId);
-    }
-
-    @Override
-    public int getMinVersion() {
-      return 2;
     }
 
     static RemoveController readFrom(ByteReader reader) {

@@ -1,6 +1,5 @@
 package io.gemlog.protocol.message;
 
-import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
@@ -67,40 +66,16 @@ public sealed interface ControlMessage extends Message {
    * behind.
    *
    * @param diskIncarnation the last incarnation written to that disk, or 0
-   * @param tails those of the disk's replicas, unless its view has feature level 2
    */
-  record StoredView(
-      ClusterDelta delta, long diskIncarnation, Address address, List<ReplicaTail> tails)
-      implements ControlMessage {
+  record StoredView(ClusterDelta delta, long diskIncarnation) implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       delta.writeTo(writer);
-      address.writeTo(writer.writeVarLong(diskIncarnation));
-      writer.writeList(tails, ReplicaTail::writeTo);
-    }
-
-    @Override
-    public int getMinVersion() {
-      return 2;
+      writer.writeVarLong(diskIncarnation);
     }
 
     static StoredView readFrom(ByteReader reader) {
-      return new StoredView(
-          ClusterDelta.readFrom(reader),
-          reader.readVarLong(),
-          Address.readFrom(reader),
-          reader.readList(ReplicaTail::readFrom));
-    }
-  }
-
-  /** The last record of a server's replica of {@code shard}. */
-  record ReplicaTail(int shard, Position position) {
-    void writeTo(ByteWriter writer) {
-      position.writeTo(writer.writeVarLong(shard));
-    }
-
-    static ReplicaTail readFrom(ByteReader reader) {
-      return new ReplicaTail(reader.readVarInt(), Position.readFrom(reader));
+      return new StoredView(ClusterDelta.readFrom(reader), reader.readVarLong());
     }
   }
 

@@ -6,9 +6,4 @@ import io.gemlog.protocol.codec.ByteWriter;
 public interface Message {
   /** Writes the fields, without the type tag. */
   void writeTo(ByteWriter writer);
-
-  /** Returns the first protocol version that has this type of message. */
-  default int getMinVersion() {
-    return 1;
-  }
 }

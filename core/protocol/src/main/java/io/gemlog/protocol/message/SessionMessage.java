@@ -6,12 +6,16 @@ import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ServerHistory;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Messages that every kind of connection uses: the handshake, liveness and the cluster view. */
 public sealed interface SessionMessage extends Message {
-  /** The highest protocol version, and feature level, of this build. */
-  int PROTOCOL_VERSION = 2;
+  /** The version of this build's messages and stored encodings. All nodes must have the same. */
+  int PROTOCOL_VERSION = 3;
+
+  /** The earliest version of a client that a node serves. */
+  int MIN_CLIENT_PROTOCOL_VERSION = 2;
 
   /** The kind of process at one end of a connection. */
   enum Role {
@@ -21,17 +25,15 @@ public sealed interface SessionMessage extends Message {
   }
 
   /**
-   * The first message in each direction. The connecting side need not wait for the other's, but
-   * writes version 1 until it arrives.
+   * The first message in each direction. The connecting side need not wait for the other's.
    *
-   * @param protocolVersion the highest version that the sender and this build support
+   * @param protocolVersion the highest version that the sender supports
    * @param clusterId empty from a client that accepts any cluster
    * @param id the node's id, or the client's random id
    * @param incarnation a server's incarnation, or 0
    * @param clockMillis the sender's clock, in Unix milliseconds
-   * @param token a client's access token, a node's bootstrap id, or empty. Nodes present no access
-   *     token, and this is the only field that a node of version 1 ignores
-   * @param history present in a registered server's response to a client of version 2
+   * @param token a client's access token, a node's bootstrap id, or empty
+   * @param history present in a registered server's response to a client
    */
   record Hello(
       int protocolVersion,
@@ -80,11 +82,11 @@ public sealed interface SessionMessage extends Message {
               .formatted(token, Math.max(0, localBootstrapId));
     }
 
-    /** A cluster that has had its id since its creation was never at feature level 1. */
+    /** A cluster that has had its id since its creation was not migrated from release 0.1.0. */
     private boolean matchesBootstrapId(long localBootstrapId) {
       try {
         long senderId = Long.parseUnsignedLong(token, 16);
-        return localBootstrapId == ClusterMetadata.LEVEL_1_BOOTSTRAP_ID
+        return localBootstrapId == ClusterMetadata.UNASSIGNED_BOOTSTRAP_ID
             ? !ClusterMetadata.isOriginalId(senderId)
             : senderId == localBootstrapId;
       } catch (NumberFormatException e) {
@@ -92,17 +94,32 @@ public sealed interface SessionMessage extends Message {
       }
     }
 
-    /** Returns why a node of {@code localClusterId} must refuse the sender, or null. */
+    /** Returns why a process of {@code localClusterId} must refuse the sender, or null. */
     public @Nullable String findIncompatibility(String localClusterId) {
       boolean acceptsAnyCluster = role == Role.CLIENT && clusterId.isEmpty();
       return acceptsAnyCluster || clusterId.equals(localClusterId)
-          ? null
+          ? findVersionMismatch()
           : "clusterId=%s does not match clusterId=%s".formatted(clusterId, localClusterId);
     }
 
+    /** Returns why this build cannot work with the sender, or null. */
+    public @Nullable String findVersionMismatch() {
+      if (role == Role.CLIENT) {
+        return protocolVersion >= MIN_CLIENT_PROTOCOL_VERSION
+            ? null
+            : "the client has protocolVersion=%d, but the cluster needs at least protocolVersion=%d: upgrade the client"
+                .formatted(protocolVersion, MIN_CLIENT_PROTOCOL_VERSION);
+      }
+      return protocolVersion == PROTOCOL_VERSION
+          ? null
+          : "%s-%d has protocolVersion=%d, but its peer has protocolVersion=%d: releases cannot be mixed. To upgrade, stop every node, and then start them all with the new release"
+              .formatted(
+                  role.name().toLowerCase(Locale.ROOT), id, protocolVersion, PROTOCOL_VERSION);
+    }
+
     /**
-     * Writes the version as the number 1, padded to {@code protocolVersion} bytes. A receiver of
-     * version 1 accepts no other number and no further field, but ignores the padding.
+     * Writes the version as the number 1, padded to {@code protocolVersion} bytes. Every release
+     * can decode that, and so give a clear reason for a refusal.
      */
     @Override
     public void writeTo(ByteWriter writer) {
@@ -128,7 +145,7 @@ public sealed interface SessionMessage extends Message {
       int lowestVersion = MessageCodec.checkVersion(reader.readVarLong());
       int paddingBytes = reader.getOffset() - versionOffset - 1;
       return new Hello(
-          Math.min(lowestVersion + paddingBytes, PROTOCOL_VERSION),
+          lowestVersion + paddingBytes,
           reader.readString(),
           reader.readEnum(Role.values()),
           reader.readLong(),
@@ -188,7 +205,7 @@ public sealed interface SessionMessage extends Message {
   /**
    * Answers a {@link Ping} with the index of the sender's view.
    *
-   * @param clockMillis the sender's wall clock, or 0 to a client and in version 1
+   * @param clockMillis the sender's wall clock, or 0 to a client
    */
   record Pong(long viewIndex, long clockMillis) implements SessionMessage {
     public Pong(long viewIndex) {
@@ -197,14 +214,11 @@ public sealed interface SessionMessage extends Message {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(viewIndex);
-      if (writer.getVersion() >= 2) {
-        writer.writeLong(clockMillis);
-      }
+      writer.writeVarLong(viewIndex).writeLong(clockMillis);
     }
 
     static Pong readFrom(ByteReader reader) {
-      return new Pong(reader.readVarLong(), reader.getVersion() >= 2 ? reader.readLong() : 0);
+      return new Pong(reader.readVarLong(), reader.readLong());
     }
   }
 

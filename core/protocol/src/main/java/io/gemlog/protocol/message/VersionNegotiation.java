@@ -2,25 +2,32 @@ package io.gemlog.protocol.message;
 
 import io.gemlog.protocol.message.SessionMessage.Hello;
 
-/** The protocol version at one end of a connection: the lower of those in the two Hellos. */
+/**
+ * The protocol version at one end of a connection: the lower of those in the two Hellos.
+ *
+ * <p>The connecting side writes up to its Hello in version 1, which every release can decode, and
+ * from then on in its own version. No field is therefore dropped while the other Hello is in
+ * transit.
+ */
 public final class VersionNegotiation {
-  private int sentVersion = SessionMessage.PROTOCOL_VERSION;
-  private int receivedVersion = 1;
+  private int version = SessionMessage.PROTOCOL_VERSION;
+  private boolean hasHello;
 
-  /** Must precede the encoding of {@code message}. */
-  public void recordSent(Message message) {
-    if (message instanceof Hello hello) {
-      sentVersion = hello.protocolVersion();
-    }
+  /** Returns the version in which to encode {@code message}. */
+  public int recordSent(Message message) {
+    int messageVersion = hasHello ? version : 1;
+    recordReceived(message);
+    return messageVersion;
   }
 
   public void recordReceived(Message message) {
     if (message instanceof Hello hello) {
-      receivedVersion = hello.protocolVersion();
+      version = Math.min(version, hello.protocolVersion());
+      hasHello = true;
     }
   }
 
   public int getVersion() {
-    return Math.min(sentVersion, receivedVersion);
+    return version;
   }
 }

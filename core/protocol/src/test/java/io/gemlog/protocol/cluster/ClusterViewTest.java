@@ -21,7 +21,7 @@ final class ClusterViewTest {
     return new ClusterDelta(
         index - 1,
         index,
-        ClusterMetadata.LEVEL_1,
+        ClusterMetadata.NONE,
         SHARD_COUNT,
         List.of(ADDRESS),
         List.of(server),

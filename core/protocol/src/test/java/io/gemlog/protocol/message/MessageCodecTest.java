@@ -48,10 +48,10 @@ final class MessageCodecTest {
   }
 
   @Test
-  void decodesEveryFieldOfVersion1() throws ReflectiveOperationException {
+  void decodesEveryFieldOfVersion2() throws ReflectiveOperationException {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      byte[] expected = encodeMessage(createMessage(new Random(seed)), 1);
-      assertThat(encodeMessage(MessageCodec.readMessage(new ByteReader(expected)), 1))
+      byte[] expected = encodeMessage(createMessage(new Random(seed)), 2);
+      assertThat(encodeMessage(MessageCodec.readMessage(new ByteReader(expected)), 2))
           .as("seed=%d", seed)
           .isEqualTo(expected);
     }

@@ -18,12 +18,12 @@ final class VersionNegotiationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 1", "1, 2, 1", "2, 1, 1", "2, 2, 2", "2, 3, 2"})
+  @CsvSource({"2, 3, 2", "3, 2, 2", "3, 3, 3", "3, 4, 3"})
   void selectsTheLowerVersionOnceTheOtherHelloHasArrived(
       int sentVersion, int receivedVersion, int expectedVersion) {
     VersionNegotiation negotiation = new VersionNegotiation();
-    negotiation.recordSent(createHello(sentVersion));
-    assertThat(negotiation.getVersion()).isEqualTo(1);
+    assertThat(negotiation.recordSent(createHello(sentVersion))).isEqualTo(1);
+    assertThat(negotiation.recordSent(new SessionMessage.Ping())).isEqualTo(sentVersion);
 
     byte[] received = ByteWriter.encode(createHello(receivedVersion)::writeTo);
     negotiation.recordReceived(Hello.readFrom(new ByteReader(received)));
@@ -40,9 +40,9 @@ final class VersionNegotiationTest {
   @Test
   void refusesAFrameOfAnUnknownVersion() {
     ByteReader frame =
-        new ByteReader(ByteWriter.encode(writer -> MessageCodec.selectVersion(3, writer)));
+        new ByteReader(ByteWriter.encode(writer -> MessageCodec.selectVersion(4, writer)));
     assertThatThrownBy(() -> MessageCodec.readMessage(frame))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("protocolVersion=3 is not supported");
+        .hasMessageContaining("protocolVersion=4 is not supported");
   }
 }

@@ -313,13 +313,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       openFrame = frame;
     }
     int messageOffset = frame.getSize();
-    negotiation.recordSent(message);
+    int version = negotiation.recordSent(message);
     try {
-      encodeMessage(message, frame);
+      encodeMessage(message, version, frame);
     } catch (FrameBuffers.LargeMessageException e) {
       frame.truncate(messageOffset);
       finishOpenFrame();
-      sendLargeMessage(message);
+      sendLargeMessage(message, version);
       return;
     }
     if (frame.getSize() >= TARGET_FRAME_BYTES) {
@@ -331,13 +331,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void encodeMessage(Message message, ByteWriter frame) {
-    MessageCodec.selectVersion(getVersion(), frame);
+  private static void encodeMessage(Message message, int version, ByteWriter frame) {
+    MessageCodec.selectVersion(version, frame);
     MessageCodec.writeMessage(message, frame);
   }
 
-  private void sendLargeMessage(Message message) {
-    Consumer<ByteWriter> encoder = frame -> encodeMessage(message, frame);
+  private void sendLargeMessage(Message message, int version) {
+    Consumer<ByteWriter> encoder = frame -> encodeMessage(message, version, frame);
     int payloadBytes = Frames.countPayloadBytes(encoder);
     if (payloadBytes > Limits.MAX_FRAME_BYTES) {
       refuse(

@@ -12,6 +12,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
@@ -113,10 +114,10 @@ final class NetworkTest {
       Connection connection = takeNext(accepted);
       server.runOnLoop(
           () -> {
-            server.runtime.execute(() -> connection.send(new Pong(2)));
-            connection.send(new Pong(1));
+            server.runtime.execute(() -> connection.send(new FetchView(2, false)));
+            connection.send(new FetchView(1, false));
           });
-      byte[] expected = encodeFrame(new byte[] {4, 1, 4, 2});
+      byte[] expected = encodeFrame(new byte[] {5, 1, 0, 5, 2, 0});
       assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
     }
   }

@@ -1,17 +1,15 @@
 package io.gemlog.controller.level1;
 
+import io.gemlog.controller.level1.FrozenRequests.DiskState;
+import io.gemlog.controller.level1.FrozenRequests.Register;
+import io.gemlog.controller.level1.FrozenRequests.Report;
+import io.gemlog.controller.level1.FrozenRequests.ShardValue;
 import io.gemlog.controller.level1.FrozenState.MembersRecord;
 import io.gemlog.controller.level1.FrozenState.ServerRecord;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
-import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import io.gemlog.protocol.message.AdminMessage.AdminResult;
-import io.gemlog.protocol.message.ControlMessage.Register;
-import io.gemlog.protocol.message.ControlMessage.Report;
-import io.gemlog.protocol.message.ControlMessage.ShardVersion;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** The requests that concern one server. */
@@ -66,13 +64,13 @@ record FrozenServerRules(FrozenState state) {
       state.publishServer(
           sender, info.location(), info.processId(), true, info.trustedSinceIncarnation());
     }
-    for (ShardVersion settled : report.settledShards()) {
+    for (ShardValue settled : report.settledVersions()) {
       ShardConfiguration current = state.findShard(settled.shard());
       if (current != null
           && current.members().contains(sender)
-          && settled.version() <= current.version()) {
+          && settled.value() <= current.version()) {
         MembersRecord members = state.getMembersRecord(settled.shard());
-        if (settled.version() >= members.firstVersion
+        if (settled.value() >= members.firstVersion
             && !members.settledIds.contains(sender.serverId())) {
           members.settledIds.add(sender.serverId());
         }
@@ -80,10 +78,9 @@ record FrozenServerRules(FrozenState state) {
     }
   }
 
-  AdminResult setDrainState(int serverId, DrainState requested) {
-    String name = ServerInfo.formatId(serverId);
+  void setDrainState(int serverId, DrainState requested) {
     if (state.view.findServer(serverId) == null) {
-      return AdminResult.ofRefusal(name + " has never registered");
+      return;
     }
     long replicaCount =
         IntStream.range(0, state.view.getShardCount())
@@ -96,22 +93,13 @@ record FrozenServerRules(FrozenState state) {
             ? DrainState.DRAINING
             : requested;
     state.getServerRecord(serverId).drainState = granted;
-    String text =
-        "%s is %s, with replicaCount=%d"
-            .formatted(name, granted.name().toLowerCase(Locale.ROOT), replicaCount);
-    return granted == requested ? AdminResult.ofDone(text) : AdminResult.ofRetry(text);
   }
 
-  AdminResult declareLost(Member member) {
+  void declareLost(Member member) {
     ServerInfo info = state.view.findServer(member.serverId());
-    if (info == null || !info.toMember().equals(member)) {
-      return AdminResult.ofRefusal(member + " is not the latest incarnation");
-    }
-    if (state.isTrusted(member)) {
+    if (info != null && info.toMember().equals(member) && state.isTrusted(member)) {
       state.publishServer(
           member, info.location(), info.processId(), false, member.incarnation() + 1);
     }
-    return AdminResult.ofDone(
-        "the disk of " + ServerInfo.formatId(info.id()) + " is declared lost");
   }
 }

@@ -1,14 +1,12 @@
 package io.gemlog.controller.level1;
 
+import io.gemlog.controller.level1.FrozenRequests.Floor;
+import io.gemlog.controller.level1.FrozenRequests.Proposal;
 import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import io.gemlog.protocol.message.ControlMessage.Floor;
-import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
-import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +24,7 @@ record FrozenShardRules(FrozenState state) {
     }
     List<Member> members = proposal.members();
     Position floor = members.size() == 1 ? proposal.durablePosition() : Position.ZERO;
-    if (proposal.kind() == Proposal.Kind.COLD_RECOVERY) {
+    if (proposal.coldRecovery()) {
       String refusal = findRecoveryRefusal(current, proposer, proposal);
       if (refusal != null) {
         state.getMembersRecord(current.shard()).refusal = refusal;
@@ -113,19 +111,14 @@ record FrozenShardRules(FrozenState state) {
         : member + " has the only disk left, and reported no position with the current members";
   }
 
-  FloorsRaised raiseFloors(RaiseFloors request) {
-    List<Floor> accepted =
-        request.floors().stream().filter(floor -> isPrimary(request.sender(), floor)).toList();
-    accepted.forEach(floor -> state.getMembersRecord(floor.shard()).raiseFloor(floor.position()));
-    return new FloorsRaised(request.requestId(), accepted.stream().map(Floor::shard).toList());
-  }
-
-  private boolean isPrimary(Member sender, Floor floor) {
+  void raiseFloor(Member sender, Floor floor) {
     ShardConfiguration current = state.findShard(floor.shard());
-    return state.isCurrent(sender)
+    if (state.isCurrent(sender)
         && current != null
         && current.epoch() == floor.epoch()
-        && current.getPrimary().equals(sender);
+        && current.getPrimary().equals(sender)) {
+      state.getMembersRecord(floor.shard()).raiseFloor(floor.position());
+    }
   }
 
   /** Takes pairs of a shard and its targets. The first call creates the shards. */

@@ -222,7 +222,7 @@ final class FrozenState {
         new ClusterDelta(
             index,
             index + 1,
-            ClusterMetadata.LEVEL_1,
+            ClusterMetadata.NONE,
             shards.size(),
             controllers,
             infos,

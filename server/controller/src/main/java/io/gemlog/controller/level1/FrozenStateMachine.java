@@ -1,34 +1,35 @@
 package io.gemlog.controller.level1;
 
+import io.gemlog.controller.level1.FrozenRequests.Floor;
+import io.gemlog.controller.level1.FrozenRequests.Proposal;
+import io.gemlog.controller.level1.FrozenRequests.Register;
+import io.gemlog.controller.level1.FrozenRequests.Report;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
-import io.gemlog.protocol.message.AdminMessage.DeclareLost;
-import io.gemlog.protocol.message.AdminMessage.SetDrainState;
-import io.gemlog.protocol.message.ControlMessage.Propose;
-import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
-import io.gemlog.protocol.message.ControlMessage.Register;
-import io.gemlog.protocol.message.ControlMessage.Report;
-import io.gemlog.protocol.message.Message;
-import io.gemlog.protocol.message.MessageCodec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
-/** Decodes and applies the commands of a level 1 entry. */
+/** Decodes and applies the commands of an entry. */
 public final class FrozenStateMachine {
   /** The tag of each command in an entry. */
-  public enum CommandType {
+  enum CommandType {
     REQUEST,
     SET_TARGETS,
     SET_CONTROLLERS,
     BARRIER
   }
 
-  private static final int SALVAGE_TAG = 132;
+  static final int REGISTER_TAG = 81;
+  static final int REPORT_TAG = 82;
+  static final int PROPOSE_TAG = 83;
+  static final int RAISE_FLOORS_TAG = 84;
+  static final int SET_DRAIN_STATE_TAG = 130;
+  static final int DECLARE_LOST_TAG = 131;
+  static final int SALVAGE_TAG = 132;
 
   private final FrozenState state;
   private final FrozenServerRules servers;
@@ -49,22 +50,12 @@ public final class FrozenStateMachine {
     return ByteWriter.encode(state::exportChanges);
   }
 
-  /** Returns the reply to each command. */
-  public List<Optional<Message>> applyEntry(byte[] entry) {
-    List<Optional<Message>> replies = new ArrayList<>();
+  public void applyEntry(byte[] entry) {
     ByteReader reader = new ByteReader(entry);
     state.timestampMillis = reader.readLong();
     while (reader.hasRemaining()) {
-      Message reply = null;
       switch (reader.readEnum(CommandType.values())) {
-        case REQUEST -> {
-          if (Byte.toUnsignedInt(entry[reader.getOffset()]) == SALVAGE_TAG) {
-            reader.skipBytes(1);
-            FrozenSalvage.applyRequest(state, reader);
-          } else {
-            reply = applyRequest(MessageCodec.readMessage(reader));
-          }
-        }
+        case REQUEST -> applyRequest(reader);
         case SET_TARGETS ->
             shards.setTargets(
                 reader.readList(
@@ -74,26 +65,30 @@ public final class FrozenStateMachine {
             state.publishDelta(reader.readList(Address::readFrom), List.of(), List.of());
         case BARRIER -> {}
       }
-      replies.add(Optional.ofNullable(reply));
     }
-    return replies;
   }
 
-  private @Nullable Message applyRequest(Message message) {
-    Message reply = null;
-    switch (message) {
-      case Register request -> servers.applyRegistration(request);
-      case Report request -> servers.applyReport(request);
-      case Propose request ->
-          request
-              .proposals()
-              .forEach(proposal -> shards.applyProposal(request.proposer(), proposal));
-      case RaiseFloors request -> reply = shards.raiseFloors(request);
-      case SetDrainState request ->
-          reply = servers.setDrainState(request.serverId(), request.drainState());
-      case DeclareLost request -> reply = servers.declareLost(request.server());
-      default -> throw new MalformedDataException("featureLevel=1 has no request=" + message);
+  private void applyRequest(ByteReader reader) {
+    int tag = reader.readByte();
+    switch (tag) {
+      case REGISTER_TAG -> servers.applyRegistration(new Register(reader));
+      case REPORT_TAG -> servers.applyReport(new Report(reader));
+      case PROPOSE_TAG -> {
+        Member proposer = Member.readFrom(reader);
+        reader
+            .readList(Proposal::new)
+            .forEach(proposal -> shards.applyProposal(proposer, proposal));
+      }
+      case RAISE_FLOORS_TAG -> {
+        Member sender = Member.readFrom(reader);
+        reader.readVarLong(); // The request id.
+        reader.readList(Floor::new).forEach(floor -> shards.raiseFloor(sender, floor));
+      }
+      case SET_DRAIN_STATE_TAG ->
+          servers.setDrainState(reader.readVarInt(), reader.readEnum(DrainState.values()));
+      case DECLARE_LOST_TAG -> servers.declareLost(Member.readFrom(reader));
+      case SALVAGE_TAG -> FrozenSalvage.applyRequest(state, reader);
+      default -> throw new MalformedDataException("release 0.1.0 has no request with tag=" + tag);
     }
-    return reply;
   }
 }

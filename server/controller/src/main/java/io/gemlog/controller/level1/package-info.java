@@ -1,9 +1,9 @@
 /**
- * The state machine of feature level 1, whose entries hold requests instead of decisions.
+ * Imports the configuration log of release 0.1.0, whose entries hold requests instead of decisions.
+ * Release 0.2.0 wrote such entries too, at its feature level 1.
  *
- * <p>Its behavior is frozen, stored texts included: it must derive the same state from an entry as
- * a controller of protocol version 1 does. It therefore shares no rule and no private state with
- * {@code io.gemlog.controller.state}. Delete it when upgrades from version 1 are no longer
- * supported.
+ * <p>Its behavior is frozen, stored texts included: it must derive the state that those releases
+ * did. It therefore shares no rule, no private state and no request with the current code. Delete
+ * it when their data directories need no longer open.
  */
 package io.gemlog.controller.level1;

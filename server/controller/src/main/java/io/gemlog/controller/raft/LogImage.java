@@ -115,7 +115,7 @@ final class LogImage {
   }
 
   /** Brings {@code state} to the end of the log, past the commit point. */
-  void replayInto(ReplicatedState<?> state) {
+  void replayInto(ReplicatedState state) {
     state.restoreSnapshot(getSnapshotState());
     for (LogEntry entry : entries) {
       if (entry.getOperation() instanceof byte[] operation) {

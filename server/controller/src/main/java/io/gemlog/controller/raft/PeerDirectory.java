@@ -231,6 +231,11 @@ final class PeerDirectory {
     public void onMessage(Message message) {
       if (message instanceof Hello greeting) {
         remoteHello = greeting;
+        String mismatch = greeting.findVersionMismatch();
+        if (mismatch != null) {
+          logRefusal(mismatch);
+          disconnect();
+        }
       } else if (remoteHello != null
           && remoteHello.findBootstrapMismatch(bootstrapId.getAsLong()) != null) {
         // This controller has joined a cluster since it connected. The next attempt is refused.
@@ -242,9 +247,15 @@ final class PeerDirectory {
         }
         resultNanos = loop.getNanoTime();
         listener.accept(answer);
-      } else if (message instanceof Goodbye goodbye && !goodbye.reason().equals(refusal)) {
-        refusal = goodbye.reason();
-        LOG.error("The controller at address={} refuses this one: {}", address, refusal);
+      } else if (message instanceof Goodbye goodbye) {
+        logRefusal(goodbye.reason());
+      }
+    }
+
+    private void logRefusal(String reason) {
+      if (!reason.equals(refusal)) {
+        refusal = reason;
+        LOG.error("Cannot use the controller at address={}: {}", address, reason);
       }
     }
 

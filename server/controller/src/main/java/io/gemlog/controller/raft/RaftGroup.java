@@ -26,7 +26,6 @@ import io.microraft.model.log.RaftGroupMembersView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -40,23 +39,21 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It starts out recovering. It runs a Raft node once {@link RecoveryRule} has chosen a log and
  * that log is durable, and recovers again if the group removes it or a new generation appears.
- *
- * @param <R> the result of one entry
  */
-public final class RaftGroup<R> {
+public final class RaftGroup {
   private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final Address address;
-  private final ReplicatedState<R> state;
+  private final ReplicatedState state;
   private final long electionTimeoutNanos;
   private final Runnable roleListener;
   private final LogStore store;
   private final PeerDirectory peers;
   private final ArbiterDirectory arbiterDirectory = new ArbiterDirectory(this::handleArbiterState);
   private final StallDetector stallDetector = new StallDetector();
-  private @Nullable RaftReplica<R> replica;
+  private @Nullable RaftReplica replica;
   private RecoveryRule.@Nullable Adopt pendingAdoption;
   private long lastProgressNanos;
   private String waitReason = "starting";
@@ -72,7 +69,7 @@ public final class RaftGroup<R> {
       NodeContext context,
       Hello hello,
       LongSupplier bootstrapId,
-      ReplicatedState<R> state,
+      ReplicatedState state,
       long electionTimeoutNanos,
       Runnable roleListener)
       throws IOException {
@@ -104,7 +101,7 @@ public final class RaftGroup<R> {
   }
 
   /** Passes the entry's result to {@code callback}, or nothing if its outcome is unknown. */
-  public void replicateEntry(byte[] entry, Consumer<Optional<R>> callback) {
+  public void replicateEntry(byte[] entry, Consumer<Boolean> callback) {
     requireNonNull(replica).replicateEntry(entry, callback);
   }
 
@@ -189,7 +186,7 @@ public final class RaftGroup<R> {
   }
 
   /** Brings {@code target} to this controller's snapshot, which is committed, if it has one. */
-  public void restoreSnapshot(ReplicatedState<?> target) {
+  public void restoreSnapshot(ReplicatedState target) {
     LogImage log = store.findLog();
     if (log != null) {
       target.restoreSnapshot(log.getSnapshotState());
@@ -197,7 +194,7 @@ public final class RaftGroup<R> {
   }
 
   /** Brings {@code target} to the end of this controller's log, if it has one. */
-  public void replayLog(ReplicatedState<?> target) {
+  public void replayLog(ReplicatedState target) {
     LogImage log = store.findLog();
     if (log != null) {
       log.replayInto(target);
@@ -337,7 +334,7 @@ public final class RaftGroup<R> {
                 LOG.info("{} starts with term={} at {}", store.getSelf(), term, log.getEnd());
                 lastProgressNanos = loop.getNanoTime();
                 replica =
-                    new RaftReplica<>(
+                    new RaftReplica(
                         loop,
                         store,
                         peers,

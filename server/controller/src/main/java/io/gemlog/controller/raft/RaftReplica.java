@@ -24,7 +24,6 @@ import io.microraft.report.RaftNodeReport;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Durability ordering: a message leaves only when every earlier write to the store is durable.
  * The exception is a leader's entries, which it sends while it writes its own copy.
  */
-final class RaftReplica<R> {
+final class RaftReplica {
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 4096;
   private static final int SNAPSHOT_INTERVAL_BYTES = 4 << 20;
   private static final int MAX_PENDING_ENTRIES = 64;
@@ -47,7 +46,7 @@ final class RaftReplica<R> {
   private final FrameFile file;
   private final LogImage log;
   private final PeerDirectory peers;
-  private final ReplicatedState<R> state;
+  private final ReplicatedState state;
   private final ScaledScheduler scheduler;
   private final Runnable changeListener;
   private final long generation;
@@ -61,7 +60,7 @@ final class RaftReplica<R> {
       LogStore store,
       PeerDirectory peers,
       ArbiterDirectory arbiters,
-      ReplicatedState<R> state,
+      ReplicatedState state,
       long electionTimeoutNanos,
       Runnable changeListener) {
     log = requireNonNull(store.findLog());
@@ -126,15 +125,12 @@ final class RaftReplica<R> {
     filter.handleArbiterState(arbiter, newlyConnected);
   }
 
-  /** Passes the entry's result to {@code callback}, or nothing if its outcome is unknown. */
-  <T> void replicateEntry(Object entry, Consumer<Optional<T>> callback) {
-    node.<T>replicate(entry)
-        .whenComplete(
-            (result, failure) ->
-                scheduler.execute(
-                    () ->
-                        callback.accept(
-                            failure == null ? Optional.of(result.getResult()) : Optional.empty())));
+  /**
+   * Passes true to {@code callback} once the entry is applied, or false if its outcome is unknown.
+   */
+  void replicateEntry(Object entry, Consumer<Boolean> callback) {
+    node.replicate(entry)
+        .whenComplete((_, failure) -> scheduler.execute(() -> callback.accept(failure == null)));
   }
 
   /** Starts a change of the members, unless one is in progress. */
@@ -186,7 +182,11 @@ final class RaftReplica<R> {
         arbiters = change.arbiters();
         return change;
       }
-      return callStateMachine(() -> state.applyEntry((byte[]) operation));
+      return callStateMachine(
+          () -> {
+            state.applyEntry((byte[]) operation);
+            return commitIndex;
+          });
     }
 
     @Override

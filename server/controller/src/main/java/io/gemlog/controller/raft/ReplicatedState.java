@@ -1,12 +1,8 @@
 package io.gemlog.controller.raft;
 
-/**
- * The deterministic state machine that a Raft group replicates. Only the event loop calls it.
- *
- * @param <R> the result of one entry
- */
-public interface ReplicatedState<R> {
-  R applyEntry(byte[] entry);
+/** The deterministic state machine that a Raft group replicates. Only the event loop calls it. */
+public interface ReplicatedState {
+  void applyEntry(byte[] entry);
 
   byte[] encodeSnapshot();
 

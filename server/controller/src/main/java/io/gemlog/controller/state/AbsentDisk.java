@@ -46,12 +46,6 @@ record AbsentDisk(
             .toList());
   }
 
-  /** Describes a disk of which only its last {@code incarnation} is known. */
-  static AbsentDisk ofIncarnation(long incarnation) {
-    return new AbsentDisk(
-        UNKNOWN_ID, incarnation, 0, List.of(new IncarnationRange(incarnation, incarnation)));
-  }
-
   /** Returns whether {@code disk} is this one, in whatever state. */
   boolean identifiesDisk(DiskState disk) {
     return diskId == disk.diskId() || isIntact(disk);

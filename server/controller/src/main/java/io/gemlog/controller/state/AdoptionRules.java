@@ -3,7 +3,6 @@ package io.gemlog.controller.state;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -17,10 +16,7 @@ public final class AdoptionRules {
    * runningServerIds}. Such a server may have acted on a configuration that it did not store.
    */
   public static void fenceUncertainShards(
-      ClusterState state,
-      Set<Integer> runningServerIds,
-      List<Integer> lostServerIds,
-      ReportedTails tails) {
+      ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
     ClusterView view = state.getView();
     lostServerIds.forEach(id -> OperatorRules.declareLost(state, view.getServer(id).toMember()));
     for (int shard = 0; shard < view.getShardCount(); shard++) {
@@ -31,15 +27,7 @@ public final class AdoptionRules {
         details.raiseFloor(fence.raisedFloor());
         details.floor = fence.floor();
       }
-      if (view.getFeatureLevel() < 2) {
-        // There is no fence, but a later recovery point must still cover every lost epoch.
-        if (Collections.disjoint(runningServerIds, adopted.getServerIds())) {
-          state.publishShard(
-              tails
-                  .distrustOutdatedMembers(adopted, state)
-                  .withFenceAfter(ShardConfiguration.LOST_VERSION_LIMIT, null));
-        }
-      } else if (runningServerIds.containsAll(adopted.getServerIds())) {
+      if (runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact = adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
         Fence.State fenceState = fence == null ? Fence.State.RECOVERING : fence.state();

@@ -16,6 +16,7 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.protocol.message.SessionMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -194,14 +195,10 @@ public final class ClusterState {
   public ClusterState adoptView(
       ClusterDelta adopted, long index, List<Address> controllers, long clockMillis) {
     // Clients may have seen decisions that the adopted view does not count.
-    ClusterMetadata metadata = adopted.metadata();
-    if (metadata.featureLevel() >= 2) {
-      metadata =
-          new ClusterMetadata(
-              metadata.featureLevel(),
-              metadata.bootstrapId(),
-              Math.max(index, metadata.decisionCount() + 1));
-    }
+    ClusterMetadata metadata =
+        adopted
+            .metadata()
+            .withDecisionCount(Math.max(index, adopted.metadata().decisionCount() + 1));
     ClusterState next =
         new ClusterState(Math.max(shardCount, adopted.shardCount()), expectedServerCount);
     next.view.applyDelta(
@@ -228,8 +225,7 @@ public final class ClusterState {
       if (server.ready()) {
         details.reportedIncarnation = server.incarnation();
       }
-      if (metadata.featureLevel() >= 2
-          && server.draining() == (details.drainState == DrainState.ACTIVE)) {
+      if (server.draining() == (details.drainState == DrainState.ACTIVE)) {
         details.drainState = server.draining() ? DrainState.DRAINING : DrainState.ACTIVE;
       }
       next.servers.put(server.id(), details);
@@ -276,12 +272,9 @@ public final class ClusterState {
     reader.checkEnd();
   }
 
-  /**
-   * Writes a snapshot in the version of the feature level. The version shares a number with the
-   * shard count, which a controller of version 1 then refuses as too large.
-   */
+  /** Writes a snapshot. Its version, less 1, shares the first number with the shard count. */
   public void writeTo(ByteWriter writer) {
-    writer.setVersion(view.getFeatureLevel());
+    writer.setVersion(SessionMessage.PROTOCOL_VERSION);
     writer.writeVarLong((writer.getVersion() - 1L) << Integer.SIZE | shardCount);
     view.getDeltaAfter(0).writeTo(writer.writeVarLong(expectedServerCount));
     servers.getRecords().forEach(details -> details.writeTo(writer));

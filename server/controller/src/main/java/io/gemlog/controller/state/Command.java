@@ -23,8 +23,8 @@ public sealed interface Command {
   /** Publishes the addresses of the controllers. */
   record SetControllers(List<Address> addresses) implements Command {}
 
-  /** Raises the feature level. */
-  record SetMetadata(ClusterMetadata metadata) implements Command {}
+  /** Gives a state of release 0.1.0 its bootstrap id. It has no effect on any other. */
+  record Migrate(ClusterMetadata metadata) implements Command {}
 
   /** Changes nothing. Its commit shows that the leader's state is current. */
   record Barrier() implements Command {}

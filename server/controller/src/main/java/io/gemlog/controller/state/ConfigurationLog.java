@@ -1,16 +1,18 @@
 package io.gemlog.controller.state;
 
+import static io.gemlog.protocol.message.SessionMessage.PROTOCOL_VERSION;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.level1.FrozenStateMachine;
 import io.gemlog.controller.raft.ReplicatedState;
-import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  * Creates the entries of the configuration log, and applies committed ones to a {@link
  * ClusterState}.
  *
- * <p>An entry is a decision: the records that the leader's {@link Rules} changed. At feature level
- * 1 it is a {@link RequestEntry} instead, which a {@link FrozenStateMachine} turns into a decision
- * on every controller. Only then does applying an entry yield replies.
+ * <p>An entry is a decision: the records that the leader's {@link Rules} changed. The log may begin
+ * with entries of release 0.1.0, which hold requests. A {@link FrozenStateMachine} turns each into
+ * a decision, up to the first entry with a {@link Command.Migrate}.
  */
-public final class ConfigurationLog implements ReplicatedState<List<Optional<Message>>> {
-  /** Follows the timestamp of a decision. No command of level 1 has this tag. */
+public final class ConfigurationLog implements ReplicatedState {
+  /** Follows the timestamp of a decision. No command of release 0.1.0 has this tag. */
   private static final int DECISION_TAG = 64;
 
-  /** An entry, with the reply to each command if it is a decision. */
+  /** An entry, with the reply to each command. */
   public record PreparedEntry(byte[] bytes, List<Optional<Message>> replies) {}
 
   private final Runnable changeListener;
@@ -62,33 +64,36 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
    * before it, and its replies hold only once it has committed.
    */
   public PreparedEntry prepareEntry(long timestampMillis, List<Command> commands) {
-    if (level1 != null && commands.stream().noneMatch(Command.SetMetadata.class::isInstance)) {
-      return new PreparedEntry(RequestEntry.encodeEntry(timestampMillis, commands), List.of());
+    if (level1 != null && commands.stream().noneMatch(Command.Migrate.class::isInstance)) {
+      Message reply = AdminResult.ofRetry("no server has registered since the upgrade");
+      return new PreparedEntry(
+          new byte[0], Collections.nCopies(commands.size(), Optional.of(reply)));
     }
     ClusterState draft = state.createDraft(timestampMillis);
     draft.getView().incrementDecisionCount();
-    List<Optional<Message>> replies = new ArrayList<>();
-    commands.forEach(
-        command -> replies.add(Optional.ofNullable(Rules.applyCommand(draft, command))));
     if (level1 != null) {
       level1Disks.copyDisksTo(draft);
     }
-    int version = draft.getView().getFeatureLevel();
+    List<Optional<Message>> replies = new ArrayList<>();
+    commands.forEach(
+        command -> replies.add(Optional.ofNullable(Rules.applyCommand(draft, command))));
     return new PreparedEntry(
         ByteWriter.encode(
-            version,
+            PROTOCOL_VERSION,
             writer ->
                 draft.writeDecision(
                     state,
-                    writer.writeLong(timestampMillis).writeByte(DECISION_TAG).writeByte(version))),
+                    writer
+                        .writeLong(timestampMillis)
+                        .writeByte(DECISION_TAG)
+                        .writeByte(PROTOCOL_VERSION))),
         replies);
   }
 
   @Override
-  public List<Optional<Message>> applyEntry(byte[] entry) {
-    List<Optional<Message>> replies = List.of();
+  public void applyEntry(byte[] entry) {
     if (entry.length <= Long.BYTES) {
-      return replies;
+      return;
     }
     if (entry[Long.BYTES] == DECISION_TAG) {
       ByteReader reader = new ByteReader(entry);
@@ -96,12 +101,11 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
       state.applyDecision(reader.setVersion(MessageCodec.checkVersion(reader.readByte())));
       level1 = null;
     } else {
-      replies = requireNonNull(level1, "a request entry needs featureLevel=1").applyEntry(entry);
+      requireNonNull(level1, "an entry of release 0.1.0 follows a decision").applyEntry(entry);
       ByteReader decision = new ByteReader(level1.exportChanges());
       level1Disks.observeChange(state, () -> state.applyDecision(decision));
     }
     changeListener.run();
-    return replies;
   }
 
   @Override
@@ -111,24 +115,11 @@ public final class ConfigurationLog implements ReplicatedState<List<Optional<Mes
         : level1Disks.appendToSnapshot(level1.encodeSnapshot());
   }
 
-  /** Lets the disk that {@code process} last wrote register after a forced recovery at level 1. */
-  public void admitDiskOf(Member process) {
-    level1Disks.addDisk(process.serverId(), AbsentDisk.ofIncarnation(process.incarnation()));
-  }
-
-  /** Returns the snapshot of {@code adopted}, which a forced recovery has derived from this log. */
-  public byte[] encodeAdoptedSnapshot(ClusterState adopted) {
-    byte[] snapshot = ByteWriter.encode(adopted::writeTo);
-    return adopted.getView().getFeatureLevel() == 1
-        ? level1Disks.appendToSnapshot(snapshot)
-        : snapshot;
-  }
-
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     ByteReader reader = new ByteReader(snapshot);
     state = ClusterState.readFrom(reader);
-    level1 = state.getView().getFeatureLevel() == 1 ? new FrozenStateMachine(snapshot) : null;
+    level1 = reader.getVersion() == 1 ? new FrozenStateMachine(snapshot) : null;
     level1Disks = level1 == null ? new Level1DiskHistory() : Level1DiskHistory.readFrom(reader);
     changeListener.run();
   }

@@ -11,9 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The trusted disks that were replaced at feature level 1, whose state has no field for them. They
- * follow that state in a snapshot, where a controller of version 1 ignores them, until the decision
- * that raises the level records them. Owned by the loop.
+ * The trusted disks that were replaced in a state of release 0.1.0, which has no field for them.
+ * They follow that state in a snapshot, until the migration records them. Owned by the loop.
  */
 final class Level1DiskHistory {
   /** The first version in which {@link ServerDetails} has absent disks. */
@@ -38,7 +37,7 @@ final class Level1DiskHistory {
     }
   }
 
-  void addDisk(int serverId, AbsentDisk disk) {
+  private void addDisk(int serverId, AbsentDisk disk) {
     servers.computeIfAbsent(serverId, _ -> new ServerDetails()).addAbsentDisk(disk);
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.controller.state;
 
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.RecoveryHistory;
@@ -37,15 +38,21 @@ final class Rules {
       }
       case Command.SetTargets plan -> setTargets(state, plan.assignments());
       case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
-      case Command.SetMetadata change -> {
-        state.publishMetadata(change.metadata());
-        // The view of feature level 1 has no drain states.
-        List.copyOf(state.getView().getServers())
-            .forEach(server -> OperatorRules.publishDrainState(state, server.id()));
-      }
+      case Command.Migrate migration -> migrateState(state, migration.metadata());
       case Command.Barrier _ -> {}
     }
     return null;
+  }
+
+  private static void migrateState(ClusterState state, ClusterMetadata metadata) {
+    if (!state.getView().getMetadata().hasBootstrapId()) {
+      state.publishMetadata(metadata);
+      // The view of release 0.1.0 has no drain states.
+      state
+          .getView()
+          .getServers()
+          .forEach(server -> OperatorRules.publishDrainState(state, server.id()));
+    }
   }
 
   private static @Nullable Message applyRequest(ClusterState state, Message message) {

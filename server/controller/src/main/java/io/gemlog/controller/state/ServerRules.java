@@ -5,7 +5,6 @@ import io.gemlog.protocol.cluster.IncarnationRange;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ProcessStart;
 import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import java.util.ArrayList;
@@ -107,17 +106,7 @@ public final class ServerRules {
   /** Returns whether {@code report}, from a current incarnation, changes more than its position. */
   public static boolean isUrgent(ClusterState state, Report report) {
     return !state.isReady(report.sender())
-        || report.quarantined() != state.getServerDetails(report.sender().serverId()).quarantined
-        || (state.getView().getFeatureLevel() < 2
-            && report.settledShards().stream()
-                .anyMatch(settled -> isNewlySettled(state, report.sender(), settled.shard())));
-  }
-
-  private static boolean isNewlySettled(ClusterState state, Member sender, int shard) {
-    ShardConfiguration configuration = state.findShard(shard);
-    return configuration != null
-        && configuration.members().contains(sender)
-        && !state.getShardDetails(shard).settledServerIds.contains(sender.serverId());
+        || report.quarantined() != state.getServerDetails(report.sender().serverId()).quarantined;
   }
 
   /** Returns whether {@code report}, from a current incarnation, raises its position. */

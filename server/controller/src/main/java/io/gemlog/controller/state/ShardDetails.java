@@ -4,7 +4,6 @@ import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
-import java.util.List;
 
 /** What the configuration log keeps about a shard, and publishes only in a {@link Fence}. */
 final class ShardDetails {
@@ -20,9 +19,6 @@ final class ShardDetails {
   /** Why the latest recovery was incomplete, or empty. */
   String incompleteReason = "";
 
-  /** At feature level 1, the members that have reported the configuration as settled. */
-  List<Integer> settledServerIds = List.of();
-
   Fence createFence(Fence.State state) {
     return new Fence(state, floor, raisedFloor, floorExact);
   }
@@ -32,15 +28,9 @@ final class ShardDetails {
     raisedFloor = position.isAfter(raisedFloor) ? position : raisedFloor;
   }
 
-  /** In version 1 it writes that no member has settled, which is the cautious value. */
   void writeTo(ByteWriter writer) {
-    if (writer.getVersion() >= 2) {
-      floor.writeTo(writer);
-      raisedFloor.writeTo(writer);
-    } else {
-      floor.writeTo(writer.writeVarLong(Long.MAX_VALUE));
-      writer.writeVarLong(0);
-    }
+    floor.writeTo(writer);
+    raisedFloor.writeTo(writer);
     writer.writeBoolean(floorExact).writeString(incompleteReason);
   }
 
@@ -52,7 +42,7 @@ final class ShardDetails {
     } else {
       reader.readVarLong();
       details.raiseFloor(Position.readFrom(reader));
-      details.settledServerIds = reader.readList(ByteReader::readVarInt);
+      reader.readList(ByteReader::readVarInt);
     }
     details.floorExact = reader.readBoolean();
     details.incompleteReason = reader.readString();

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.ArbiterId;
 import io.gemlog.protocol.cluster.ControllerId;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControllerMessage.LogEnd;
+import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.runtime.NodeContext;
@@ -56,7 +57,10 @@ class QuorumFilterTest {
             .build());
     PeerDirectory peers =
         new PeerDirectory(
-            context, new Hello(2, "test", Role.CONTROLLER, 1, 0, 0, ""), () -> 0, _ -> {});
+            context,
+            new Hello(SessionMessage.PROTOCOL_VERSION, "test", Role.CONTROLLER, 1, 0, 0, ""),
+            () -> 0,
+            _ -> {});
     filter =
         new QuorumFilter(
             process,

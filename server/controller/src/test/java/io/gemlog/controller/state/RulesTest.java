@@ -51,7 +51,7 @@ class RulesTest {
   void placeShard() {
     log.restoreSnapshot(
         ByteWriter.encode(
-            ClusterState.createInitial(new Bootstrap(1, 3), new ClusterMetadata(2, 1, 0), List.of())
+            ClusterState.createInitial(new Bootstrap(1, 3), new ClusterMetadata(1, 0), List.of())
                 ::writeTo));
     IntStream.rangeClosed(1, 4)
         .forEach(id -> startServer(id, new DiskState(id, 0, 0, false, false)));

@@ -48,7 +48,7 @@ final class ClusterFile {
     }
   }
 
-  /** Returns the bootstrap id, or 0 if the disk is new or has only seen feature level 1. */
+  /** Returns the bootstrap id, or 0 if the disk is new or from release 0.1.0. */
   long getBootstrapId() {
     return bootstrapId;
   }

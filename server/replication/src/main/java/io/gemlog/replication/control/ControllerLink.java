@@ -52,7 +52,7 @@ public final class ControllerLink {
    */
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A controller of version 2 answers a request for its clock every second. */
+  /** A controller answers a request for its clock every second. */
   private static final long SILENCE_TIMEOUT_NANOS = 2 * ClusterClock.READING_INTERVAL_NANOS;
 
   /** Exceeds the interval of reports, and ends before {@code sole-failure-timeout} by default. */
@@ -219,7 +219,7 @@ public final class ControllerLink {
   private void reopenChannels() {
     List<Address> relays =
         channels.values().stream()
-            .filter(channel -> channel.relay == null && channel.connection.getVersion() >= 2)
+            .filter(channel -> channel.relay == null)
             .filter(Channel::isResponding)
             .map(channel -> channel.address)
             .toList();
@@ -289,7 +289,7 @@ public final class ControllerLink {
     // A rollback restarts the controllers, so none has occurred if this connection is older than
     // the last contact.
     needsWholeView |=
-        channel.initialContactCount == leaderContactCount && views.getView().getFeatureLevel() >= 2;
+        channel.initialContactCount == leaderContactCount && views.getView().getIndex() > 0;
     leaderContactCount++;
     failures.clear();
     outageLogged = false;
@@ -337,9 +337,7 @@ public final class ControllerLink {
     }
 
     boolean isResponding() {
-      return established
-          && (connection.getVersion() < 2
-              || node.loop().getNanoTime() - lastMessageNanos < SILENCE_TIMEOUT_NANOS);
+      return established && node.loop().getNanoTime() - lastMessageNanos < SILENCE_TIMEOUT_NANOS;
     }
 
     @Override
@@ -403,9 +401,7 @@ public final class ControllerLink {
       failures.remove(address);
       refusingAddresses.remove(address);
       clock.addReading(address, hello.clockMillis());
-      if (connection.getVersion() >= 2) {
-        arbiter.sendState(connection::send);
-      }
+      arbiter.sendState(connection::send);
       if (outageLogged) {
         // The leader may be at an address that only a newer view names.
         connection.send(new FetchView(views.getView().getIndex(), false));

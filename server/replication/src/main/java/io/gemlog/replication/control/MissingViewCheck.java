@@ -48,8 +48,7 @@ final class MissingViewCheck {
     for (ShardConfiguration current : delta.shards()) {
       long storedEpoch = storedEpochsByShard.getOrDefault(current.shard(), 0L);
       long branchEpoch = current.recoveries().lineage().findBranchStart(storedEpoch);
-      // At feature level 1, a forced recovery compares the replicas of disks that are ahead.
-      boolean ahead = storedEpoch > current.epoch() && delta.metadata().featureLevel() >= 2;
+      boolean ahead = storedEpoch > current.epoch();
       if (ahead || branchEpoch > provenEpochsByShard.getOrDefault(current.shard(), 0L)) {
         throw new NodeFailureException(
             "the disk has no intact view in file=%s or file=%s, so its records of epoch=%d in shard=%d may be from a history that a rollback has replaced: keep this data directory, and start with an empty one. If the cluster was not rolled back without this disk, you may instead replace file=%s with that of a running server"

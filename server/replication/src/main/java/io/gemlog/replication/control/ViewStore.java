@@ -1,18 +1,15 @@
 package io.gemlog.replication.control;
 
-import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.message.ControlMessage.ReplicaTail;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +32,7 @@ public final class ViewStore {
   private final boolean needsFirstView;
   private boolean needsCopy;
 
-  /** The stored view, if it has feature level 2, until the controllers accept this server. */
+  /** The stored view, if it has a bootstrap id, until the controllers accept this server. */
   private @Nullable ClusterView unconfirmedView;
 
   /** Takes the place of a stored view, until the controllers accept this server. */
@@ -54,24 +51,21 @@ public final class ViewStore {
     Member lastProcess = new Member(node.settings().get(NodeSettings.ID), diskIncarnation);
     ViewFile.Contents shown = supersedesOriginal(copy, original, lastProcess) ? copy : original;
     ClusterView stored = shown.view();
-    Address address = node.settings().get(NodeSettings.ADDRESS);
+
     boolean readable = shown.intact();
-    List<ReplicaTail> tails = stored.getFeatureLevel() < 2 ? listTails(storage) : List.of();
+
     // Without its view, the server must not count as asked by a forced recovery.
     views.setStoredView(
-        index ->
-            new StoredView(
-                stored.getDeltaAfter(index), readable ? diskIncarnation : 0, address, tails));
+        index -> new StoredView(stored.getDeltaAfter(index), readable ? diskIncarnation : 0));
     this.needsFirstView = !original.hasIntactView() && !copy.hasIntactView();
     if (needsFirstView) {
       missingViewCheck = new MissingViewCheck(storage, latest);
     }
     views.addListener(this::checkHistory);
-    if (latest.getFeatureLevel() >= 2) {
+    if (latest.getMetadata().hasBootstrapId()) {
       unconfirmedView = latest;
       StoredView announcement =
-          new StoredView(
-              latest.getDeltaAfter(latest.getIndex()), diskIncarnation, address, List.of());
+          new StoredView(latest.getDeltaAfter(latest.getIndex()), diskIncarnation);
       controllers.addLeaderListener(
           () -> {
             if (unconfirmedView != null) {
@@ -144,11 +138,5 @@ public final class ViewStore {
           readError);
     }
     return latest;
-  }
-
-  private static List<ReplicaTail> listTails(Storage storage) {
-    return storage.getShards().stream()
-        .map(shard -> new ReplicaTail(shard, storage.openShard(shard).getLastPosition()))
-        .toList();
   }
 }

@@ -7,7 +7,6 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
-import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import java.util.ArrayList;
@@ -129,12 +128,9 @@ public final class ViewTracker {
     return RollbackCheck.hasDivergentHistory(view, delta);
   }
 
-  /** Answers a server or a controller, which must never act on a view that lacks fields. */
+  /** Answers a server or a controller: with the stored view, until this process is ready. */
   public void respondToNode(Connection connection, FetchView request) {
-    String refusal = view.getMetadata().findVersionRefusal(connection.getVersion());
-    if (refusal != null) {
-      connection.send(new Goodbye(refusal));
-    } else if (storedView != null && connection.getVersion() >= 2) {
+    if (storedView != null) {
       connection.send(storedView.apply(request.afterIndex()));
     } else {
       respondToFetch(connection, request);

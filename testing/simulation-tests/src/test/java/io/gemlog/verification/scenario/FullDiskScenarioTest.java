@@ -176,18 +176,6 @@ final class FullDiskScenarioTest {
       assertThat(process.getFailure()).isNull();
     }
 
-    @Test
-    void clientOfVersion1GetsAFinalRefusal() {
-      fillDisks(primary);
-      Caller released = createCaller(cluster.getServerAddresses());
-      released.machine().setMaxProtocolVersion(1);
-
-      RejectedException rejection = awaitRejection(released.client());
-
-      assertThat(rejection.getReason()).isEqualTo(RejectedException.Reason.INVALID);
-      assertThat(rejection).hasMessageContaining("is full");
-    }
-
     private void fillDisks(ClusterNode... servers) {
       var processes = Stream.of(servers).map(server -> server.getMachine().getProcess()).toList();
       Stream.of(servers).forEach(server -> server.getDisk().setCapacityBytes(CAPACITY_BYTES));

@@ -43,7 +43,7 @@ final class ListingScenarioTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {2, 3})
   void pagesHoldAllNamesInOrder(int protocolVersion) {
     Caller caller = createCaller(cluster.getServerAddresses());
     caller.machine().setMaxProtocolVersion(protocolVersion);

@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.runtime.Connection;
@@ -38,7 +39,8 @@ final class SessionLimitScenarioTest extends ShardScenario implements Connection
     for (long clientId = 1; refusals.isEmpty(); clientId++) {
       assertThat(clientId * writesPerClient).isLessThan(300_000);
       Connection connection = process.getNetwork().connect(primary.getAddress(), this);
-      connection.send(new Hello(1, "", Role.CLIENT, clientId, 0, 0, ""));
+      connection.send(
+          new Hello(SessionMessage.PROTOCOL_VERSION, "", Role.CLIENT, clientId, 0, 0, ""));
       for (long id = 1; id <= writesPerClient; id++) {
         connection.send(
             new Write(

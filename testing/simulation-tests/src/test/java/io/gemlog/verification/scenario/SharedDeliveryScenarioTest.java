@@ -46,19 +46,6 @@ final class SharedDeliveryScenarioTest extends ShardScenario {
   }
 
   @Test
-  void clientOfVersion1GetsOneCopyPerSubscription() {
-    Caller reader = createCaller(cluster.getServerAddresses());
-    reader.machine().setMaxProtocolVersion(1);
-    List<RecordingSubscriber> subscribers = addSubscribers(List.of(reader.client()), 5);
-    runFor(ofSeconds(1));
-
-    append("b");
-
-    assertDelivered(subscribers, "b");
-    assertThat(sharedDeliveries.getSent()).isEmpty();
-  }
-
-  @Test
   void subscriberThatOverwritesItsDataAffectsNoOther() {
     List<String> receivedData = new ArrayList<>();
     for (RecordingSubscriber subscriber : addSubscribers(List.of(client), 3)) {

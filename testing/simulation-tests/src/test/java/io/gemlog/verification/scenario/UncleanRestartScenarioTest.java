@@ -2,40 +2,22 @@ package io.gemlog.verification.scenario;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One member returns first with a rollback that the controllers cannot detect. */
-final class UncleanRestartScenarioTest {
+final class UncleanRestartScenarioTest extends DiskExchangeScenario {
   @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-  void memberNeedsASecondTrustedTail(int featureLevel, boolean restartsCleanlyAfterwards) {
-    new Cluster(featureLevel).checkRecovery(restartsCleanlyAfterwards);
-  }
-
-  private static final class Cluster extends DiskExchangeScenario {
-    private final int featureLevel;
-
-    Cluster(int featureLevel) {
-      this.featureLevel = featureLevel;
-      super();
+  @ValueSource(booleans = {false, true})
+  void memberNeedsASecondTrustedTail(boolean restartsCleanlyAfterwards) {
+    appendAndRollBack("b", primary);
+    wipe(backup1);
+    startNodes(List.of(primary, backup1));
+    if (restartsCleanlyAfterwards) {
+      stopAndCopyDisks(List.of(primary));
+      startNodes(List.of(primary));
     }
 
-    @Override
-    void prepareMachines() {
-      cluster.getNodes().forEach(node -> node.getMachine().setMaxProtocolVersion(featureLevel));
-    }
-
-    void checkRecovery(boolean restartsCleanlyAfterwards) {
-      appendAndRollBack("b", primary);
-      wipe(backup1);
-      startNodes(List.of(primary, backup1));
-      if (restartsCleanlyAfterwards) {
-        stopAndCopyDisks(List.of(primary));
-        startNodes(List.of(primary));
-      }
-
-      assertUnavailable();
-      assertEveryReplicaHolds("a", "b");
-    }
+    assertUnavailable();
+    assertEveryReplicaHolds("a", "b");
   }
 }
