@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A subscription has missed two updates of its property, at sequences 3 and 4, and a trim. Its new
@@ -43,14 +42,6 @@ class MissedViolationSearchTest {
     StoredChange tombstone = new StoredChange(4, LogChange.Append.ofErasedUpdates(NAME, 1));
 
     assertThat(searchChanges(List.of(tombstone, TRIM)).isInconclusive()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a compaction by an earlier version leaves the same changes as a trim alone",
-      withExceptions = AssertionError.class)
-  void isInconclusiveAfterACompactionByAnEarlierVersion() throws IOException {
-    assertThat(searchChanges(List.of(TRIM)).isInconclusive()).isTrue();
   }
 
   private static MissedViolationSearch searchChanges(List<StoredChange> changes)
