@@ -13,6 +13,7 @@ import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.witness.SegmentCallback;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -31,6 +32,9 @@ final class PartialRepair implements SegmentCallback {
     void onComplete();
 
     void onFailure(String reason);
+
+    /** While salvaging, receives each record in the range whose commit has no proof. */
+    default void onUnprovenRecord(ShardRecord record) {}
   }
 
   private record Fetch(Member holder, StoredInterval interval, ChangeRange remaining) {}
@@ -95,14 +99,21 @@ final class PartialRepair implements SegmentCallback {
     ChangeRange range = fetches.getFirst().remaining();
     long provenSequence = fetches.getFirst().interval().throughSequence();
     List<Position> commits = replica.getStorage().getSessions().getEpochCommits();
-    List<StoredChange> committed =
-        records.stream()
-            .filter(record -> record.sequence() <= provenSequence || isCommitted(record, commits))
-            .filter(record -> record.change() instanceof LogChange)
-            .map(record -> new StoredChange(record.sequence(), (LogChange) record.change()))
-            .filter(stored -> range.containsKey(stored.getKey()))
-            .sorted(Comparator.comparing(StoredChange::getKey))
-            .toList();
+    List<StoredChange> committed = new ArrayList<>();
+    for (ShardRecord record : records) {
+      if (record.change() instanceof LogChange change) {
+        StoredChange stored = new StoredChange(record.sequence(), change);
+        if (!range.containsKey(stored.getKey())) {
+          continue;
+        }
+        if (record.sequence() <= provenSequence || isCommitted(record, commits)) {
+          committed.add(stored);
+        } else {
+          listener.onUnprovenRecord(record);
+        }
+      }
+    }
+    committed.sort(Comparator.comparing(StoredChange::getKey));
     completeFetch(committed, findRangeAfter(range, records.getLast().sequence()));
   }
 

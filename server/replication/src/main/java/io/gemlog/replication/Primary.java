@@ -104,7 +104,7 @@ public final class Primary implements ReplicaRole {
     RecoveryHistory recoveries = replica.getConfiguration().recoveries();
     if (recoveries.getSeal().isAfter(storage.getCommitPosition())) {
       // At feature level 1, a salvage leaves this step to the primary.
-      new SalvageMerge(storage, recoveries.getSeal()).finish();
+      SalvageMerge.completeSeal(storage, recoveries.getSeal());
     }
     // Servers of version 1 take any record after a seal for a second salvage.
     if (!recoveries.isSealed() || context.view().getFeatureLevel() >= 2) {

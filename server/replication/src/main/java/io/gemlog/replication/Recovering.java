@@ -16,6 +16,7 @@ import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.recovery.CompletenessProof;
 import io.gemlog.replication.recovery.RecordClassifier;
 import io.gemlog.replication.recovery.SalvageMerge;
+import io.gemlog.replication.recovery.Seal;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.storage.ShardStorage;
 import java.util.Collections;
@@ -36,9 +37,6 @@ import org.slf4j.LoggerFactory;
 final class Recovering implements ReplicaRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovering.class);
 
-  /** A seal's sequence is a multiple of this plus a server id, so no two servers take the same. */
-  private static final long SEAL_STEP = 1L << Integer.SIZE;
-
   private final ReplicationContext context;
   private final Replica replica;
   private final ShardStorage storage;
@@ -55,7 +53,11 @@ final class Recovering implements ReplicaRole {
   /** The result of this server's merge, which it proposes once that is durable. */
   private @Nullable RecoveryPoint salvage;
 
+  /** True while a merge that has read every segment stores its unconfirmed records. */
+  private boolean finishingMerge;
+
   private @Nullable ReplicaRebuild rebuild;
+  private boolean closed;
 
   Recovering(ReplicationContext context, Replica replica) {
     this.context = context;
@@ -100,7 +102,10 @@ final class Recovering implements ReplicaRole {
   @Override
   public void evaluateMembership() {
     exchange.sendIfDue();
-    if (fetcher.isFetching() || rebuild != null || replica.getUndecidedProposal() != null) {
+    if (fetcher.isFetching()
+        || finishingMerge
+        || rebuild != null
+        || replica.getUndecidedProposal() != null) {
       return;
     }
     if (salvage != null) {
@@ -244,17 +249,36 @@ final class Recovering implements ReplicaRole {
     if (findStalledSource() != null) {
       segmentReader = new SurvivingRecords(this::readSegmentPage, sources);
     }
-    Position seal = new Position(configuration.epoch(), selectSealSequence(sources));
+    Seal seal = selectSeal(sources);
     LOGGER.warn(
         "Salvaging shard={} through {} with segmentCount={}",
         replica.getShard(),
         tail,
         sources.size());
+    RecordClassifier classifier = new RecordClassifier(proof, storage);
+    SalvageMerge merge = new SalvageMerge(storage, seal.position());
+    merge.addSuffix(classifier);
     mergeSegments(
-        new SalvageMerge(
-            storage, seal, new RecordClassifier(proof, storage.getLastPosition())::classifyRecord),
+        merge,
+        classifier,
         sources,
-        () -> finishSalvage(createPoint(tail, seal), proof));
+        () -> {
+          finishingMerge = true;
+          merge.finish(
+              seal,
+              this::runMergeStep,
+              () -> finishSalvage(createPoint(tail, seal.position()), seal, classifier, proof));
+        });
+  }
+
+  private void runMergeStep(Runnable step) {
+    Runnable stepIfOpen =
+        () -> {
+          if (!closed) {
+            step.run();
+          }
+        };
+    context.loop().execute(() -> context.transfers().runWhenSpaceIsFree(stepIfOpen));
   }
 
   /**
@@ -266,7 +290,9 @@ final class Recovering implements ReplicaRole {
     return tail.epoch() == configuration.epoch() ? Position.ZERO : tail;
   }
 
-  private void finishSalvage(RecoveryPoint point, CompletenessProof proof) {
+  private void finishSalvage(
+      RecoveryPoint point, Seal seal, RecordClassifier classifier, CompletenessProof proof) {
+    finishingMerge = false;
     salvage = point;
     // Only its own damage makes a running member advise a salvage. Other salvages give up no block.
     if (configuration.getPrimary().equals(context.self())
@@ -279,7 +305,12 @@ final class Recovering implements ReplicaRole {
           createPoint(new Position(point.tail().epoch(), intactSequence), point.seal());
       rebuild =
           new ReplicaRebuild(
-              context, replica, proof.inventories(), () -> finishRebuild(withoutBlocks));
+              context,
+              replica,
+              proof.inventories(),
+              seal,
+              classifier,
+              () -> finishRebuild(withoutBlocks));
       rebuild.start();
     }
   }
@@ -291,7 +322,7 @@ final class Recovering implements ReplicaRole {
     }
   }
 
-  private long selectSealSequence(List<SegmentFetcher.Source> sources) {
+  private Seal selectSeal(List<SegmentFetcher.Source> sources) {
     ShardStorage.Transfer transfer = storage.getTransfer();
     long sequence =
         Math.max(
@@ -300,25 +331,27 @@ final class Recovering implements ReplicaRole {
     for (SegmentFetcher.Source source : sources) {
       sequence = Math.max(sequence, source.range().tail().sequence());
     }
-    return (sequence / SEAL_STEP + 1) * SEAL_STEP + context.self().serverId();
+    return Seal.createAfter(
+        sequence, configuration, context.self().serverId(), context.view().getShardCount());
   }
 
   private void mergeSegments(
-      SalvageMerge merge, List<SegmentFetcher.Source> sources, Runnable onMerged) {
+      SalvageMerge merge,
+      RecordClassifier classifier,
+      List<SegmentFetcher.Source> sources,
+      Runnable onMerged) {
     if (sources.isEmpty()) {
-      merge.finish();
       onMerged.run();
       return;
     }
     SegmentRange range = sources.getFirst().range();
     List<SegmentFetcher.Source> higher =
         sources.stream().filter(source -> source.range().tail().isAfter(range.tail())).toList();
-    merge.beginSegment(range.start());
     fetcher.fetchSegment(
         sources.getFirst(),
         Math.max(range.start().sequence(), storage.getCommitSequence()),
-        record -> merge.addRecord(record, record.sequence() <= range.commit().sequence()),
-        () -> mergeSegments(merge, higher, onMerged));
+        merge.beginSegment(range, classifier),
+        () -> mergeSegments(merge, classifier, higher, onMerged));
   }
 
   private RecoveryPoint createPoint(Position tail, @Nullable Position seal) {
@@ -351,6 +384,7 @@ final class Recovering implements ReplicaRole {
 
   @Override
   public void close() {
+    closed = true;
     fetcher.close();
     if (rebuild != null) {
       rebuild.close();

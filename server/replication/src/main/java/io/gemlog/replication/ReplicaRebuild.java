@@ -8,8 +8,11 @@ import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.replication.recovery.LogRewriter;
+import io.gemlog.replication.recovery.RecordClassifier;
+import io.gemlog.replication.recovery.Seal;
 import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.storage.ChunkId;
@@ -38,6 +41,7 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
   private final ShardStorage damaged;
   private final ShardStorage copy;
   private final LogRewriter rewriter;
+  private final RecordClassifier classifier;
   private final PartialRepair repair;
   private final List<StoredInterval> intervals;
   private final Runnable onFinished;
@@ -58,12 +62,15 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
       ReplicationContext context,
       Replica replica,
       Map<Integer, Inventory> inventories,
+      Seal seal,
+      RecordClassifier classifier,
       Runnable onFinished) {
     this.context = context;
     this.shard = replica.getShard();
     this.damaged = replica.getStorage();
     this.copy = context.storage().openShard(Segment.getScratchKey(shard));
-    this.rewriter = new LogRewriter(damaged, copy);
+    this.rewriter = new LogRewriter(damaged, copy, seal);
+    this.classifier = classifier;
     this.repair = new PartialRepair(context, replica, /* salvaging= */ true, this);
     this.intervals =
         StoredInterval.listAll(inventories, damaged, replica.getConfiguration().recoveries())
@@ -121,6 +128,13 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
   }
 
   @Override
+  public void onUnprovenRecord(ShardRecord record) {
+    if (!classifier.isReplaced(record.getPosition())) {
+      rewriter.addUnconfirmedRecord(record);
+    }
+  }
+
+  @Override
   public void onComplete() {
     readPage();
   }
@@ -146,7 +160,7 @@ final class ReplicaRebuild implements PartialRepair.Listener, ShardStorage.Callb
         context.transfers().runWhenWritable(this::readPage);
         return;
       }
-      LogName name = currentLog;
+      LogName name = currentLog == null ? rewriter.findUnfinishedLog() : currentLog;
       currentLog = null;
       if (name == null) {
         replaceLogs();

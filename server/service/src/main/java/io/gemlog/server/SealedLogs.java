@@ -4,6 +4,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.UnconfirmedLogNames;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.RecoveryHistory;
@@ -30,14 +31,16 @@ public final class SealedLogs {
   private final int salvageCount;
   private final long sealSequence;
   private final boolean lossAccepted;
+  private final UnconfirmedLogs unconfirmedLogs;
 
-  SealedLogs(EventLoop loop, ShardStorage storage, RecoveryHistory recoveries) {
+  SealedLogs(EventLoop loop, ShardStorage storage, RecoveryHistory recoveries, int shardCount) {
     this.loop = loop;
     this.storage = storage;
     this.recoveries = recoveries;
     this.salvageCount = recoveries.getSalvages().size();
     this.sealSequence = recoveries.getSeal().sequence();
     this.lossAccepted = !recoveries.isSealed();
+    this.unconfirmedLogs = new UnconfirmedLogs(storage, salvageCount, shardCount);
   }
 
   public boolean isSealed(LogName name) {
@@ -106,8 +109,14 @@ public final class SealedLogs {
         requestId,
         RefusalCode.SEALED,
         0,
-        "log=%s may have lost entries, and is sealed until %s"
-            .formatted(name, lossAccepted ? "it is deleted" : "`gemlog admin accept-loss`"));
+        "log=%s %s, and is sealed until %s%s"
+            .formatted(
+                name,
+                UnconfirmedLogNames.isUnconfirmedLog(name)
+                    ? "has entries that a salvage could not confirm"
+                    : "may have lost entries",
+                lossAccepted ? "it is deleted" : "`gemlog admin accept-loss`",
+                unconfirmedLogs.describeUnconfirmedLogs(name)));
   }
 
   private boolean predatesSeal(LogName name) {

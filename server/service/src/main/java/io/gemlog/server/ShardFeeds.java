@@ -32,7 +32,9 @@ final class ShardFeeds implements CommitListener {
     this.services = services;
     this.shard = configuration.shard();
     this.storage = storage;
-    this.sealedLogs = new SealedLogs(services.loop, storage, configuration.recoveries());
+    this.sealedLogs =
+        new SealedLogs(
+            services.loop, storage, configuration.recoveries(), services.view.getShardCount());
     this.historyMark = historyMark;
   }
 

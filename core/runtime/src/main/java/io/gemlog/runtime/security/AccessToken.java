@@ -4,6 +4,7 @@ import static io.gemlog.protocol.Checks.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.UnconfirmedLogNames;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
@@ -61,23 +62,26 @@ public final class AccessToken {
     return nowMillis >= expiry.toEpochMilli();
   }
 
+  /** An unconfirmed log needs a prefix of its stem, which also matches its original log. */
   public boolean permits(Operation operation, LogName name) {
-    return operations.contains(operation) && matchesPrefix(name.getBytes());
+    return operations.contains(operation)
+        && matchesPrefix(name.getBytes(), UnconfirmedLogNames.getStemBytes(name));
   }
 
   /** Returns whether {@code operation} is permitted on every name that starts with the prefix. */
   public boolean permitsPrefix(Operation operation, String prefix) {
-    return operations.contains(operation) && matchesPrefix(prefix.getBytes(UTF_8));
+    byte[] bytes = prefix.getBytes(UTF_8);
+    return operations.contains(operation) && matchesPrefix(bytes, bytes.length);
   }
 
   public boolean permitsAdministration() {
     return operations.contains(Operation.ADMIN);
   }
 
-  private boolean matchesPrefix(byte[] name) {
+  private boolean matchesPrefix(byte[] name, int nameBytes) {
     for (byte[] prefix : prefixBytes) {
       int length = prefix.length;
-      if (length <= name.length && Arrays.equals(prefix, 0, length, name, 0, length)) {
+      if (length <= nameBytes && Arrays.equals(prefix, 0, length, name, 0, length)) {
         return true;
       }
     }

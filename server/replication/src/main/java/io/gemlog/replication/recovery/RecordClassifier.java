@@ -1,47 +1,84 @@
 package io.gemlog.replication.recovery;
 
-import io.gemlog.protocol.cluster.EpochBoundaries;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
-import io.gemlog.replication.recovery.SalvageMerge.RecordStatus;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
-/** Decides from the epoch boundaries whether a later primary has replaced an uncommitted record. */
+/**
+ * Decides what a salvage knows about a record whose commit its own disk did not store. The evidence
+ * is a list of committed positions. Less evidence only makes more records unconfirmed.
+ */
 public final class RecordClassifier {
-  private final EpochBoundaries boundaries;
-  private final long fenceEpoch;
-  private final Position highestTail;
-  private final boolean replicaHasHighestTail;
-
-  public RecordClassifier(CompletenessProof proof, Position replicaTail) {
-    boundaries = proof.configuration().recoveries().getValidBoundaries();
-    fenceEpoch = proof.configuration().epoch();
-    replicaHasHighestTail = replicaTail.equals(proof.getRequiredTail());
-    // After a commit in the last recorded epoch, no later primary has inherited more from earlier
-    // ones.
-    highestTail =
-        proof.inventories().values().stream()
-            .flatMap(inventory -> inventory.segments().stream())
-            .map(SegmentRange::start)
-            .filter(start -> !replicaHasHighestTail && start.epoch() == boundaries.getLastEpoch())
-            .findFirst()
-            .orElseGet(proof::getRequiredTail);
+  enum RecordStatus {
+    /** No reader has seen another record in its position. */
+    CONFIRMED,
+    /** It may have been acknowledged, and it may have been replaced. */
+    UNCONFIRMED,
+    /** The committed history has another record at its sequence. */
+    REPLACED
   }
 
-  public RecordStatus classifyRecord(Position record) {
-    if (boundaries.coversRecord(record, highestTail)) {
-      return boundaries.isInherited(record) ? RecordStatus.CURRENT : RecordStatus.REPLACED;
+  private final RecoveryHistory recoveries;
+  private final List<Position> commits;
+
+  /**
+   * The epochs that a salvage has ended, this one included. No later primary has reused their entry
+   * numbers. After a forced recovery, no record has such an epoch, since a failover may be lost.
+   */
+  private final Set<Long> finalEpochs = new HashSet<>();
+
+  public RecordClassifier(CompletenessProof proof, ShardStorage replica) {
+    ShardConfiguration configuration = proof.configuration();
+    recoveries = configuration.recoveries();
+    finalEpochs.add(configuration.epoch() - 1);
+    recoveries
+        .getSalvages()
+        .forEach(point -> finalEpochs.add(requireNonNull(point.seal()).epoch() - 1));
+    commits = new ArrayList<>(StoredInterval.listCommits(proof.inventories(), replica, recoveries));
+    List<Position> boundaries = recoveries.getValidBoundaries().positions();
+    for (int index = 1; index < boundaries.size(); index++) {
+      Position tail = boundaries.get(index - 1);
+      commits.add(tail);
+      commits.add(new Position(boundaries.get(index).epoch(), tail.sequence() + 1));
     }
-    // No segment is merged into the highest log, and its last primary has inherited all of it.
-    return hasWritingSuccessor(replicaHasHighestTail ? highestTail : record)
-        ? RecordStatus.POSSIBLY_REPLACED
-        : RecordStatus.CURRENT;
   }
 
-  /** Returns whether a primary after that of {@code record} may have accepted writes. */
-  private boolean hasWritingSuccessor(Position record) {
-    // One of them is the fence's.
-    long laterEpochCount = (fenceEpoch - record.epoch()) % ShardConfiguration.LOST_VERSION_LIMIT;
-    return laterEpochCount > 1 && !boundaries.isInLastWritingEpoch(record);
+  /** Returns a sequence through which every record of {@code range} is confirmed. */
+  long findConfirmedSequence(SegmentRange range) {
+    return finalEpochs.contains(range.tail().epoch())
+        ? range.tail().sequence()
+        : StoredInterval.findCommittedSequence(range, commits);
+  }
+
+  public boolean isReplaced(Position record) {
+    return classifyRecord(record) == RecordStatus.REPLACED;
+  }
+
+  RecordStatus classifyRecord(Position record) {
+    if (commits.stream()
+        .anyMatch(commit -> commit.epoch() == record.epoch() && !record.isAfter(commit))) {
+      return RecordStatus.CONFIRMED;
+    }
+    return commits.stream().anyMatch(commit -> isReplacedBy(record, commit))
+        ? RecordStatus.REPLACED
+        : RecordStatus.UNCONFIRMED;
+  }
+
+  /**
+   * Returns whether the primary of {@code later} lacked {@code record}, and so proves that no
+   * client got its acknowledgment. The successor of a recovery without a proof may lack any record.
+   */
+  boolean isReplacedBy(Position record, Position later) {
+    return later.epoch() > record.epoch()
+        && later.sequence() <= record.sequence()
+        && !recoveries.mayRevealLoss(record);
   }
 }

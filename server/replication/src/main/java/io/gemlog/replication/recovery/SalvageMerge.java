@@ -8,113 +8,124 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.LostEntries;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.replication.recovery.RecordClassifier.RecordStatus;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Stores every surviving change of a shard in one replica, across gaps, and moves that replica to a
  * seal. It is one transfer, so the commit point stays until {@link #finish}, and repeating it after
  * an interruption is harmless. Owned by the loop.
  *
- * <p>An uncommitted record may have been acknowledged, so it is stored too. It may also have been
- * replaced. Unless the configuration proves that, it is held back until the later segments have had
- * the chance to contradict it.
+ * <p>Only confirmed records change their logs. The others are retained until every segment has had
+ * the chance to confirm or replace them, and then go to {@link UnconfirmedChanges}.
  */
 public final class SalvageMerge {
-  /** What the configuration shows about an uncommitted record. */
-  public enum RecordStatus {
-    CURRENT,
-    /** Its epoch has a successor, whose start is not recorded. */
-    POSSIBLY_REPLACED,
-    REPLACED
-  }
-
   private final ShardStorage storage;
   private final Position seal;
-  private final Function<Position, RecordStatus> classifier;
-  private final Map<LogName, List<ShardRecord>> uncommitted = new LinkedHashMap<>();
+  private final NavigableMap<Position, LogChange> unconfirmed = new TreeMap<>();
 
   /** Above the creation time of every merged write, since their receipts are not kept. */
   private long horizonMillis;
 
-  /** Creates a merge that knows of no replaced record. */
-  public SalvageMerge(ShardStorage storage, Position seal) {
-    this(storage, seal, _ -> RecordStatus.CURRENT);
-  }
-
   /** The sequence of {@code seal} must be above that of every change to be merged. */
-  public SalvageMerge(
-      ShardStorage storage, Position seal, Function<Position, RecordStatus> classifier) {
-    this.classifier = classifier;
+  public SalvageMerge(ShardStorage storage, Position seal) {
     this.storage = storage;
     this.seal = seal;
     beginTransfer();
+  }
+
+  /** Completes a salvage of version 0.1.0, which kept every record of the chosen replica. */
+  public static void completeSeal(ShardStorage storage, Position seal) {
+    SalvageMerge merge = new SalvageMerge(storage, seal);
+    merge.forEachUncommittedRecord(record -> merge.addRecord(record, RecordStatus.CONFIRMED));
+    merge.installSeal();
+  }
+
+  /** Merges the replica's own uncommitted records, which precede every segment. */
+  public void addSuffix(RecordClassifier classifier) {
+    Position commit = storage.getCommitPosition();
+    SegmentRange range =
+        new SegmentRange(SegmentRange.REPLICA_SLOT, commit, commit, storage.getLastPosition());
+    forEachUncommittedRecord(beginSegment(range, classifier));
+  }
+
+  /** Returns the consumer of the records of {@code range}, whose tail is the highest so far. */
+  public Consumer<ShardRecord> beginSegment(SegmentRange range, RecordClassifier classifier) {
+    long confirmedSequence = classifier.findConfirmedSequence(range);
+    return new Consumer<>() {
+      private long epoch;
+
+      @Override
+      public void accept(ShardRecord record) {
+        Position position = record.getPosition();
+        if (record.epoch() > epoch) {
+          epoch = record.epoch();
+          unconfirmed.keySet().removeIf(earlier -> classifier.isReplacedBy(earlier, position));
+        }
+        addRecord(
+            record,
+            record.sequence() <= confirmedSequence
+                ? RecordStatus.CONFIRMED
+                : classifier.classifyRecord(position));
+      }
+    };
+  }
+
+  /**
+   * Stores the unconfirmed records, moves the replica to the seal, and runs {@code onFinished}.
+   * {@code pageExecutor} paces the copies, and stops the merge by discarding a task.
+   */
+  public void finish(Seal target, Executor pageExecutor, Runnable onFinished) {
+    Map<LogName, List<LogChange>> changesByLog = new LinkedHashMap<>();
+    for (LogChange change : unconfirmed.values()) {
+      changesByLog.computeIfAbsent(change.name(), _ -> new ArrayList<>()).add(change);
+    }
+    new UnconfirmedChanges(storage, target, changesByLog, pageExecutor)
+        .storeChanges(
+            () -> {
+              installSeal();
+              onFinished.run();
+            });
+  }
+
+  private void forEachUncommittedRecord(Consumer<ShardRecord> consumer) {
     for (long sequence = storage.getCommitSequence() + 1;
         sequence <= storage.getLastSequence();
         sequence++) {
-      addRecord(storage.getRecord(sequence), /* committed= */ false);
+      consumer.accept(storage.getRecord(sequence));
     }
   }
 
-  /** Announces the records after {@code start} of a segment with a higher tail than any so far. */
-  public void beginSegment(Position start) {
-    for (List<ShardRecord> records : uncommitted.values()) {
-      records.removeIf(
-          record -> record.sequence() >= start.sequence() && !record.getPosition().equals(start));
-    }
-  }
-
-  public void addRecord(ShardRecord record, boolean committed) {
+  private void addRecord(ShardRecord record, RecordStatus status) {
     Receipt receipt = record.receipt();
     if (receipt != null) {
       horizonMillis = Math.max(horizonMillis, receipt.createdMillis() + 1);
     }
-    if (record.change() instanceof LogChange change
-        && (committed || classifier.apply(record.getPosition()) != RecordStatus.REPLACED)
-        && record.sequence() > storage.getLogSequence(change.name())) {
-      List<ShardRecord> records =
-          uncommitted.computeIfAbsent(change.name(), _ -> new ArrayList<>());
-      while (!records.isEmpty()
-          && getLastEntryNumber(records.getLast()) > getPreviousEntryNumber(change)) {
-        records.removeLast();
-      }
-      records.add(record);
-      if (committed) {
-        uncommitted.remove(change.name());
-        records.forEach(this::storeRecord);
-      }
+    if (!(record.change() instanceof LogChange change)) {
+      return;
+    }
+    if (status == RecordStatus.UNCONFIRMED) {
+      unconfirmed.put(record.getPosition(), change);
+    } else if (status == RecordStatus.CONFIRMED) {
+      unconfirmed.remove(record.getPosition());
+      storeConfirmedChange(record.sequence(), change);
     }
   }
 
-  /** A possibly replaced trim never applies, and a delete only if a kept append depends on it. */
-  private void omitUnprovenRemovals(List<ShardRecord> records) {
-    boolean precedesAppend = false;
-    for (Iterator<ShardRecord> iterator = records.reversed().iterator(); iterator.hasNext(); ) {
-      ShardRecord record = iterator.next();
-      if (classifier.apply(record.getPosition()) != RecordStatus.POSSIBLY_REPLACED) {
-        return;
-      }
-      boolean deletes = record.change() instanceof LogChange.Reset reset && !reset.state().exists();
-      if (record.change() instanceof LogChange.Append) {
-        precedesAppend = true;
-      } else if (!deletes || !precedesAppend) {
-        iterator.remove();
-      }
-    }
-  }
-
-  public void finish() {
-    uncommitted.values().forEach(this::omitUnprovenRemovals);
-    uncommitted.values().forEach(records -> records.forEach(this::storeRecord));
+  private void installSeal() {
     beginTransfer();
     storage.addTransferPage(new ChangePage(List.of(), /* last= */ true));
   }
@@ -128,27 +139,26 @@ public final class SalvageMerge {
   }
 
   /** Marks a gap in the entry numbers, which would otherwise look like a trim. */
-  private void storeRecord(ShardRecord record) {
-    LogChange change = (LogChange) record.change();
+  private void storeConfirmedChange(long sequence, LogChange change) {
+    if (sequence <= storage.getLogSequence(change.name())) {
+      return;
+    }
     LogState state = storage.getLogState(change.name());
     long lostCount = getPreviousEntryNumber(change) - state.lastEntryNumber();
     if (lostCount > 0) {
       LostEntries lost =
           new LostEntries(state.lastEntryNumber() + 1, getPreviousEntryNumber(change));
-      storeChange(record.sequence() - 1, lost.toChange(change.name()));
+      storeChange(storage, sequence - 1, lost.toChange(change.name()));
     }
     if (lostCount >= 0) {
-      storeChange(record.sequence(), change);
+      storeChange(storage, sequence, change);
     }
   }
 
-  private void storeChange(long sequence, LogChange change) {
-    storage.addTransferPage(
+  /** Adds {@code change} to the transfer that {@code target} has in progress. */
+  static void storeChange(ShardStorage target, long sequence, LogChange change) {
+    target.addTransferPage(
         new ChangePage(List.of(new StoredChange(sequence, change)), /* last= */ false));
-  }
-
-  private static long getLastEntryNumber(ShardRecord record) {
-    return ((LogChange) record.change()).applyTo(LogState.NEVER_WRITTEN).lastEntryNumber();
   }
 
   /** Returns the last entry number of the log to which the primary applied {@code change}. */

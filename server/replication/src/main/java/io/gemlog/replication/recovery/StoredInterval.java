@@ -27,6 +27,26 @@ public record StoredInterval(
    */
   public static List<StoredInterval> listAll(
       Map<Integer, Inventory> inventories, ShardStorage local, RecoveryHistory recoveries) {
+    List<Position> commits = listCommits(inventories, local, recoveries);
+    List<StoredInterval> intervals = new ArrayList<>();
+    inventories.forEach(
+        (serverId, inventory) -> {
+          for (SegmentRange segment : listSegments(inventory, recoveries)) {
+            long start = segment.start().sequence();
+            if (segment.slot() == SegmentRange.REPLICA_SLOT) {
+              intervals.add(new StoredInterval(serverId, null, 0, start));
+            }
+            intervals.add(
+                new StoredInterval(
+                    serverId, segment, start, findCommittedSequence(segment, commits)));
+          }
+        });
+    return intervals;
+  }
+
+  /** Returns positions that every later primary has inherited. */
+  static List<Position> listCommits(
+      Map<Integer, Inventory> inventories, ShardStorage local, RecoveryHistory recoveries) {
     List<Position> commits = new ArrayList<>(local.getSessions().getEpochCommits());
     commits.add(local.getCommitPosition());
     for (ShardLineage.Ancestor ancestor : recoveries.lineage().ancestors()) {
@@ -42,20 +62,7 @@ public record StoredInterval(
         commits.add(segment.commit());
       }
     }
-    List<StoredInterval> intervals = new ArrayList<>();
-    inventories.forEach(
-        (serverId, inventory) -> {
-          for (SegmentRange segment : listSegments(inventory, recoveries)) {
-            long start = segment.start().sequence();
-            if (segment.slot() == SegmentRange.REPLICA_SLOT) {
-              intervals.add(new StoredInterval(serverId, null, 0, start));
-            }
-            intervals.add(
-                new StoredInterval(
-                    serverId, segment, start, findCommittedSequence(segment, commits)));
-          }
-        });
-    return intervals;
+    return commits;
   }
 
   /**
@@ -99,7 +106,7 @@ public record StoredInterval(
   }
 
   /** One primary writes each epoch, so of two logs that end in it, one is a prefix of the other. */
-  private static long findCommittedSequence(SegmentRange segment, List<Position> commits) {
+  static long findCommittedSequence(SegmentRange segment, List<Position> commits) {
     return commits.stream()
         .filter(commit -> commit.epoch() == segment.tail().epoch())
         .mapToLong(commit -> Math.min(commit.sequence(), segment.tail().sequence()))

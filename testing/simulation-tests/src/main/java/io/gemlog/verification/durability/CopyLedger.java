@@ -2,7 +2,6 @@ package io.gemlog.verification.durability;
 
 import static io.gemlog.verification.history.Invariant.COPY_COUNT;
 import static io.gemlog.verification.history.Invariant.MIN_REPLICAS;
-import static java.util.stream.Collectors.toSet;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.protocol.cluster.Member;
@@ -103,7 +102,7 @@ public final class CopyLedger {
             .toList();
     appends.removeIf(append -> append.log().equals(log));
     appends.addAll(intact);
-    log.markSalvaged(intact.stream().map(AcknowledgedAppend::tag).collect(toSet()));
+    log.markSalvaged();
   }
 
   public List<AcknowledgedAppend> getAppends() {

@@ -13,10 +13,13 @@ import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.durability.CopyLedger.AcknowledgedAppend;
 import io.gemlog.verification.history.LogHistory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,21 +30,42 @@ import org.slf4j.LoggerFactory;
 public record SalvageAudit(Simulation simulation, GemlogClient client, CopyLedger ledger) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SalvageAudit.class);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Pattern UNCONFIRMED_LOG =
+      Pattern.compile(" log=(\\S+\\.unconfirmed-\\p{XDigit}{16})");
 
-  /** Checks that every acknowledged append that had an intact holder at the salvage is readable. */
+  private record StoredAppend(long tag, long entryNumber) {}
+
+  /** Returns the names of the unconfirmed logs in the error of a sealed read. */
+  public static List<String> parseUnconfirmedLogs(Throwable sealedRead) {
+    return UNCONFIRMED_LOG
+        .matcher(String.valueOf(sealedRead.getMessage()))
+        .results()
+        .map(match -> match.group(1))
+        .toList();
+  }
+
+  /**
+   * Checks that every acknowledged append that had an intact holder at the salvage is readable: in
+   * its log, or with its number in an unconfirmed log.
+   */
   public void checkSurvivingEntries(LogHistory log) {
-    NavigableSet<Long> numbers = new TreeSet<>(List.of(0L));
-    List<Entry> page;
-    do {
-      page = readEntries(log, numbers.last() + 1);
-      page.forEach(log::observeEntry);
-      page.forEach(entry -> numbers.add(entry.number()));
-    } while (!page.isEmpty());
+    Set<StoredAppend> stored = new HashSet<>();
+    Set<String> unconfirmedLogs = new LinkedHashSet<>();
+    for (Entry entry : readAllEntries(log, log.getName(), unconfirmedLogs)) {
+      log.observeEntry(entry);
+      stored.add(new StoredAppend(log.identifyAppend(entry).getTag(), entry.number()));
+    }
+    for (String name : unconfirmedLogs) {
+      LOGGER.debug("Reading an unconfirmed log={}", name);
+      for (Entry entry : readAllEntries(log, name, new HashSet<>())) {
+        stored.add(new StoredAppend(log.identifyAppend(entry).getTag(), entry.number()));
+      }
+    }
     for (AcknowledgedAppend append : ledger.getAppends()) {
       long number = append.result().lastEntryNumber();
       P1_DURABILITY.check(
           !append.log().equals(log)
-              || numbers.contains(number)
+              || stored.contains(new StoredAppend(append.tag(), number))
               || log.isRemovalPossible(number + 1),
           "the salvage of log=%s left out %s, although a holder had its disk",
           log.getName(),
@@ -59,19 +83,30 @@ public record SalvageAudit(Simulation simulation, GemlogClient client, CopyLedge
     checkUnused(log, result.firstEntryNumber());
   }
 
+  /** Reads {@code name}, and adds the logs that its errors name to {@code unconfirmedLogs}. */
+  private List<Entry> readAllEntries(LogHistory log, String name, Set<String> unconfirmedLogs) {
+    List<Entry> entries = new ArrayList<>();
+    long fromEntryNumber = 1;
+    while (entries.addAll(readEntries(log, name, fromEntryNumber, unconfirmedLogs))) {
+      fromEntryNumber = entries.getLast().number() + 1;
+    }
+    return entries;
+  }
+
   /** A read may succeed only for a name that has no surviving log, and is a new log now. */
-  private List<Entry> readEntries(LogHistory log, long fromEntryNumber) {
+  private List<Entry> readEntries(
+      LogHistory log, String name, long fromEntryNumber, Set<String> unconfirmedLogs) {
     try {
       LogSlice slice =
-          simulation.awaitResult(
-              client.read(log.getName(), fromEntryNumber, Integer.MAX_VALUE), TIMEOUT);
+          simulation.awaitResult(client.read(name, fromEntryNumber, Integer.MAX_VALUE), TIMEOUT);
       checkUnused(log, slice.state().firstEntryNumber());
       return slice.entries();
     } catch (CompletionException e) {
       if (e.getCause() instanceof IncompleteLogException incomplete) {
+        unconfirmedLogs.addAll(parseUnconfirmedLogs(incomplete));
         return incomplete.getSurvivingSlice().entries();
       }
-      throw CONVERGENCE.createViolation("log=%s does not serve: %s", log.getName(), e.getCause());
+      throw CONVERGENCE.createViolation("log=%s does not serve: %s", name, e.getCause());
     }
   }
 

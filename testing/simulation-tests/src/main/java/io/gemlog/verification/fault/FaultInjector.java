@@ -113,6 +113,7 @@ public final class FaultInjector {
       addFault("a primary's isolation with a reader", 2, _ -> shards.isolatePrimaryWithReader());
       addFault("a late return of the last intact disk", 1, _ -> shards.delayLastIntactDisk());
       addFault("empty disks on all members", 1, _ -> shards.strandShard());
+      addFault("empty disks on all but a deposed primary", 2, _ -> shards.strandDeposedPrimary());
       addFault("an early return of an old disk", 1, _ -> shards.restartOldDiskFirst());
       addFault("a takeover from witnesses", 2, _ -> shards.forceTakeoverFromWitnesses());
       addFault("drain", 2, commands::drainServer);

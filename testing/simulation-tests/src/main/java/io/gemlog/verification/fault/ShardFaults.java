@@ -65,6 +65,26 @@ record ShardFaults(
   }
 
   /**
+   * Cuts a primary off while clients still write to it. Once its successor has written too, the
+   * primary loses power and all other copies lose their disks.
+   */
+  void strandDeposedPrimary() {
+    LogHistory log = drawLog();
+    ClusterNode deposed = getMembers(log).getFirst();
+    Duration duration = context.choices.drawMillis(500, 3_000);
+    network.isolateFromNodes(deposed, duration.plusSeconds(1));
+    workload.appendOnce(log, () -> {});
+    context.scheduleFault(
+        duration,
+        () -> {
+          deposed.getMachine().losePower();
+          getCopySet(log).stream()
+              .filter(server -> !server.equals(deposed))
+              .forEach(disks::wipeDisk);
+        });
+  }
+
+  /**
    * Removes both backups, and cuts the primary off with a reader just as they return. A removed
    * replica must then take over from the witnesses, of which one may have an old disk.
    */

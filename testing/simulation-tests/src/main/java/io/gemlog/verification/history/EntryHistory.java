@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -100,10 +99,8 @@ final class EntryHistory {
         number);
   }
 
-  /** P2 assumes one intact copy, so a number without one may show a record that was replaced. */
-  void markSalvaged(Set<Long> intactTags) {
-    survivorsByEntryNumber.putAll(appendsByEntryNumber);
-    survivorsByEntryNumber.values().removeIf(append -> !intactTags.contains(append.getTag()));
+  void markSalvaged() {
+    appendsByEntryNumber.forEach(survivorsByEntryNumber::putIfAbsent);
   }
 
   void observeSurvivingEntry(Entry entry) {
@@ -118,7 +115,7 @@ final class EntryHistory {
         append);
   }
 
-  private Append identifyAppend(Entry entry) {
+  Append identifyAppend(Entry entry) {
     long number = entry.number();
     INTEGRITY.check(
         entry.data().length >= Append.HEADER_BYTES, "log=%s entry=%d is too short", name, number);

@@ -18,7 +18,6 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +83,9 @@ public final class LogHistory {
    * Records a salvage, after which only the appends in {@code intactTags} must keep their numbers.
    * The bounds remain, so a successful read must still show every entry that anyone has seen.
    */
-  public void markSalvaged(Set<Long> intactTags) {
+  public void markSalvaged() {
     salvaged = true;
-    entries.markSalvaged(intactTags);
+    entries.markSalvaged();
   }
 
   public boolean isSalvaged() {
@@ -193,6 +192,11 @@ public final class LogHistory {
     } else {
       entries.observeEntry(entry);
     }
+  }
+
+  /** Returns the call that appended {@code entry}, without assigning a number to it. */
+  public Append identifyAppend(Entry entry) {
+    return entries.identifyAppend(entry);
   }
 
   public void observeFirstEntryNumber(long number) {

@@ -10,6 +10,7 @@ import io.gemlog.client.GemlogException;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.UnconfirmedLogNames;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.durability.CopyLedger;
@@ -162,7 +163,9 @@ public final class CheckedClient {
     List<Bounds> bounds = logs.stream().map(LogHistory::getBounds).toList();
     check(
         client.list(prefix),
-        names -> {
+        listedNames -> {
+          List<String> names =
+              listedNames.stream().filter(name -> !isUnconfirmedLogOf(name, logs)).toList();
           INTEGRITY.check(
               names.equals(
                   logs.stream().map(LogHistory::getName).filter(names::contains).sorted().toList()),
@@ -175,6 +178,12 @@ public final class CheckedClient {
           }
         },
         _ -> {});
+  }
+
+  private static boolean isUnconfirmedLogOf(String name, List<LogHistory> logs) {
+    return logs.stream()
+        .anyMatch(
+            log -> log.isSalvaged() && name.startsWith(log.getName() + UnconfirmedLogNames.INFIX));
   }
 
   void subscribe(CheckedSubscriber subscriber) {

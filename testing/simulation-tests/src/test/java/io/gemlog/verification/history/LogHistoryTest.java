@@ -12,7 +12,6 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Shows that each invariant can fail. */
@@ -57,21 +56,17 @@ class LogHistoryTest {
   void detectsSalvagedLogThatIsPresentedAsComplete() {
     acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 1);
     acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 2);
-    log.markSalvaged(Set.of());
+    log.markSalvaged();
 
     assertViolates(
         Invariant.P4_LINEARIZABILITY, () -> log.observeState(createState(1, 1), log.getBounds()));
   }
 
   @Test
-  void permitsSalvageToReplaceOnlyEntriesWithoutAnIntactCopy() {
+  void detectsSalvageThatReplacesAnEntry() {
     Append rival = beginAppend(2, ANY_ENTRY_NUMBER);
-    Append intact = beginAppend(1, ANY_ENTRY_NUMBER);
-    acknowledge(intact, 1);
-    acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 2);
-    log.markSalvaged(Set.of(intact.getTag()));
-
-    log.observeEntry(createEntry(2, rival));
+    acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 1);
+    log.markSalvaged();
 
     assertViolates(Invariant.P2_AGREEMENT, () -> log.observeEntry(createEntry(1, rival)));
   }

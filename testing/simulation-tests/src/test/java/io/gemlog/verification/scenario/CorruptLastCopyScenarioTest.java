@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +34,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block of a sole member is corrupt. See journal/K5-corrupt-last-copy.md. */
 final class CorruptLastCopyScenarioTest extends ShardScenario {
@@ -148,6 +148,7 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     salvageFirstBlockOf(backup1);
 
     assertThat(readSurvivingNumbers(LOG)).contains(1L, 81L).doesNotContain(2L, 3L);
+    assertThat(readUnconfirmedEntries(LOG)).isEmpty();
   }
 
   @Test
@@ -182,9 +183,6 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
 
   /** The survivor's checkpoint loses that epoch, and then equals one after an upgrade. */
   @Test
-  @ExpectedToFail(
-      value = "version 0.1.0 stored no epoch of a committed record",
-      withExceptions = AssertionError.class)
   void salvageKeepsTheLastEntryBeforeAFailoverUnderAnEarlierVersion() throws IOException {
     failOverAndRestartManyTimes();
     powerOff(backup1);
@@ -198,7 +196,12 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
 
     salvageFirstBlockOf(backup1);
 
-    assertThat(readSurvivingNumbers(LOG)).contains(2L);
+    forEachSoleMember(
+        () -> {
+          assertThat(readSurvivingNumbers(LOG)).contains(1L).doesNotContain(2L);
+          assertThat(readUnconfirmedEntries(LOG))
+              .containsExactly("2=" + new String(createEntry(LOG, 2), UTF_8));
+        });
   }
 
   private void failOverAndRestartManyTimes() {

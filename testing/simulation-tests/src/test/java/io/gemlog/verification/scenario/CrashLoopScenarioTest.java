@@ -32,7 +32,8 @@ final class CrashLoopScenarioTest extends ShardScenario {
 
     assertUnavailable();
     salvageAsAdvised();
-    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a", "b");
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a");
+    assertThat(readUnconfirmedEntries(LOG)).containsExactly("2=b");
   }
 
   /** Commits "b" after one recovery, and nothing after the further ones. */

@@ -43,8 +43,9 @@ final class HandoffSalvageScenarioTest extends ShardScenario {
 
     assertThat(append.state() == Future.State.SUCCESS).isEqualTo(controllersRecordIt);
     salvageFrom(primary);
-    assertThat(decode(readSurvivingEntries(LOG)))
-        .isEqualTo(controllersRecordIt ? List.of("a") : List.of("a", "unknown"));
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a");
+    assertThat(readUnconfirmedEntries(LOG))
+        .isEqualTo(controllersRecordIt ? List.of() : List.of("2=unknown"));
   }
 
   @Test

@@ -100,8 +100,9 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     dropEpochStarts();
     failOver(backup1);
 
-    assertSalvageOfFormerPrimaryYields(
-        tryAppend("lost") ? new String[] {"a"} : new String[] {"a", "unknown"});
+    tryAppend("lost");
+
+    assertSalvageOfFormerPrimaryYields(List.of("a"), List.of("2=unknown"));
   }
 
   @Test
@@ -110,7 +111,9 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     dropEpochStarts();
     failOver(backup1);
 
-    assertSalvageOfFormerPrimaryYields(tryAppend("lost") ? "a" : "new");
+    tryAppend("lost");
+
+    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a", "2=new"));
   }
 
   @Test
@@ -119,7 +122,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     dropEpochStarts();
     failOver(backup1);
 
-    assertSalvageOfFormerPrimaryYields();
+    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
   }
 
   @Test
@@ -127,7 +130,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     storeUncommittedDelete();
     failOverAndDisplaceBoundary();
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
   }
 
   @Test
@@ -135,18 +138,15 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     storeUncommittedWrite(writer -> writer.trim(LOG, 2), "lost");
     failOverAndDisplaceBoundary();
 
-    assertSalvageOfFormerPrimaryYields("a", "lost");
+    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the surviving disks equal those after an acknowledgment of the record",
-      withExceptions = AssertionError.class)
   void salvageWithoutBoundariesOmitsAReplacedAppend() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
     failOverAndDisplaceBoundary();
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageOfFormerPrimaryYields(List.of("a"), List.of("2=replaced"));
   }
 
   @Test
@@ -221,18 +221,15 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     awaitResult(client.append(LOG, encode("new")));
     failOverAndDisplaceBoundary();
 
-    assertSalvageOfFormerPrimaryYields("new");
+    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a", "2=new"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the surviving disks equal those after an acknowledgment of both records",
-      withExceptions = AssertionError.class)
   void salvageWithoutBoundariesOmitsAReplacedDeleteBeforeAnAppend() {
     storeUncommittedDelete("new");
     failOverAndDisplaceBoundary();
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
   }
 
   private void salvageAfterForcedRecovery(ClusterNode firstLost, ClusterNode secondLost) {
@@ -294,10 +291,19 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
   }
 
   private void assertSalvageOfFormerPrimaryYields(String... expected) {
+    assertSalvageOfFormerPrimaryYields(List.of(expected), List.of());
+  }
+
+  private void assertSalvageOfFormerPrimaryYields(
+      List<String> expectedEntries, List<String> expectedUnconfirmed) {
     wipe(backup1, backup2);
     messages.stopDropping();
     restart(primary, backup1, backup2);
     salvageAsAdvised();
-    assertEveryReplicaIsSealedWith(expected);
+    forEachSoleMember(
+        () -> {
+          assertThat(decode(readSurvivingEntries(LOG))).isEqualTo(expectedEntries);
+          assertThat(readUnconfirmedEntries(LOG)).isEqualTo(expectedUnconfirmed);
+        });
   }
 }

@@ -17,6 +17,7 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.durability.DiskImage;
+import io.gemlog.verification.durability.SalvageAudit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -131,6 +132,16 @@ abstract class SingleShardScenario extends ClusterScenario {
       fromEntryNumber = entries.getLast().number() + 1;
     }
     return entries;
+  }
+
+  /** Returns each entry as NUMBER=DATA, of the logs that the error of the sealed log names. */
+  final List<String> readUnconfirmedEntries(String log) {
+    var read = client.read(log, 1, 1);
+    assertFails(read, IncompleteLogException.class);
+    return SalvageAudit.parseUnconfirmedLogs(read.exceptionNow()).stream()
+        .flatMap(name -> readSurvivingEntries(name).stream())
+        .map(entry -> entry.number() + "=" + decode(List.of(entry)).getFirst())
+        .toList();
   }
 
   /**

@@ -1,0 +1,66 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.UnconfirmedLogNames;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the logs in which the salvages of a shard stored unconfirmed entries. Owned by the loop.
+ */
+final class UnconfirmedLogs {
+  private static final int MAX_LISTED_NAMES = 8;
+
+  /** Each name takes about as many hashes as the cluster has shards. */
+  private static final int MAX_CACHED_LOGS = 256;
+
+  private final ShardStorage storage;
+  private final int salvageCount;
+  private final int shardCount;
+  private final SequencedMap<LogName, List<LogName>> namesByLog = new LinkedHashMap<>();
+
+  UnconfirmedLogs(ShardStorage storage, int salvageCount, int shardCount) {
+    this.storage = storage;
+    this.salvageCount = salvageCount;
+    this.shardCount = shardCount;
+  }
+
+  /** Returns the end of the error message of the sealed {@code log}, which may be empty. */
+  String describeUnconfirmedLogs(LogName log) {
+    if (!storage.getLogState(log).exists()) {
+      return "";
+    }
+    List<LogName> stored = namesByLog.computeIfAbsent(log, this::findStoredNames);
+    if (namesByLog.size() > MAX_CACHED_LOGS) {
+      namesByLog.pollFirstEntry();
+    }
+    String names =
+        stored.stream()
+            .filter(name -> storage.getLogState(name).exists())
+            .map(name -> "log=" + name)
+            .collect(Collectors.joining(" and "));
+    String description =
+        names.isEmpty() ? "" : "; entries that the salvage could not confirm are in " + names;
+    return stored.size() < MAX_LISTED_NAMES
+        ? description
+        : description + "; a listing may show more names with " + UnconfirmedLogNames.INFIX;
+  }
+
+  private List<LogName> findStoredNames(LogName log) {
+    List<LogName> names = new ArrayList<>();
+    for (int salvageIndex = 0; salvageIndex < salvageCount; salvageIndex++) {
+      for (int partIndex = 0; names.size() < MAX_LISTED_NAMES; partIndex++) {
+        LogName name = UnconfirmedLogNames.createName(log, salvageIndex, partIndex, shardCount);
+        if (storage.getLogSequence(name) == 0) {
+          break;
+        }
+        names.add(name);
+      }
+    }
+    return names;
+  }
+}
