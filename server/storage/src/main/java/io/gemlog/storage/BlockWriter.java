@@ -28,6 +28,7 @@ final class BlockWriter {
   private long lastTimestampMillis;
   private long minSequence = Long.MAX_VALUE;
   private long maxSequence;
+  private long maxTimestampMillis = Long.MIN_VALUE;
 
   BlockWriter(ExtentWriter output) {
     this.output = output;
@@ -68,6 +69,9 @@ final class BlockWriter {
     lastKey = key;
     minSequence = Math.min(minSequence, key.sequence());
     maxSequence = Math.max(maxSequence, key.sequence());
+    if (change.entryCount() > 0) {
+      maxTimestampMillis = Math.max(maxTimestampMillis, change.timestampMillis());
+    }
   }
 
   /** Ends the block, which must have a change. */
@@ -77,12 +81,17 @@ final class BlockWriter {
     compressor.compressExtent(output);
     Summary summary =
         new Summary(
-            output.finishExtent(), Objects.requireNonNull(lastKey), minSequence, maxSequence);
+            output.finishExtent(),
+            Objects.requireNonNull(lastKey),
+            minSequence,
+            maxSequence,
+            maxTimestampMillis);
     headers.truncate(0);
     lastKey = null;
     lastTimestampMillis = 0;
     minSequence = Long.MAX_VALUE;
     maxSequence = 0;
+    maxTimestampMillis = Long.MIN_VALUE;
     return summary;
   }
 

@@ -1,7 +1,6 @@
 package io.gemlog.storage;
 
 import static io.gemlog.storage.ChangeTable.PAGE_ROWS;
-import static io.gemlog.storage.ChangeTable.ROW_BYTES;
 
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.LogChange;
@@ -59,6 +58,7 @@ final class ChangeBuffer {
   private int logCount;
   private long minSequence = Long.MAX_VALUE;
   private long maxSequence;
+  private long maxTimestampMillis = Long.MIN_VALUE;
 
   /** The replica's buffer in the next older memtable, while that is in memory. */
   @Nullable ChangeBuffer older;
@@ -93,6 +93,9 @@ final class ChangeBuffer {
     getTable().putRow(count++, change.name().getHash(), address, previousPointer);
     minSequence = Math.min(minSequence, sequence);
     maxSequence = Math.max(maxSequence, sequence);
+    if (change instanceof LogChange.Append append && append.entries().count() > 0) {
+      maxTimestampMillis = Math.max(maxTimestampMillis, append.timestampMillis());
+    }
     this.logCount = logCount;
   }
 
@@ -134,6 +137,7 @@ final class ChangeBuffer {
     if (page == pageAddresses.length) {
       pageAddresses = Arrays.copyOf(pageAddresses, 2 * page);
     }
-    pageAddresses[page] = memtable.allocateBytes(PAGE_ROWS * ROW_BYTES);
+    pageAddresses[page] = memtable.allocateBytes(ChangeTable.PAGE_BYTES);
+    getTable().putEarlierMaxTimestamp(page, maxTimestampMillis);
   }
 }

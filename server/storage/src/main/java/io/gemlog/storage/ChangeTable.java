@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@link ChangeBuffer}, in pages within the memtable's slabs. A row has the name hash
- * of a change, its address, and the pointer to the log's previous change. Rows never change.
+ * of a change, its address, and the pointer to the log's previous change. Rows never change. A page
+ * ends with the highest timestamp of an entry in the pages before it.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record ChangeTable(Slabs slabs, int[] pageAddresses) {
   static final int ROW_BYTES = 16;
   static final int PAGE_ROWS = 32;
+  static final int PAGE_BYTES = PAGE_ROWS * ROW_BYTES + Long.BYTES;
 
   private static final int ADDRESS_OFFSET = 8;
   private static final int PREVIOUS_POINTER_OFFSET = 12;
@@ -32,9 +34,26 @@ record ChangeTable(Slabs slabs, int[] pageAddresses) {
     INTS.set(array, offset + PREVIOUS_POINTER_OFFSET, previousPointer);
   }
 
+  void putEarlierMaxTimestamp(int page, long timestampMillis) {
+    int address = getTimestampAddress(page);
+    LONGS.set(slabs.getArray(address), slabs.getOffset(address), timestampMillis);
+  }
+
+  /**
+   * Returns the first row of the page with the first entry from {@code timestampMillis} on, or else
+   * of the last page.
+   */
+  int skipRowsBefore(long timestampMillis, int rowCount) {
+    int nextPage =
+        BinarySearch.findBoundary(
+            1,
+            Math.ceilDiv(rowCount, PAGE_ROWS),
+            page -> readLong(getTimestampAddress(page)) < timestampMillis);
+    return (nextPage - 1) * PAGE_ROWS;
+  }
+
   long getHash(int index) {
-    int row = getRowAddress(index);
-    return (long) LONGS.get(slabs.getArray(row), slabs.getOffset(row));
+    return readLong(getRowAddress(index));
   }
 
   int getPreviousPointer(int index) {
@@ -57,6 +76,14 @@ record ChangeTable(Slabs slabs, int[] pageAddresses) {
 
   private int getRowAddress(int index) {
     return pageAddresses[index / PAGE_ROWS] + index % PAGE_ROWS * ROW_BYTES;
+  }
+
+  private int getTimestampAddress(int page) {
+    return pageAddresses[page] + PAGE_ROWS * ROW_BYTES;
+  }
+
+  private long readLong(int address) {
+    return (long) LONGS.get(slabs.getArray(address), slabs.getOffset(address));
   }
 
   private int readInt(int address) {

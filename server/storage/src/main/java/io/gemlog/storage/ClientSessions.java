@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * primary refuses any such request. Clocks therefore decide when a session expires, but never
  * whether a write is applied twice.
  *
- * <p>It includes the shard's {@link EpochHistory}, so that checkpoints and transfers carry that
- * too.
+ * <p>It includes the shard's {@link EpochHistory} and its highest timestamp, so that checkpoints
+ * and transfers carry those too.
  */
 public final class ClientSessions {
   /** What a write did; the components are those of its {@link Receipt}. */
@@ -51,6 +52,7 @@ public final class ClientSessions {
   private boolean snapshotParity;
 
   private long horizonMillis;
+  private long maxTimestampMillis;
   private long sizeBytes;
 
   /** Returns the memory of the sessions. Their encoding is at most a sixteenth larger. */
@@ -69,6 +71,11 @@ public final class ClientSessions {
   /** Returns the creation time below which requests may have been forgotten. */
   public long getHorizonMillis() {
     return horizonMillis;
+  }
+
+  /** Returns the highest timestamp of an entry that the shard has applied since format 3, or 0. */
+  public long getMaxTimestampMillis() {
+    return maxTimestampMillis;
   }
 
   /** Returns the highest request id of {@code clientId} that the shard has processed, or 0. */
@@ -107,6 +114,9 @@ public final class ClientSessions {
 
   public void applyRecord(ShardRecord record) {
     epochHistory.addCommit(record.epoch(), record.sequence());
+    if (record.change() instanceof LogChange.Append append && append.entries().count() > 0) {
+      maxTimestampMillis = Math.max(maxTimestampMillis, append.timestampMillis());
+    }
     Receipt receipt = record.receipt();
     if (receipt != null) {
       Session session = sessions.get(receipt.clientId());
@@ -166,6 +176,7 @@ public final class ClientSessions {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       decoded.readSession(reader);
     }
+    decoded.maxTimestampMillis = reader.hasRemaining() ? reader.readLong() : 0;
     reader.checkEnd();
     decoded.recomputeSize();
     return decoded;
@@ -189,6 +200,7 @@ public final class ClientSessions {
   /** The sessions at one instant. Each is encoded by a slice, or else just before it changes. */
   final class Snapshot {
     private final ByteWriter writer = new ByteWriter(SESSION_BYTES);
+    private final long capturedTimestampMillis = maxTimestampMillis;
     private int nextIndex;
 
     private Snapshot() {
@@ -215,6 +227,7 @@ public final class ClientSessions {
         if (nextIndex < sessionList.size()) {
           encodeSession(sessionList.get(nextIndex++));
         } else {
+          writer.writeLong(capturedTimestampMillis);
           incompleteSnapshot = null;
         }
       }

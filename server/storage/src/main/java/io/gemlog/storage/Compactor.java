@@ -125,6 +125,9 @@ final class Compactor {
    */
   private Optional<Run> selectRewrite(Checkpoint checkpoint) {
     rewritesByName.keySet().retainAll(checkpoint.getFileNames());
+    checkpoint.runs().stream()
+        .filter(run -> run.needsTimestamps().get())
+        .forEach(run -> addRewrite(Rewrite.ofUnknownSize(run)));
     Stream<Rewrite> candidates = rewritesByName.values().stream().filter(this::canStart);
     Optional<Rewrite> selected =
         oldestIsNext

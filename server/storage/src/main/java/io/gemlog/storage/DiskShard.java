@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -159,6 +160,12 @@ final class DiskShard implements ShardStorage {
       Callback<List<Entry>> callback) {
     EntryRequest request = new EntryRequest(name, fromEntryNumber, throughEntryNumber, maxBytes);
     entryReader.readEntries(getAppliedState().logs, request, callback);
+  }
+
+  @Override
+  public void findTimeRange(
+      LogName name, long sinceMillis, long untilMillis, Callback<EntryRange> callback) {
+    entryReader.findTimeRange(getAppliedState().logs, name, sinceMillis, untilMillis, callback);
   }
 
   @Override

@@ -1,13 +1,17 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.Settings;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,11 @@ final class EntryReader {
 
   /** A read that meets a longer block or entry starts over as one of a few large reads. */
   private static final int MAX_ORDINARY_LENGTH = 5 << 18;
+
+  /** Runs on a worker, and returns null if a change that it needs is missing. */
+  private interface Search<T> {
+    @Nullable T runSearch(ShardView view, BlockBuffers buffers) throws DamagedChunkException;
+  }
 
   final Prefetcher tailPrefetcher = new Prefetcher();
   private final QueryExecutor queries;
@@ -68,19 +77,61 @@ final class EntryReader {
     }
   }
 
+  /** Implements {@link ShardStorage#findTimeRange}. */
+  void findTimeRange(
+      ShardLogs logs,
+      LogName name,
+      long sinceMillis,
+      long untilMillis,
+      ShardStorage.Callback<EntryRange> callback) {
+    EntryRange retained = EntryRange.ofRetained(logs.getState(name));
+    long lastSequence = logs.getLastSequence(name);
+    submitSearch(
+        logs,
+        () ->
+            (view, buffers) -> {
+              long first =
+                  sinceMillis == Long.MIN_VALUE
+                      ? retained.firstEntryNumber()
+                      : new TimeSearch(view, name, retained, lastSequence, sinceMillis, buffers)
+                          .findEntryNumber();
+              long end =
+                  untilMillis == Long.MAX_VALUE
+                      ? retained.lastEntryNumber() + 1
+                      : new TimeSearch(view, name, retained, lastSequence, untilMillis, buffers)
+                          .findEntryNumber();
+              return new EntryRange(first, Math.max(first, end) - 1);
+            },
+        callback);
+  }
+
   private void submitRead(
       ShardLogs logs, EntryRequest request, ShardStorage.Callback<List<Entry>> callback) {
+    submitSearch(
+        logs,
+        () -> {
+          EntrySearch.LastChange lastChange = logs.getLastChange(request.name());
+          return (view, buffers) -> new EntrySearch(view, request, buffers).readEntries(lastChange);
+        },
+        callback);
+  }
+
+  /**
+   * {@code searchFactory} runs on the loop at each attempt, together with the capture of its view.
+   */
+  private <T> void submitSearch(
+      ShardLogs logs, Supplier<Search<T>> searchFactory, ShardStorage.Callback<T> callback) {
     submitQuery(
         logs,
-        request,
+        searchFactory.get(),
         MAX_ORDINARY_LENGTH,
         callback.withResultHandler(
-            entries -> {
-              if (entries.isEmpty()) {
-                waitingLargeReads.add(() -> submitLargeRead(logs, request, callback));
+            result -> {
+              if (result.isEmpty()) {
+                waitingLargeReads.add(() -> submitLargeRead(logs, searchFactory.get(), callback));
                 startLargeReads();
               } else {
-                callback.onResult(entries);
+                callback.onResult(result.get());
               }
             }));
   }
@@ -92,16 +143,16 @@ final class EntryReader {
     }
   }
 
-  private void submitLargeRead(
-      ShardLogs logs, EntryRequest request, ShardStorage.Callback<List<Entry>> callback) {
+  private <T> void submitLargeRead(
+      ShardLogs logs, Search<T> search, ShardStorage.Callback<T> callback) {
     submitQuery(
         logs,
-        request,
+        search,
         Integer.MAX_VALUE,
         new ShardStorage.Callback<>() {
           @Override
-          public void onResult(List<Entry> entries) {
-            callback.onResult(entries);
+          public void onResult(Optional<T> result) {
+            callback.onResult(result.orElseThrow());
             finishLargeRead();
           }
 
@@ -119,21 +170,21 @@ final class EntryReader {
   }
 
   /** The result is empty if a block or an entry exceeds {@code maxLength}. */
-  private void submitQuery(
+  private <T> void submitQuery(
       ShardLogs logs,
-      EntryRequest request,
+      Search<T> search,
       int maxLength,
-      ShardStorage.Callback<List<Entry>> callback) {
-    EntrySearch.LastChange lastChange = logs.getLastChange(request.name());
+      ShardStorage.Callback<Optional<T>> callback) {
     queries.submitQuery(
         logs,
         view -> {
           BlockBuffers buffers = blockBuffers.get();
           buffers.setMaxLength(maxLength);
           try {
-            return new EntrySearch(view, request, buffers).readEntries(lastChange);
+            T result = search.runSearch(view, buffers);
+            return result == null ? null : Optional.of(result);
           } catch (BlockBuffers.LengthException e) {
-            return List.of();
+            return Optional.empty();
           } finally {
             buffers.releaseArrays();
           }

@@ -6,17 +6,24 @@ import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An immutable file of changes, sorted by replica and then by key.
  *
  * @param extraSeekCount counts the reads that sought in this run after a newer one
+ * @param needsTimestamps whether a {@link TimeSearch} has had to scan it
  */
-record Run(String name, DiskFile file, RunFooter footer, AtomicLong extraSeekCount) {
+record Run(
+    String name,
+    DiskFile file,
+    RunFooter footer,
+    AtomicLong extraSeekCount,
+    AtomicBoolean needsTimestamps) {
 
   Run(String name, DiskFile file, RunFooter footer) {
-    this(name, file, footer, new AtomicLong());
+    this(name, file, footer, new AtomicLong(), new AtomicBoolean());
   }
 
   /**

@@ -22,10 +22,16 @@ final class RunFooter {
   /** The format of the blocks: 1 or 2. */
   final int blockFormat;
 
+  /** Whether the summaries have timestamps, as they do from format 3. */
+  final boolean hasTimestamps;
+
   private final byte[] encoded;
   private final long[] replicaIds;
   private final long[] firstHashes;
   private final long[] minSequences;
+
+  /** The offset of the first chunk's timestamp, which those of all sections follow. */
+  private final int timestampsOffset;
 
   /** For each section, the offsets of its size, of each of its summaries and of its resets. */
   private final int[] offsets;
@@ -53,7 +59,7 @@ final class RunFooter {
       reader.readVarLong();
       for (int remaining = reader.readCount(); remaining > 0; remaining--) {
         fieldOffsets.addInt(reader.getOffset());
-        Summary.readFrom(reader);
+        Summary.readFrom(reader, Summary.UNKNOWN_TIMESTAMP);
       }
       fieldOffsets.addInt(reader.getOffset());
       Extent.readFrom(reader);
@@ -63,6 +69,8 @@ final class RunFooter {
     blockFormat = reader.hasRemaining() ? 2 : 1;
     firstHashes = new long[replicaIds.length];
     Arrays.setAll(firstHashes, _ -> blockFormat == 1 ? 0 : reader.readLong());
+    timestampsOffset = SummaryList.skipTimestamps(reader, countChunksBefore(replicaIds.length));
+    hasTimestamps = timestampsOffset != SummaryList.NO_TIMESTAMPS;
     hashPrefixes = new int[offsets.length];
     for (int index = 0; index < replicaIds.length; index++) {
       int field = firstIndexes[index];
@@ -83,6 +91,7 @@ final class RunFooter {
             section.resets().writeTo(writer.writeList(section.chunks(), Summary::writeTo));
           }
           sections.forEach(section -> writer.writeLong(section.firstHash()));
+          sections.forEach(section -> Summary.writeTimestamps(section.chunks(), writer));
         });
   }
 
@@ -143,8 +152,20 @@ final class RunFooter {
         replicaIds[index],
         openField(first).readVarLong(),
         firstHashes[index],
-        new SummaryList(encoded, offsets, first + 1, last - first - 1),
+        new SummaryList(
+            encoded,
+            offsets,
+            first + 1,
+            last - first - 1,
+            hasTimestamps
+                ? timestampsOffset + Long.BYTES * countChunksBefore(index)
+                : SummaryList.NO_TIMESTAMPS),
         Extent.readFrom(openField(last)));
+  }
+
+  /** Two offsets of each section are not those of a summary. */
+  private int countChunksBefore(int sectionIndex) {
+    return firstIndexes[sectionIndex] - 2 * sectionIndex;
   }
 
   private static int getHashPrefix(LogName name) {

@@ -138,13 +138,14 @@ final class RunWriter {
 
   private void finishChunk() throws IOException {
     if (!blocks.isEmpty()) {
-      output.buffer.writeList(blocks, Summary::writeTo);
+      Summary.writeTimestamps(blocks, output.buffer.writeList(blocks, Summary::writeTo));
       chunks.add(
           new Summary(
               output.finishExtent(),
               blocks.getLast().lastKey(),
               blocks.stream().mapToLong(Summary::minSequence).min().orElseThrow(),
-              blocks.stream().mapToLong(Summary::maxSequence).max().orElseThrow()));
+              blocks.stream().mapToLong(Summary::maxSequence).max().orElseThrow(),
+              blocks.stream().mapToLong(Summary::maxTimestampMillis).max().orElseThrow()));
       blocks.clear();
       chunkBytes = 0;
     }

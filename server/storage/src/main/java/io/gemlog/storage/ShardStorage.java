@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -87,6 +88,14 @@ public interface ShardStorage extends RecordLog {
       long throughEntryNumber,
       int maxBytes,
       Callback<List<Entry>> callback);
+
+  /**
+   * Finds the log's retained entries from the first whose timestamp is at least {@code
+   * sinceMillis}, up to and excluding the first whose timestamp is at least {@code untilMillis}.
+   * {@link Long#MIN_VALUE} and {@link Long#MAX_VALUE} respectively need no search.
+   */
+  void findTimeRange(
+      LogName name, long sinceMillis, long untilMillis, Callback<EntryRange> callback);
 
   /** Returns what {@link #readEntries} would, if memory holds it, or null. */
   @Nullable List<Entry> findEntriesInMemory(

@@ -39,7 +39,11 @@ record ShardView(
   }
 
   RunCursor.Options createSeekOptions(BlockBuffers blockBuffers) {
-    return new RunCursor.Options(repairedChunks, _ -> true, blockBuffers, NO_SCAN, directories);
+    return createSeekOptions(blockBuffers, _ -> true);
+  }
+
+  RunCursor.Options createSeekOptions(BlockBuffers blockBuffers, Predicate<Summary> filter) {
+    return new RunCursor.Options(repairedChunks, filter, blockBuffers, NO_SCAN, directories);
   }
 
   /** Returns a cursor that yields at least the changes of one log through {@code lastSequence}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -108,6 +109,7 @@ final class ShardChecker {
       retryUntilRepaired(
           () -> readEntries(name, state.firstEntryNumber(), state.lastEntryNumber(), 1 << 30));
       retryUntilRepaired(() -> loadProperties(name));
+      retryUntilRepaired(() -> searchByTime(name));
       if (state.exists()) {
         existing.add(name);
       }
@@ -197,7 +199,35 @@ final class ShardChecker {
       long from = random.nextLong(state.firstEntryNumber(), last + 1);
       expectSuccessOrDamage(
           readEntries(name, from, random.nextLong(from, last + 1), random.nextInt(3000)));
+      expectSuccessOrDamage(searchByTime(name));
     }
+  }
+
+  /** The model's timestamps are in random order. */
+  private CompletableFuture<Void> searchByTime(LogName name) {
+    LogState state = getShard().getLogState(name);
+    List<Entry> retained =
+        model
+            .getEntries(name, decidedSequence)
+            .subList((int) state.firstEntryNumber() - 1, (int) state.lastEntryNumber());
+    long sinceMillis = selectTime(retained);
+    long untilMillis = selectTime(retained);
+    long first = state.firstEntryNumber() + countEntriesBefore(retained, sinceMillis);
+    long end = state.firstEntryNumber() + countEntriesBefore(retained, untilMillis);
+    return StorageFixture.<EntryRange>startQuery(
+            callback -> getShard().findTimeRange(name, sinceMillis, untilMillis, callback))
+        .thenAccept(
+            range -> assertThat(range).isEqualTo(new EntryRange(first, Math.max(first, end) - 1)));
+  }
+
+  private long selectTime(List<Entry> entries) {
+    return entries.isEmpty()
+        ? random.nextLong()
+        : entries.get(random.nextInt(entries.size())).timestampMillis() + random.nextInt(2);
+  }
+
+  private static long countEntriesBefore(List<Entry> entries, long timestampMillis) {
+    return entries.stream().takeWhile(entry -> entry.timestampMillis() < timestampMillis).count();
   }
 
   private CompletableFuture<Void> readEntries(LogName name, long from, long through, int maxBytes) {
