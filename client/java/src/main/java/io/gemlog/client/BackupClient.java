@@ -15,10 +15,7 @@ public interface BackupClient extends GemlogClient {
    */
   CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName);
 
-  /**
-   * Reads like {@link #readWithProperties}, but does not restart the log's TTL, unless its primary
-   * runs protocol version 1.
-   */
+  /** Reads like {@link #readWithProperties}, but does not restart the log's TTL. */
   CompletableFuture<LogSlice> peekEntries(
       String log, long fromEntryNumber, int maxEntries, int maxBytes, boolean includeProperties);
 

@@ -22,7 +22,7 @@ final class ObservedHistory {
 
   /** Must precede each attempt on {@code socket}. */
   void sendRequirement(Connection socket, long requestId) {
-    if (!socket.equals(verifiedSocket) && mark.sequence() > 0 && socket.getVersion() >= 2) {
+    if (!socket.equals(verifiedSocket) && mark.sequence() > 0) {
       socket.send(new RequireHistory(requestId, mark));
     }
   }

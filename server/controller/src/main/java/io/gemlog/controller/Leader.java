@@ -290,19 +290,11 @@ final class Leader {
     if (ServerRules.isUrgent(state, report)) {
       routineReports.remove(serverId);
       commands.submitCommand(
-          new Request(
-              new Report(
-                  report.sender(),
-                  report.logPosition(),
-                  report.quarantined(),
-                  report.settledShards(),
-                  List.of())),
+          new Request(new Report(report.sender(), report.logPosition(), report.quarantined())),
           _ -> placementTask.request());
     } else if (ServerRules.raisesPosition(state, report)) {
       routineReports.put(
-          serverId,
-          new Report(
-              report.sender(), report.logPosition(), report.quarantined(), List.of(), List.of()));
+          serverId, new Report(report.sender(), report.logPosition(), report.quarantined()));
     }
   }
 
@@ -310,7 +302,7 @@ final class Leader {
   private void handleRelayedPosition(Member sender, long logPosition) {
     if (state.isReady(sender)) {
       boolean quarantined = state.getServerDetails(sender.serverId()).isQuarantined();
-      Report report = new Report(sender, logPosition, quarantined, List.of(), List.of());
+      Report report = new Report(sender, logPosition, quarantined);
       if (ServerRules.raisesPosition(state, report)) {
         routineReports.putIfAbsent(sender.serverId(), report);
       }

@@ -106,7 +106,7 @@ final class ScriptedServer {
     sendCommand(
         view.findServer(id) == null
             ? new Register(id, 0, id, location, new DiskState(id, 0, 0, false, false))
-            : new Report(getMember(), ++logPosition, false, List.of(), List.of()));
+            : new Report(getMember(), ++logPosition, false));
   }
 
   private Connection connect(Address address) {

@@ -188,10 +188,8 @@ final class DamageRepair {
         connectDeadlineNanos = context.loop().getNanoTime() + CONNECT_TIMEOUT_NANOS;
       } else if (suppliedByPeer) {
         startPass();
-      } else if (context.view().getFeatureLevel() >= 2) {
-        collectInventories(replica.getConfiguration().getServerIds().iterator(), new TreeMap<>());
       } else {
-        onFailure("no replica has committed it");
+        collectInventories(replica.getConfiguration().getServerIds().iterator(), new TreeMap<>());
       }
     }
 

@@ -1,7 +1,6 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.storage.ShardStorage;
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * during an undisturbed move does not depend on the controllers. Owned by the loop.
  */
 final class EpochRecorder {
-  /** During a rolling upgrade, the leader may decide the proposal without recording the epoch. */
-  private static final int MAX_IGNORED_COUNT = 3;
 
   private final Member self;
   private final Replica replica;
@@ -23,8 +20,6 @@ final class EpochRecorder {
   /** The current epoch and its inherited tail, or null if this server is not its primary. */
   private @Nullable RecoveryPoint epochStart;
 
-  private @Nullable Proposal sentProposal;
-  private int ignoredCount;
   private boolean pending;
   private boolean blockingWrites;
 
@@ -37,10 +32,9 @@ final class EpochRecorder {
   void onReconfigured(boolean beginsEpoch) {
     ShardConfiguration configuration = replica.getConfiguration();
     ShardStorage storage = replica.getStorage();
-    ignoredCount += wasProposalAccepted() ? 1 : 0;
-    sentProposal = null;
+
     if (beginsEpoch) {
-      ignoredCount = 0;
+
       pending = false;
       blockingWrites = false;
       epochStart =
@@ -59,23 +53,12 @@ final class EpochRecorder {
             && !configuration
                 .recoveries()
                 .boundaries()
-                .endsWithEpoch(epochStart.epoch(), epochStart.tail())
-            && ignoredCount < MAX_IGNORED_COUNT;
+                .endsWithEpoch(epochStart.epoch(), epochStart.tail());
     // Members need no boundary, since the epoch's first commit removes their replaced records.
     blockingWrites =
         pending
             && (blockingWrites || starting)
             && configuration.getHolders().size() > configuration.members().size();
-  }
-
-  /** Returns false if the proposal was invalid, or another change has taken its version. */
-  private boolean wasProposalAccepted() {
-    ShardConfiguration configuration = replica.getConfiguration();
-    ShardConfiguration predecessor = replica.getPredecessor();
-    return sentProposal != null
-        && predecessor != null
-        && predecessor.targets().equals(configuration.targets())
-        && sentProposal.getCopySet().equals(configuration.getCopySet());
   }
 
   boolean isBlockingWrites() {
@@ -85,7 +68,6 @@ final class EpochRecorder {
   void proposeIfPending() {
     if (pending && epochStart != null && replica.getUndecidedProposal() == null) {
       replica.proposeEpochStart(epochStart);
-      sentProposal = replica.getUndecidedProposal();
     }
   }
 }

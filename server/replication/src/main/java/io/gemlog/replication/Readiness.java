@@ -97,7 +97,7 @@ final class Readiness {
     }
     return !configuration.involvesServer(serverId)
         || uptimeNanos < RECOVERY_TIMEOUT_NANOS
-        || (context.view().getFeatureLevel() >= 2 && !configuration.isFenced())
+        || !configuration.isFenced()
         || configuration.members().stream()
             .anyMatch(member -> context.peers().getStatus(member) != PeerStatus.FAILED);
   }

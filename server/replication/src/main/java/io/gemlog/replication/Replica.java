@@ -61,7 +61,6 @@ final class Replica {
   private @Nullable Position proposedFloor;
   private int copyCount;
 
-  private long installedViewIndex;
   private long installedNanos;
   private long nextFenceNanos;
   private final Runnable barrierCallback = this::onBarrierDecided;
@@ -138,19 +137,6 @@ final class Replica {
 
   boolean isRunningMember() {
     return roleType == ReplicaRole.Type.PRIMARY || roleType == ReplicaRole.Type.BACKUP;
-  }
-
-  /**
-   * Returns whether this is one of two members, and the primary has installed the configuration. At
-   * feature level 1, only a member that has reported this may recover without the other's disk.
-   */
-  boolean isSettledPair() {
-    if (configuration.members().size() != 2 || !isRunningMember()) {
-      return false;
-    }
-    Peer primary = context.peers().findPeer(configuration.getPrimary());
-    return roleType == ReplicaRole.Type.PRIMARY
-        || (primary != null && primary.getViewIndex() >= installedViewIndex);
   }
 
   ShardStorage getStorage() {
@@ -297,7 +283,7 @@ final class Replica {
     configuration = next;
     checkCommitIsInherited();
     predecessor = next.version() == previous.version() + 1 ? previous : null;
-    installedViewIndex = context.view().getIndex();
+
     installedNanos = context.loop().getNanoTime();
     undecidedProposal = null;
     proposedFloor = null;
@@ -346,9 +332,7 @@ final class Replica {
       return learning ? ReplicaRole.Type.LEARNER : ReplicaRole.Type.RETIRED;
     }
     if (!member.equals(self)) {
-      return context.view().getFeatureLevel() < 2
-          ? ReplicaRole.Type.RESTARTED_MEMBER
-          : ReplicaRole.Type.RETIRED;
+      return ReplicaRole.Type.RETIRED;
     }
     return configuration.getPrimary().equals(self)
         ? ReplicaRole.Type.PRIMARY
@@ -364,7 +348,7 @@ final class Replica {
           case PRIMARY -> new Primary(context, this, /* afterRecovery= */ !isRunningMember());
           case BACKUP -> new Backup(context, this);
           case LEARNER -> new Learner(context, this);
-          case RESTARTED_MEMBER -> new RestartedMember(context, this);
+
           case RECOVERING -> new Recovering(context, this);
           case RETIRED -> new Retired();
         };
@@ -395,7 +379,6 @@ final class Replica {
   private @Nullable RecoveryPoint findTakeoverStart() {
     Peer primary = context.peers().findPeer(configuration.getPrimary());
     return roleType == ReplicaRole.Type.BACKUP
-            && context.view().getFeatureLevel() >= 2
             && (primary == null
                 || (primary.isStopped() && context.controllers().hasResponsiveLeader()))
         ? new RecoveryPoint(
@@ -527,8 +510,7 @@ final class Replica {
   }
 
   private boolean needsFence() {
-    return context.view().getFeatureLevel() >= 2
-        && !configuration.isFenced()
+    return !configuration.isFenced()
         && configuration.involvesServer(context.self().serverId())
         && configuration.members().stream()
             .allMatch(member -> context.peers().getStatus(member) == PeerStatus.FAILED);

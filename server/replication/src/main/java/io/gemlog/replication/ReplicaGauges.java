@@ -32,10 +32,7 @@ final class ReplicaGauges {
     setCount(
         Metric.CATCHING_UP_SHARDS,
         replicas,
-        replica ->
-            replica.getRole() instanceof Learner
-                || replica.getRole() instanceof Recovering
-                || replica.getRole() instanceof RestartedMember);
+        replica -> replica.getRole() instanceof Learner || replica.getRole() instanceof Recovering);
     setCount(
         Metric.DEGRADED_SHARDS,
         replicas,

@@ -12,7 +12,6 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
-import io.gemlog.protocol.message.ControlMessage.ShardVersion;
 import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.PeerStatus;
@@ -66,13 +65,10 @@ final class ReplicaReporter {
   }
 
   private void sendReport(List<Replica> replicas, long nowNanos) {
-    List<ShardVersion> settledShards = new ArrayList<>();
+
     List<ShardLoad> loads = new ArrayList<>();
     for (Replica replica : replicas) {
-      if (context.view().getFeatureLevel() < 2 && replica.isSettledPair()) {
-        settledShards.add(
-            new ShardVersion(replica.getShard(), replica.getConfiguration().version()));
-      }
+
       long recordCount =
           replica.getRole() instanceof Primary primary ? primary.takeRecordCount() : 0;
       if (recordCount > 0) {
@@ -90,7 +86,6 @@ final class ReplicaReporter {
                 context.self(),
                 storage.getDurableLogPosition(),
                 context.detector().isQuarantined(),
-                settledShards,
                 loads,
                 !context.detector().getFullDisks().acceptsMoves()));
   }
@@ -133,8 +128,7 @@ final class ReplicaReporter {
   /** Returns whether no recovery without this sole member's disk could be complete. */
   private boolean holdsOnlyCopy(Replica replica) {
     ShardConfiguration configuration = replica.getConfiguration();
-    return context.view().getFeatureLevel() >= 2
-        && replica.isRunningMember()
+    return replica.isRunningMember()
         && configuration.members().size() == 1
         && configuration.getCopySets().stream()
             .anyMatch(copySet -> copySet.stream().noneMatch(this::isOtherDisk));

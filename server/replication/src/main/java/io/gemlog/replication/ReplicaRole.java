@@ -14,7 +14,6 @@ import io.gemlog.replication.peer.Peer;
  * any             -> Retired     neither a running member nor a usable target
  * any             -> Recovering  the shard is fenced
  * Recovering      -> Primary     it reopens the shard
- * RestartedMember -> Primary     cold recovery at feature level 1
  * </pre>
  */
 interface ReplicaRole {
@@ -23,7 +22,7 @@ interface ReplicaRole {
     PRIMARY,
     BACKUP,
     LEARNER,
-    RESTARTED_MEMBER,
+
     RECOVERING,
     RETIRED
   }

@@ -45,7 +45,7 @@ final class SoleMemberDryRun {
 
   /** A fenced shard waits for the controllers anyway. */
   private boolean isRequired() {
-    return context.view().getFeatureLevel() >= 2 && !replica.getConfiguration().isFenced();
+    return !replica.getConfiguration().isFenced();
   }
 
   private boolean hasSucceeded(long nowNanos) {

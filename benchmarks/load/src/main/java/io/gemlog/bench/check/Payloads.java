@@ -1,7 +1,6 @@
 package io.gemlog.bench.check;
 
 import io.gemlog.bench.workload.EntrySizes;
-import io.gemlog.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -29,7 +28,7 @@ public final class Payloads {
   private static final int DUE_NANOS_OFFSET = 20;
   private static final int SETUP_RUN_ID = 0;
 
-  private final byte[] filler = new byte[2 * Limits.LEVEL_1_MAX_ENTRY_BYTES];
+  private final byte[] filler = new byte[2 * EntrySizes.MAX_BYTES];
   private final int runId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
 
   public Payloads() {

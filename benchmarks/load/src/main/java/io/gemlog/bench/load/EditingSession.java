@@ -8,8 +8,8 @@ import io.gemlog.bench.driver.FullDriver;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.Latency;
 import io.gemlog.bench.result.Metrics;
+import io.gemlog.bench.workload.EntrySizes;
 import io.gemlog.client.LogSlice;
-import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.WriteCondition;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,7 +189,7 @@ final class EditingSession {
     byte[] payload =
         payloads.createPayload(
             document.getName(),
-            (int) Math.min(sizeBytes, Limits.LEVEL_1_MAX_ENTRY_BYTES),
+            (int) Math.min(sizeBytes, EntrySizes.MAX_BYTES),
             appendId,
             edits.getFirst().dueNanos);
     PendingAppend pending = document.beginAppendIf(appendId, expectedLast);

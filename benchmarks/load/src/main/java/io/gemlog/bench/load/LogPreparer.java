@@ -1,6 +1,5 @@
 package io.gemlog.bench.load;
 
-import io.gemlog.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +13,7 @@ final class LogPreparer {
 
   private static final int ENTRIES_PER_WEIGHT = 10;
   private static final int BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_ENTRIES = 10_000;
 
   private final LoadContext context;
   private final TaskWindow window = new TaskWindow("preparing the logs", WINDOW_SIZE);
@@ -49,7 +49,7 @@ final class LogPreparer {
     if (lastNumber >= minEntryCount) {
       return CompletableFuture.completedFuture(lastNumber);
     }
-    long maxCount = Math.min(minEntryCount - lastNumber, Limits.LEVEL_1_MAX_BATCH_ENTRIES);
+    long maxCount = Math.min(minEntryCount - lastNumber, MAX_BATCH_ENTRIES);
     List<byte[]> batch = new ArrayList<>();
     for (int bytes = 0; bytes < BATCH_BYTES && batch.size() < maxCount; ) {
       int size = context.workload().appends().sizes().sampleBytes(ThreadLocalRandom.current());

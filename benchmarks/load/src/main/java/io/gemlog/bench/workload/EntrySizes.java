@@ -1,12 +1,13 @@
 package io.gemlog.bench.workload;
 
-import io.gemlog.protocol.Limits;
 import java.util.random.RandomGenerator;
 
 /** Log-normal entry sizes, of which a share is replaced by large, log-uniform sizes. */
 public final class EntrySizes {
   /** The size of the header that makes a payload checkable. Smaller samples are raised to it. */
   public static final int MIN_BYTES = 28;
+
+  public static final int MAX_BYTES = 1 << 20;
 
   private final int medianBytes;
   private final double sigma;
@@ -32,6 +33,6 @@ public final class EntrySizes {
       return medianBytes;
     }
     long bytes = Math.round(medianBytes * Math.exp(sigma * random.nextGaussian()));
-    return Math.clamp(bytes, MIN_BYTES, Limits.LEVEL_1_MAX_ENTRY_BYTES);
+    return Math.clamp(bytes, MIN_BYTES, MAX_BYTES);
   }
 }

@@ -36,10 +36,7 @@ final class Erasure {
 
   static void start(
       AdminOperation<String> operation, EventLoop loop, ClusterView view, List<Integer> serverIds) {
-    if (view.getFeatureLevel() < 2) {
-      operation.fail("erasure on request needs featureLevel=2: finish the upgrade first", false);
-      return;
-    }
+
     Erasure erasure = new Erasure(operation, loop, view.getIndex());
     for (int serverId : serverIds) {
       ServerInfo server = view.findServer(serverId);

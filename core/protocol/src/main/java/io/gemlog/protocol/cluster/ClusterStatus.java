@@ -57,9 +57,7 @@ public record ClusterStatus(
       int id, @Nullable Address address, ControllerRole role, @Nullable Long lagEntryCount) {
     void writeTo(ByteWriter writer) {
       writer.writeVarLong(id).writeNullable(address, Address::writeTo).writeEnum(role);
-      if (writer.getVersion() >= 2) {
-        writer.writeNullable(lagEntryCount, (count, output) -> output.writeVarLong(count));
-      }
+      writer.writeNullable(lagEntryCount, (count, output) -> output.writeVarLong(count));
     }
 
     static ControllerStatus readFrom(ByteReader reader) {
@@ -67,7 +65,7 @@ public record ClusterStatus(
           reader.readVarInt(),
           reader.readNullable(Address::readFrom),
           reader.readEnum(ControllerRole.values()),
-          reader.getVersion() >= 2 ? reader.readNullable(ByteReader::readVarLong) : null);
+          reader.readNullable(ByteReader::readVarLong));
     }
   }
 
@@ -93,11 +91,9 @@ public record ClusterStatus(
       info.writeTo(writer);
       writer.writeBoolean(live).writeBoolean(quarantined).writeEnum(drainState);
       writer.writeVarLong(primaryCount).writeVarLong(memberCount).writeVarLong(learnerCount);
-      if (writer.getVersion() >= 2) {
-        writer
-            .writeVarLong(witnessCount)
-            .writeNullable(slowCause, (cause, output) -> output.writeEnum(cause));
-      }
+      writer
+          .writeVarLong(witnessCount)
+          .writeNullable(slowCause, (cause, output) -> output.writeEnum(cause));
     }
 
     static ServerStatus readFrom(ByteReader reader) {
@@ -109,10 +105,8 @@ public record ClusterStatus(
           reader.readVarInt(),
           reader.readVarInt(),
           reader.readVarInt(),
-          reader.getVersion() >= 2 ? reader.readVarInt() : 0,
-          reader.getVersion() >= 2
-              ? reader.readNullable(input -> input.readEnum(SlowServer.Cause.values()))
-              : null);
+          reader.readVarInt(),
+          reader.readNullable(input -> input.readEnum(SlowServer.Cause.values())));
     }
   }
 
@@ -121,17 +115,12 @@ public record ClusterStatus(
       int shard, int runningMemberCount, int targetCount, int runningWitnessCount) {
     void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeVarLong(runningMemberCount).writeVarLong(targetCount);
-      if (writer.getVersion() >= 2) {
-        writer.writeVarLong(runningWitnessCount);
-      }
+      writer.writeVarLong(runningWitnessCount);
     }
 
     static DegradedShard readFrom(ByteReader reader) {
       return new DegradedShard(
-          reader.readVarInt(),
-          reader.readVarInt(),
-          reader.readVarInt(),
-          reader.getVersion() >= 2 ? reader.readVarInt() : 0);
+          reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
     }
   }
 
@@ -203,9 +192,7 @@ public record ClusterStatus(
     writer.writeVarLong(shardCount).writeVarLong(expectedServerCount);
     writer.writeVarLong(servingShardCount).writeVarLong(movingShardCount);
     writer.writeList(controllers, ControllerStatus::writeTo);
-    if (writer.getVersion() >= 2) {
-      writer.writeList(arbiters, ArbiterId::writeTo);
-    }
+    writer.writeList(arbiters, ArbiterId::writeTo);
     writer.writeList(servers, ServerStatus::writeTo);
     writer
         .writeList(degradedShards, DegradedShard::writeTo)
@@ -226,7 +213,7 @@ public record ClusterStatus(
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readList(ControllerStatus::readFrom),
-        reader.getVersion() >= 2 ? reader.readList(ArbiterId::readFrom) : List.of(),
+        reader.readList(ArbiterId::readFrom),
         reader.readList(ServerStatus::readFrom),
         reader.readList(DegradedShard::readFrom),
         reader.readList(BlockedShard::readFrom),

@@ -9,7 +9,7 @@ import io.gemlog.protocol.shard.Position;
  * ShardLineage}. Everything in the response was committed at or before it.
  */
 public record HistoryMark(long branchId, long epoch, long sequence) {
-  /** The mark of a response of version 1. Every history contains it. */
+  /** The mark before any response. Every history contains it. */
   public static final HistoryMark NONE = new HistoryMark(0, 0, 0);
 
   public Position getPosition() {
@@ -17,14 +17,10 @@ public record HistoryMark(long branchId, long epoch, long sequence) {
   }
 
   public void writeTo(ByteWriter writer) {
-    if (writer.getVersion() >= 2) {
-      writer.writeVarLong(branchId).writeVarLong(epoch).writeVarLong(sequence);
-    }
+    writer.writeVarLong(branchId).writeVarLong(epoch).writeVarLong(sequence);
   }
 
   public static HistoryMark readFrom(ByteReader reader) {
-    return reader.getVersion() >= 2
-        ? new HistoryMark(reader.readVarLong(), reader.readVarLong(), reader.readVarLong())
-        : NONE;
+    return new HistoryMark(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
 }

@@ -103,13 +103,15 @@ public sealed interface AdminMessage extends Message {
   record Salvage(int shard, long expectedVersion) implements AdminMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(shard).writeVarLong(expectedVersion).writeVarLong(0);
+      writer.writeVarLong(shard).writeVarLong(expectedVersion);
+      if (writer.getVersion() == 2) {
+        writer.writeVarLong(0); // An unused field.
+      }
     }
 
-    /** Skips the statuses of replicas, of seven numbers each, that a client of version 1 adds. */
     static Salvage readFrom(ByteReader reader) {
       Salvage salvage = new Salvage(reader.readVarInt(), reader.readVarLong());
-      for (long count = 7L * reader.readCount(); count > 0; count--) {
+      if (reader.getVersion() == 2) {
         reader.readVarLong();
       }
       return salvage;
@@ -124,14 +126,11 @@ public sealed interface AdminMessage extends Message {
   record ForceRecovery(List<Integer> lostServerIds) implements AdminMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      if (writer.getVersion() >= 2) {
-        writer.writeList(lostServerIds, (serverId, output) -> output.writeVarLong(serverId));
-      }
+      writer.writeList(lostServerIds, (serverId, output) -> output.writeVarLong(serverId));
     }
 
     static ForceRecovery readFrom(ByteReader reader) {
-      return new ForceRecovery(
-          reader.getVersion() >= 2 ? reader.readList(ByteReader::readVarInt) : List.of());
+      return new ForceRecovery(reader.readList(ByteReader::readVarInt));
     }
   }
 

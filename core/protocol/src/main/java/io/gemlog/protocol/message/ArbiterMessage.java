@@ -6,8 +6,8 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.ControllerMessage.LogEnd;
 
 /**
- * Messages between a controller and an arbiter, from protocol version 2 on. The terms include the
- * generation, as {@link LogEnd#getGlobalTerm} does.
+ * Messages between a controller and an arbiter. The terms include the generation, as {@link
+ * LogEnd#getGlobalTerm} does.
  */
 public sealed interface ArbiterMessage extends Message {
   /** Asks for a vote for a candidate that a majority of the controllers has voted for. */

@@ -79,18 +79,6 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /** Identifies one configuration. */
-  record ShardVersion(int shard, long version) {
-
-    public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(shard).writeVarLong(version);
-    }
-
-    static ShardVersion readFrom(ByteReader reader) {
-      return new ShardVersion(reader.readVarInt(), reader.readVarLong());
-    }
-  }
-
   /** The recent write rate of a shard at its primary. */
   record ShardLoad(int shard, long recordsPerSecond) {
 
@@ -109,38 +97,22 @@ public sealed interface ControlMessage extends Message {
    *
    * @param logPosition a durable position of the write-ahead log. A disk that later returns behind
    *     it was rolled back
-   * @param settledShards two-member configurations that their primary had installed before {@code
-   *     logPosition} was read
    * @param loads the load of the shards whose primary this server is, if it is not zero
-   * @param lowDisk whether the server has too little disk space for a planned move. From version 2
+   * @param lowDisk whether the server has too little disk space for a planned move
    */
   record Report(
-      Member sender,
-      long logPosition,
-      boolean quarantined,
-      List<ShardVersion> settledShards,
-      List<ShardLoad> loads,
-      boolean lowDisk)
+      Member sender, long logPosition, boolean quarantined, List<ShardLoad> loads, boolean lowDisk)
       implements ControlMessage {
-    /** Creates a report with only the fields of version 1. */
-    public Report(
-        Member sender,
-        long logPosition,
-        boolean quarantined,
-        List<ShardVersion> settledShards,
-        List<ShardLoad> loads) {
-      this(sender, logPosition, quarantined, settledShards, loads, false);
+    /** Creates a report with only the fields that the configuration log records. */
+    public Report(Member sender, long logPosition, boolean quarantined) {
+      this(sender, logPosition, quarantined, List.of(), false);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       sender.writeTo(writer);
       writer.writeVarLong(logPosition).writeBoolean(quarantined);
-      writer.writeList(settledShards, ShardVersion::writeTo);
-      writer.writeList(loads, ShardLoad::writeTo);
-      if (writer.getVersion() >= 2) {
-        writer.writeBoolean(lowDisk);
-      }
+      writer.writeList(loads, ShardLoad::writeTo).writeBoolean(lowDisk);
     }
 
     static Report readFrom(ByteReader reader) {
@@ -148,9 +120,8 @@ public sealed interface ControlMessage extends Message {
           Member.readFrom(reader),
           reader.readVarLong(),
           reader.readBoolean(),
-          reader.readList(ShardVersion::readFrom),
           reader.readList(ShardLoad::readFrom),
-          reader.getVersion() >= 2 && reader.readBoolean());
+          reader.readBoolean());
     }
   }
 

@@ -10,20 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages between controllers. */
 public sealed interface ControllerMessage extends Message {
-  /**
-   * Carries a Raft message, whose encoding is private to the controllers.
-   *
-   * @param senderLogEnd {@link LogEnd#NONE} in protocol version 1
-   */
+  /** Carries a Raft message, whose encoding is private to the controllers. */
   record RaftEnvelope(long generation, ControllerId recipient, byte[] payload, LogEnd senderLogEnd)
       implements ControllerMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       recipient.writeTo(writer.writeVarLong(generation));
       writer.writeBytes(payload);
-      if (writer.getVersion() >= 2) {
-        senderLogEnd.writeTo(writer);
-      }
+      senderLogEnd.writeTo(writer);
     }
 
     static RaftEnvelope readFrom(ByteReader reader) {
@@ -31,7 +25,7 @@ public sealed interface ControllerMessage extends Message {
           reader.readVarLong(),
           ControllerId.readFrom(reader),
           reader.readBytes(),
-          reader.getVersion() >= 2 ? LogEnd.readFrom(reader) : LogEnd.NONE);
+          LogEnd.readFrom(reader));
     }
   }
 
@@ -122,10 +116,7 @@ public sealed interface ControllerMessage extends Message {
       address.writeTo(writer);
       logEnd.writeTo(writer.writeVarLong(term).writeNullable(leader, ControllerId::writeTo));
       writer.writeList(voters, ControllerId::writeTo).writeList(learners, ControllerId::writeTo);
-      if (writer.getVersion() >= 2) {
-        writer.writeVarLong(arbiterCount);
-      }
-      writer.writeBytes(log);
+      writer.writeVarLong(arbiterCount).writeBytes(log);
     }
 
     static ProbeResult readFrom(ByteReader reader) {
@@ -137,7 +128,7 @@ public sealed interface ControllerMessage extends Message {
           LogEnd.readFrom(reader),
           reader.readList(ControllerId::readFrom),
           reader.readList(ControllerId::readFrom),
-          reader.getVersion() >= 2 ? reader.readVarInt() : 0,
+          reader.readVarInt(),
           reader.readBytes());
     }
   }

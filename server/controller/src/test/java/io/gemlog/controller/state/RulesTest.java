@@ -118,7 +118,7 @@ class RulesTest {
   @Test
   void privateChangesLeaveTheViewIndex() {
     long index = log.getState().getView().getIndex();
-    applyRequest(new Report(FIRST, 200, true, List.of(), List.of()));
+    applyRequest(new Report(FIRST, 200, true));
     assertThat(raiseFloor(FIRST, 1, TAIL)).containsExactly(0);
     assertThat(log.getState().getView().getIndex()).isEqualTo(index);
   }
@@ -328,7 +328,7 @@ class RulesTest {
 
   private Member startServer(int id, DiskState disk) {
     register(id, getServer(id) == null ? 0 : getServer(id).incarnation(), disk);
-    applyRequest(new Report(getServer(id).toMember(), 100, false, List.of(), List.of()));
+    applyRequest(new Report(getServer(id).toMember(), 100, false));
     return getServer(id).toMember();
   }
 

@@ -1,8 +1,6 @@
 package io.gemlog.replication.control;
 
 import io.gemlog.protocol.Address;
-import io.gemlog.protocol.message.SessionMessage.Ping;
-import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,13 +49,6 @@ public final class ClusterClock {
     this.loop = loop;
     long nowMillis = getMonotonicMillis();
     this.median = new Reading(loop.getClockMillis() - nowMillis, nowMillis);
-  }
-
-  /** Asks a node for its clock. One of protocol version 1 reports it only in its Hello. */
-  public static void requestReading(Connection connection) {
-    if (connection.getVersion() >= 2) {
-      connection.send(new Ping());
-    }
   }
 
   /** Records the wall clock that the node at {@code source} has just reported. */

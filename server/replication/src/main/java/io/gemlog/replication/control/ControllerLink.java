@@ -123,7 +123,7 @@ public final class ControllerLink {
   }
 
   private void requestClockReadings() {
-    channels.values().forEach(channel -> ClusterClock.requestReading(channel.connection));
+    channels.values().forEach(channel -> channel.connection.send(new Ping()));
   }
 
   /** Adds a listener that resends its commands, since the previous leader may have lost them. */

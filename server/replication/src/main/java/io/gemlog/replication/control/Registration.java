@@ -15,7 +15,6 @@ import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.storage.Storage;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -105,8 +104,7 @@ public final class Registration {
               location,
               storage.getRecoveredState()));
     } else if (state == State.REPORTING) {
-      controllers.send(
-          new Report(self, storage.getDurableLogPosition(), false, List.of(), List.of()));
+      controllers.send(new Report(self, storage.getDurableLogPosition(), false));
     }
   }
 

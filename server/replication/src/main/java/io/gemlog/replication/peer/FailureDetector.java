@@ -109,9 +109,7 @@ public final class FailureDetector {
     fullDisks.onTick(nowNanos, heartbeatDue);
     peers.latencyMonitor.onTick(nowNanos, heartbeatDue);
     peers.onTick(nowNanos);
-    if (peers.getFeatureLevel() >= 2) {
-      samplePacketLoss(nowNanos);
-    }
+    samplePacketLoss(nowNanos);
   }
 
   /** The peers that need samples get equal shares, which keeps their rates comparable. */

@@ -104,9 +104,7 @@ public final class FullDisks {
 
   /** Sends the latest report, which an earlier link to {@code peer} may have lost. */
   public void sendReport(Peer peer) {
-    if (peers.getFeatureLevel() >= 2) {
-      peer.send(latestReport);
-    }
+    peer.send(latestReport);
   }
 
   void onTick(long nowNanos, boolean heartbeatDue) {

@@ -47,9 +47,7 @@ final class LatencyMonitor {
 
   /** Tests the new link with a large probe, and repeats what an earlier link may have lost. */
   void onConnected(Peer peer) {
-    if (peers.getFeatureLevel() < 2) {
-      return;
-    }
+
     PeerLatency latency = peer.getLatency();
     if (!latency.isAwaitingReply()) {
       latency.startProbe(loop.getNanoTime());
@@ -134,11 +132,7 @@ final class LatencyMonitor {
     long elapsedNanos = nowNanos - lastTickNanos - pauseNanos;
     recentPauseNanos = Math.max(recentPauseNanos - recentPauseNanos / 8, pauseNanos);
     lastTickNanos = nowNanos;
-    if (peers.getFeatureLevel() < 2) {
-      // Without probes, a lack of responses is no evidence.
-      peers.connectivity.recordProbeReply(nowNanos);
-      return;
-    }
+
     long[] sortedMeans = getSortedMeans();
     for (Peer peer : peers.getWatchedPeers()) {
       PeerLatency latency = peer.getLatency();

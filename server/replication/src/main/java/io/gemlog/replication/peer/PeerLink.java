@@ -21,7 +21,6 @@ import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ShardSnapshot;
-import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -117,7 +116,7 @@ final class PeerLink implements ConnectionHandler {
   }
 
   void requestClockReading() {
-    ClusterClock.requestReading(connection);
+    connection.send(new Ping());
   }
 
   boolean isEstablished() {

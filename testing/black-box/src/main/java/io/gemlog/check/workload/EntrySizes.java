@@ -13,7 +13,6 @@ enum EntrySizes {
   /** Small entries, and 1 in 5 large ones. */
   MIXED(3);
 
-  /** The documented limit at feature level 1, so that a check can run through an upgrade. */
   static final int MAX_ENTRY_BYTES = 1 << 20;
 
   static final int MIN_ENTRY_BYTES = 16;
