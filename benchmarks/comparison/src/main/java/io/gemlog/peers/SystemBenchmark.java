@@ -98,7 +98,7 @@ final class SystemBenchmark {
         LoadGenerator generator = LoadGenerator.prepare(driver, workload, Partition.ALL, SEED)) {
       warmUpSystem(generator, workload.rate());
       // The verification needs a measurement, so this short one precedes every search too.
-      generator.warmUp(LOW_RATE, LoadGenerator.STEP_WARMUP);
+      generator.warmUp(LOW_RATE, generator.getStepWarmup());
       Measurement measurement = generator.measure(workload.duration());
       if (plan.phases.contains(Phase.LATENCY)) {
         lowLoad = LoadPoint.of(measurement);

@@ -5,6 +5,7 @@ import io.gemlog.bench.host.CoreAssignment;
 import io.gemlog.bench.host.DataFiles;
 import io.gemlog.bench.host.DiskUsage;
 import io.gemlog.bench.host.HostProbe;
+import io.gemlog.bench.host.ProcessMemory;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.HostFacts;
 import io.gemlog.bench.result.Metrics;
@@ -143,18 +144,23 @@ public final class BenchCluster implements AutoCloseable {
         : new SessionCluster(localCluster, workload.cluster().evictionPeriod());
   }
 
-  /** Adds the CPU time of local data servers to {@code metrics}. */
-  public void measureServerCpu(Metrics metrics) {
-    LocalCluster cluster = localCluster;
-    if (cluster != null) {
-      metrics.setSource(
-          Counter.SERVER_CPU_NANOS,
-          () ->
-              Metrics.sumCpuNanos(
-                  cluster.getNodes(Role.SERVER).stream()
-                      .flatMap(node -> node.findProcess().stream())
-                      .toList()));
-    }
+  /** Adds the CPU time and the memory of local data servers to {@code metrics}. */
+  public void measureServers(Metrics metrics) {
+    metrics.setSource(Counter.SERVER_CPU_NANOS, () -> Metrics.sumCpuNanos(findServerProcesses()));
+    long initialKib = sumResidentKib();
+    metrics.setGauge(Counter.SERVER_MEMORY_GROWTH_KIB, () -> sumResidentKib() - initialKib);
+  }
+
+  private long sumResidentKib() {
+    return findServerProcesses().stream().mapToLong(ProcessMemory::readResidentKib).sum();
+  }
+
+  private List<ProcessHandle> findServerProcesses() {
+    return localCluster == null
+        ? List.of()
+        : localCluster.getNodes(Role.SERVER).stream()
+            .flatMap(node -> node.findProcess().stream())
+            .toList();
   }
 
   @Override

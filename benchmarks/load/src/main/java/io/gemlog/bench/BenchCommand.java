@@ -12,6 +12,7 @@ import io.gemlog.bench.failure.FailureReport;
 import io.gemlog.bench.host.DiskUsage;
 import io.gemlog.bench.http.HttpBenchmark;
 import io.gemlog.bench.http.HttpWorkload;
+import io.gemlog.bench.load.Load;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.load.RateSearch;
 import io.gemlog.bench.result.HostFacts;
@@ -20,6 +21,8 @@ import io.gemlog.bench.result.Measurement;
 import io.gemlog.bench.result.Report;
 import io.gemlog.bench.result.RunResult;
 import io.gemlog.bench.result.Summary;
+import io.gemlog.bench.tabs.ScheduleWriter;
+import io.gemlog.bench.tabs.TabGenerator;
 import io.gemlog.bench.trace.EditingTrace;
 import io.gemlog.bench.trace.TraceReplay;
 import io.gemlog.bench.workload.Partition;
@@ -67,7 +70,7 @@ public final class BenchCommand implements Callable<Integer> {
       description =
           "append-only, gemline, fleet, fan-out, hot-log, uniform, contended, mass-creation,"
               + " tiny-entries, huge-entries, mixed-sizes, slow-sync, trimming, long-history,"
-              + " editing-sessions, large-room, cold-morning,"
+              + " editing-sessions, large-room, cold-morning, tabs, idle-tabs, large-room-tabs,"
               + " cold-read, http, a workload file, or editing traces (.json, .json.gz or a"
               + " directory of them). Or: failure SCENARIO [WORKLOAD].")
   private List<String> arguments = new ArrayList<>();
@@ -210,7 +213,7 @@ public final class BenchCommand implements Callable<Integer> {
       HostFacts host = cluster.probeHost();
       try (TraceReplay replay =
           TraceReplay.start(configureClient(cluster), traces, replayOptions)) {
-        cluster.measureServerCpu(replay.getMetrics());
+        cluster.measureServers(replay.getMetrics());
         printProgress("measuring");
         RunResult result = replay.awaitResult(MAX_REPLAY_DURATION);
         return printReport(new Report(String.join(" ", arguments), host, result));
@@ -224,49 +227,68 @@ public final class BenchCommand implements Callable<Integer> {
         !options.search || partition.count() == 1, "--search cannot be used with --partition");
     checkArgument(
         options.p99LimitMillis > 0, "--p99-limit=%s is not positive", options.p99LimitMillis);
-    try (BenchCluster cluster = openCluster(workload.cluster());
-        GemlogDriver driver = new GemlogDriver(configureClient(cluster), workload)) {
+    if (options.printSchedule) {
+      checkArgument(workload.tabs().isEnabled(), "--print-schedule needs a workload with tabs");
+      ScheduleWriter.printSchedule(
+          workload, partition, options.seed, command.commandLine().getOut());
+      return 0;
+    }
+    try (BenchCluster cluster = openCluster(workload.cluster())) {
       HostFacts host = cluster.probeHost();
-      printProgress("preparing " + partition.countMembers(workload.logs().count()) + " logs");
-      try (LoadGenerator generator =
-              LoadGenerator.prepare(driver, workload, partition, options.seed);
-          DiskUsage diskUsage = cluster.monitorDiskUsage();
-          SessionCluster sessionCluster = cluster.monitorSessions(workload)) {
-        if (partition.index() == 0) {
-          cluster.measureServerCpu(generator.getMetrics());
+      if (workload.tabs().isEnabled()) {
+        LocalCluster nodes = cluster.getLocalCluster();
+        try (Load load =
+            new TabGenerator(
+                workload, nodes, clientOptions.getCredentials(nodes), partition, options.seed)) {
+          return measureLoad(workload, partition, cluster, host, load);
         }
-        waitUntilStartTime();
-        printProgress("warming up");
-        generator.warmUp(workload.rate(), workload.warmup());
-        printProgress("measuring");
-        RateSearch.Result search = options.search ? searchRates(generator, workload) : null;
-        Measurement measurement = generator.measure(workload.duration());
-        DiskUsage.Result usage = diskUsage == null ? null : diskUsage.takeSample();
-        printProgress("verifying");
-        RunResult result = generator.verify(measurement, clientOptions.getTimeout());
-        return printReport(
-            new Report(workload.name(), host, result),
-            usage,
-            search,
-            sessionCluster == null ? null : sessionCluster.getResult());
+      }
+      printProgress("preparing " + partition.countMembers(workload.logs().count()) + " logs");
+      try (GemlogDriver driver = new GemlogDriver(configureClient(cluster), workload);
+          Load load = LoadGenerator.prepare(driver, workload, partition, options.seed)) {
+        return measureLoad(workload, partition, cluster, host, load);
       }
     }
   }
 
+  private int measureLoad(
+      Workload workload, Partition partition, BenchCluster cluster, HostFacts host, Load load)
+      throws IOException, InterruptedException {
+    try (DiskUsage diskUsage = cluster.monitorDiskUsage();
+        SessionCluster sessionCluster = cluster.monitorSessions(workload)) {
+      if (partition.index() == 0) {
+        cluster.measureServers(load.getMetrics());
+      }
+      waitUntilStartTime();
+      printProgress("warming up");
+      load.warmUp(workload.rate(), workload.warmup());
+      printProgress("measuring");
+      RateSearch.Result search = options.search ? searchRates(load, workload) : null;
+      Measurement measurement = load.measure(workload.duration());
+      DiskUsage.Result usage = diskUsage == null ? null : diskUsage.takeSample();
+      printProgress("verifying");
+      RunResult result = load.verify(measurement, clientOptions.getTimeout());
+      return printReport(
+          new Report(workload.name(), host, result),
+          usage,
+          search,
+          sessionCluster == null ? null : sessionCluster.getResult());
+    }
+  }
+
   /** Leaves the load running at the rate that it found, which the summary then describes. */
-  private RateSearch.Result searchRates(LoadGenerator generator, Workload workload)
-      throws InterruptedException {
+  private RateSearch.Result searchRates(Load load, Workload workload) throws InterruptedException {
     RateSearch.Result result =
         RateSearch.findRates(
             rate -> {
-              LoadPoint point = generator.measureRate(rate, workload.duration());
+              LoadPoint point = load.measureRate(rate, workload.duration());
               printProgress(point.toString());
               return point;
             },
             workload.rate(),
             options.p99LimitMillis);
     double rate = result.rateWithinLimit() > 0 ? result.rateWithinLimit() : workload.rate();
-    generator.warmUp(rate, LoadGenerator.STEP_WARMUP);
+    load.warmUp(rate, load.getStepWarmup());
     return result;
   }
 

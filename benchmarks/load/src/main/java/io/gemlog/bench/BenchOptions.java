@@ -61,6 +61,11 @@ final class BenchOptions {
   @Option(names = "--p99-limit", paramLabel = "MILLIS", description = "Default: 10.")
   double p99LimitMillis = RateSearch.DEFAULT_P99_LIMIT_MILLIS;
 
+  @Option(
+      names = "--print-schedule",
+      description = "Print the actions of the tabs instead of running them.")
+  boolean printSchedule;
+
   @Option(names = "--logs", paramLabel = "N", description = "Logs for traces. Default: 100.")
   int traceLogCount = 100;
 

@@ -97,7 +97,8 @@ public final class ClientOptions {
     return cluster == null ? "" : cluster.getClusterId();
   }
 
-  private ClientCredentials getCredentials(@Nullable LocalCluster cluster) throws IOException {
+  /** Returns the credentials from the options, or else those of the owner of {@code cluster}. */
+  public ClientCredentials getCredentials(@Nullable LocalCluster cluster) throws IOException {
     return credentialOptions.getCredentials(
         cluster == null ? ClientCredentials.NONE : cluster.createOwnerCredentials());
   }

@@ -7,6 +7,7 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.WriteCondition;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,11 @@ public final class CheckedLog {
   private long newerDigest;
   private @Nullable Set<Long> unknownAppendIds;
 
+  /**
+   * The appends that were acknowledged without a number, and that the read-back has yet to find.
+   */
+  private @Nullable Set<Long> unnumberedAppendIds;
+
   public CheckedLog(Checker checker, long logId, String name, long initialLast) {
     this.checker = checker;
     this.logId = logId;
@@ -68,6 +74,11 @@ public final class CheckedLog {
   /** Returns the highest entry number in any answer so far. Later reads must include it. */
   public long getKnownLast() {
     return knownLast;
+  }
+
+  /** Returns the highest entry number that the appends so far can have produced. */
+  public long getPossibleLast() {
+    return possibleLast;
   }
 
   public boolean hasPendingAppends() {
@@ -109,6 +120,16 @@ public final class CheckedLog {
       case REJECTED -> forgetAppend();
       case UNKNOWN -> rememberUnknownOutcome(append.appendId());
     }
+  }
+
+  /** Registers the acknowledgment of a repeated request, which has no entry number. */
+  public synchronized void checkUnnumberedAcknowledgment(PendingAppend append) {
+    pendingCount--;
+    checkLastEntryNumber("acknowledgment", append.knownLast() + 1, 1);
+    if (unnumberedAppendIds == null) {
+      unnumberedAppendIds = new HashSet<>();
+    }
+    unnumberedAppendIds.add(append.appendId());
   }
 
   private void checkAcknowledgment(PendingAppend append, long number) {
@@ -222,9 +243,12 @@ public final class CheckedLog {
   }
 
   /** Subtracts a page of the read-back, which {@link #checkRead} has checked, from the digest. */
-  public synchronized void subtractFromDigest(LogSlice page) {
-    for (Entry entry : page.entries()) {
+  public synchronized void subtractFromDigest(List<Entry> entries) {
+    for (Entry entry : entries) {
       long appendId = Payloads.getAppendId(entry.data());
+      if (unnumberedAppendIds != null && unnumberedAppendIds.remove(appendId)) {
+        continue;
+      }
       if (unknownAppendIds == null
           || unknownAppendIds.size() > MAX_UNKNOWN_OUTCOMES
           || !unknownAppendIds.remove(appendId)) {
@@ -238,7 +262,8 @@ public final class CheckedLog {
     if (unknownAppendIds != null && unknownAppendIds.size() > MAX_UNKNOWN_OUTCOMES) {
       return false;
     }
-    if (olderDigest + newerDigest != 0) {
+    if (olderDigest + newerDigest != 0
+        || (unnumberedAppendIds != null && !unnumberedAppendIds.isEmpty())) {
       checker.reportViolation(
           name,
           "the entries from %d to %d differ from the acknowledged appends",

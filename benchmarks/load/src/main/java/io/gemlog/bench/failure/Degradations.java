@@ -2,11 +2,10 @@ package io.gemlog.bench.failure;
 
 import io.gemlog.bench.failure.FaultFile.Field;
 import io.gemlog.bench.host.CoreAssignment;
+import io.gemlog.bench.host.ProcessMemory;
 import io.gemlog.bench.result.Latency;
 import io.gemlog.cluster.LocalNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -217,11 +216,8 @@ final class Degradations {
     return run.generator.measure(duration).sumSeries().getRate(Latency.APPEND);
   }
 
-  private static double readPeakResidentMib(ProcessHandle process) throws IOException {
-    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-        .filter(line -> line.startsWith("VmHWM:"))
-        .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")) / 1024)
-        .sum();
+  private static double readPeakResidentMib(ProcessHandle process) {
+    return ProcessMemory.readPeakResidentKib(process) / 1024.0;
   }
 
   private static void repeatFault(Duration duration, Duration period, Fault fault)

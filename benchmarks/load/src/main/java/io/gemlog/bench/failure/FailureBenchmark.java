@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.bench.BenchCluster;
 import io.gemlog.bench.driver.GemlogDriver;
+import io.gemlog.bench.load.Load;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.result.HostFacts;
+import io.gemlog.bench.tabs.TabGenerator;
 import io.gemlog.bench.workload.Partition;
 import io.gemlog.bench.workload.Workload;
 import io.gemlog.cluster.LaunchOptions;
@@ -74,11 +76,24 @@ public final class FailureBenchmark {
   private FailureRun.Result runOnce(LocalCluster cluster, int number)
       throws IOException, InterruptedException {
     long seed = options.seed() + number - 1;
-    int faultyServerId = 1 + Math.floorMod(seed, workload.cluster().servers());
+    if (workload.tabs().isEnabled()) {
+      try (Load load =
+          new TabGenerator(
+              workload, cluster, cluster.createOwnerCredentials(), Partition.ALL, seed)) {
+        return injectFaults(cluster, load, seed, number);
+      }
+    }
     try (GemlogDriver driver = new GemlogDriver(cluster.createClientBuilder(), workload);
-        LoadGenerator generator = LoadGenerator.prepare(driver, workload, Partition.ALL, seed);
-        FailureRun run =
-            new FailureRun(cluster, workload, generator, options.dataBytes(), faultyServerId)) {
+        Load load = LoadGenerator.prepare(driver, workload, Partition.ALL, seed)) {
+      return injectFaults(cluster, load, seed, number);
+    }
+  }
+
+  private FailureRun.Result injectFaults(LocalCluster cluster, Load load, long seed, int number)
+      throws IOException, InterruptedException {
+    int faultyServerId = 1 + Math.floorMod(seed, workload.cluster().servers());
+    try (FailureRun run =
+        new FailureRun(cluster, workload, load, options.dataBytes(), faultyServerId)) {
       scenario.getScript().injectFaults(run);
       FailureRun.Result result = run.verifyAnswers();
       if (options.logDirectory() != null) {

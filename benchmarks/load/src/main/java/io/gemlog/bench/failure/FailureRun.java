@@ -1,6 +1,6 @@
 package io.gemlog.bench.failure;
 
-import io.gemlog.bench.load.LoadGenerator;
+import io.gemlog.bench.load.Load;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.Interval;
 import io.gemlog.bench.result.Latency;
@@ -48,7 +48,7 @@ final class FailureRun implements AutoCloseable {
 
   final LocalCluster cluster;
   final Workload workload;
-  final LoadGenerator generator;
+  final Load generator;
   final GemlogClient client;
   final AdminClient admin;
   final long dataBytes;
@@ -63,11 +63,7 @@ final class FailureRun implements AutoCloseable {
   private final List<Interval> phases = new ArrayList<>();
 
   FailureRun(
-      LocalCluster cluster,
-      Workload workload,
-      LoadGenerator generator,
-      long dataBytes,
-      int faultyServerId)
+      LocalCluster cluster, Workload workload, Load generator, long dataBytes, int faultyServerId)
       throws IOException {
     this.cluster = cluster;
     this.workload = workload;
@@ -152,7 +148,12 @@ final class FailureRun implements AutoCloseable {
       putFigure(Figure.REJECTION_P99, phases.get(1).getPercentileMillis(Latency.REJECTION, 99));
     }
     putFigure(Figure.OTHER_ERRORS, sumCounter(Counter.OTHER_ERRORS));
-    putFigure(Figure.UNDER_REPLICATED, sumCounter(Counter.UNDER_REPLICATED_APPENDS));
+    if (workload.tabs().isEnabled()) {
+      putFigure(Figure.RECONNECTIONS, sumCounter(Counter.RECONNECTIONS));
+      putFigure(Figure.BUSIEST_SERVER_TABS, phases.get(1).getMean(Counter.BUSIEST_SERVER_TABS));
+    } else {
+      putFigure(Figure.UNDER_REPLICATED, sumCounter(Counter.UNDER_REPLICATED_APPENDS));
+    }
     putFigure(Figure.FALSE_REMOVALS, (double) monitor.getFalseRemovalCount());
     putFigure(Figure.RECONFIGURATIONS, (double) monitor.takeReconfigurationCount());
     putFigure(Figure.FAULT_P999, phases.get(1).getPercentileMillis(Latency.APPEND, 99.9));

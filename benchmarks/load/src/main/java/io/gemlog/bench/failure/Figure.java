@@ -26,6 +26,8 @@ enum Figure {
   UNKNOWN_OUTCOMES("unknownOutcomeCount"),
   OTHER_ERRORS("otherErrorCount"),
   UNDER_REPLICATED("underReplicatedCount"),
+  RECONNECTIONS("reconnectionCount"),
+  BUSIEST_SERVER_TABS("busiestServerTabCount"),
   FALSE_REMOVALS("falseRemovalCount"),
   RECONFIGURATIONS("reconfigurationCount"),
   VIOLATIONS("violationCount");

@@ -21,6 +21,14 @@ final class ProcessFaults {
     restartNodes(run);
   }
 
+  static void stopServer(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    run.expectRemoval(run.faultyServer);
+    run.faultyServer.stop();
+    Thread.sleep(run.workload.duration());
+    restartNodes(run);
+  }
+
   /** The server restarts without its files in the page cache. */
   static void crashMachine(FailureRun run) throws IOException, InterruptedException {
     killServer(run);

@@ -11,6 +11,7 @@ import java.util.Map;
 @SuppressWarnings("ImmutableEnumChecker") // The scripts are method references.
 enum Scenario {
   CRASH(ProcessFaults::crashServer, Map.of()),
+  STOP(ProcessFaults::stopServer, Map.of()),
   PAUSE(ProcessFaults::pauseServer, Map.of()),
   PAUSE_WITH_LEADER(ProcessFaults::pauseServerAndLeader, Map.of()),
   SECOND_PAUSE(ProcessFaults::pauseTwoMembers, Map.of()),

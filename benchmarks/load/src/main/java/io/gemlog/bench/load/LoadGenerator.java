@@ -1,5 +1,6 @@
 package io.gemlog.bench.load;
 
+import static io.gemlog.bench.load.Waits.waitUntil;
 import static io.gemlog.protocol.Checks.checkState;
 
 import io.gemlog.bench.check.CheckedLog;
@@ -8,7 +9,6 @@ import io.gemlog.bench.driver.Driver;
 import io.gemlog.bench.driver.FullDriver;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.Findings;
-import io.gemlog.bench.result.Interval;
 import io.gemlog.bench.result.LoadPoint;
 import io.gemlog.bench.result.Measurement;
 import io.gemlog.bench.result.Metrics;
@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +39,12 @@ import org.jspecify.annotations.Nullable;
  * }
  * }</pre>
  */
-public final class LoadGenerator implements AutoCloseable {
+public final class LoadGenerator implements Load {
   /** Lets bursts and queues reach their steady state after a change of rate. */
-  public static final Duration STEP_WARMUP = Duration.ofSeconds(1);
+  private static final Duration STEP_WARMUP = Duration.ofSeconds(1);
 
   /** Every operation must end within this time, so a driver's timeout must be shorter. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
-
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final LoadContext context;
   private final SplittableRandom random;
@@ -92,16 +89,12 @@ public final class LoadGenerator implements AutoCloseable {
     return generator;
   }
 
+  @Override
   public Metrics getMetrics() {
     return context.metrics();
   }
 
-  /**
-   * Starts the load, and returns at once.
-   *
-   * @param rate appends per second over all partitions, of which this one offers its share
-   * @param ramp the time over which the load rises to {@code rate}
-   */
+  @Override
   public void startLoad(double rate, Duration ramp) {
     checkState(pacers.isEmpty(), "the load is already running");
     offeredRate = rate * workers.stream().mapToDouble(worker -> worker.population.getShare()).sum();
@@ -126,34 +119,22 @@ public final class LoadGenerator implements AutoCloseable {
             .start(pacer));
   }
 
-  /** Starts the load, raises it over half of {@code warmup}, and returns when that has passed. */
-  public void warmUp(double rate, Duration warmup) throws InterruptedException {
-    startLoad(rate, warmup.dividedBy(2));
-    Thread.sleep(warmup);
+  @Override
+  public double getOfferedRate() {
+    return offeredRate;
   }
 
-  /** Measures the running load for {@code duration}, and then stops it. */
-  public Measurement measure(Duration duration) throws InterruptedException {
-    return measure(duration, () -> false);
+  @Override
+  public Duration getStepWarmup() {
+    return STEP_WARMUP;
   }
 
-  /** Measures like {@link #measure(Duration)}, but ends early once {@code finished} is true. */
-  public Measurement measure(Duration duration, BooleanSupplier finished)
-      throws InterruptedException {
-    checkState(!pacers.isEmpty(), "the load is not running");
-    List<Interval> series = getMetrics().collectSeries(duration, finished);
-    stopLoad();
-    return new Measurement(offeredRate, series, getMetrics().collectInterval());
+  @Override
+  public LoadPoint createLoadPoint(Measurement measurement) {
+    return LoadPoint.of(measurement);
   }
 
-  /** Replaces any running load by {@code rate}, and measures it as one step of a search. */
-  public LoadPoint measureRate(double rate, Duration duration) throws InterruptedException {
-    stopLoad();
-    warmUp(rate, STEP_WARMUP);
-    return LoadPoint.of(measure(duration));
-  }
-
-  /** Continues at {@code rate}, without waiting for the outstanding operations. */
+  @Override
   public void changeRate(double rate) throws InterruptedException {
     stopPacers();
     startLoad(rate, Duration.ZERO);
@@ -172,7 +153,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  /** Stops the load, and waits for every outstanding operation. */
+  @Override
   public void stopLoad() throws InterruptedException {
     stopPacers();
     checkState(
@@ -182,12 +163,7 @@ public final class LoadGenerator implements AutoCloseable {
         DRAIN_TIMEOUT);
   }
 
-  /**
-   * Ends the run, and may be called once. Subscribers must reach the end of their logs within
-   * {@code deliveryTimeout}, and the logs must hold exactly what was acknowledged.
-   *
-   * @throws IllegalStateException if a log cannot be read
-   */
+  @Override
   public RunResult verify(Measurement measurement, Duration deliveryTimeout)
       throws InterruptedException {
     stopLoad();
@@ -215,12 +191,10 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** A large room can have a long backlog, so {@code timeout} limits the time without progress. */
   private void waitForSessionDeliveries(Duration timeout) throws InterruptedException {
-    long progress;
-    do {
-      progress = sumSessionProgress();
-    } while (!waitUntil(
-            timeout, () -> sessions.streamSubscribers().noneMatch(LiveSubscriber::isLagging))
-        && sumSessionProgress() > progress);
+    Waits.waitWhileProgressing(
+        timeout,
+        this::sumSessionProgress,
+        () -> sessions.streamSubscribers().noneMatch(LiveSubscriber::isLagging));
   }
 
   private long sumSessionProgress() {
@@ -252,17 +226,5 @@ public final class LoadGenerator implements AutoCloseable {
         .mapToLong(
             thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
         .sum();
-  }
-
-  private static boolean waitUntil(Duration timeout, BooleanSupplier condition)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        return false;
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
-    return true;
   }
 }

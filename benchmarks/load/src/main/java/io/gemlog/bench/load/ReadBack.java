@@ -45,7 +45,7 @@ final class ReadBack {
         .thenCompose(
             page -> {
               log.checkRead(knownLast, fromEntryNumber, PAGE_ENTRIES, page);
-              log.subtractFromDigest(page);
+              log.subtractFromDigest(page.entries());
               if (!page.isAtEnd()) {
                 return readFrom(clientIndex, log, fromEntryNumber + page.entries().size());
               }

@@ -16,5 +16,15 @@ public enum Counter {
   PROCESS_CPU_NANOS,
   /** CPU time of the threads that issue operations, which includes spinning until one is due. */
   PACER_CPU_NANOS,
-  SERVER_CPU_NANOS
+  SERVER_CPU_NANOS,
+  /** Edits of tabs that became due, apart from those of the large room. */
+  DUE_EDITS,
+  PRESENCE_UPDATES,
+  /** Sockets that tabs have lost or abandoned. */
+  RECONNECTIONS,
+  /** A gauge, like the following. */
+  CONNECTED_TABS,
+  BUSIEST_SERVER_TABS,
+  /** The resident memory that local data servers have gained since the load was prepared. */
+  SERVER_MEMORY_GROWTH_KIB
 }

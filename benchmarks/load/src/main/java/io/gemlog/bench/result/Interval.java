@@ -52,6 +52,11 @@ public record Interval(
     return getCount(counter) / seconds;
   }
 
+  /** Returns the mean over time of a counter that is a gauge. */
+  public double getMean(Counter gauge) {
+    return getRate(gauge) / 1000;
+  }
+
   public double getRate(Latency latency) {
     return getCount(latency) / seconds;
   }

@@ -19,6 +19,8 @@ public enum Latency {
   FLUSH,
   /** From the start of a flush until a session has received one of its edits. */
   FLUSH_DELIVERY,
+  /** From the change of a presence state until a tab has it. */
+  PRESENCE_DELIVERY,
   /** Until the generator issues an operation. If this is high, the generator is the limit. */
   PACER_LAG
 }

@@ -35,6 +35,7 @@ public final class Metrics {
   private final LongAdder[] adders =
       Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
   private final Map<Counter, LongSupplier> sources = new EnumMap<>(Counter.class);
+  private final Map<Counter, LongSupplier> gauges = new EnumMap<>(Counter.class);
   private final long[] previousTotals = new long[adders.length];
   private final SaveTimeline saveTimeline = new SaveTimeline();
   private final Findings errors = new Findings();
@@ -51,6 +52,15 @@ public final class Metrics {
   public synchronized void setSource(Counter counter, LongSupplier total) {
     sources.put(counter, total);
     previousTotals[counter.ordinal()] = total.getAsLong();
+  }
+
+  /** Makes each interval count its final {@code value} once for each of its milliseconds. */
+  public synchronized void setGauge(Counter counter, LongSupplier value) {
+    gauges.put(counter, value);
+  }
+
+  public void incrementCounter(Counter counter) {
+    getAdder(counter).increment();
   }
 
   public static long sumCpuNanos(List<ProcessHandle> processes) {
@@ -156,6 +166,8 @@ public final class Metrics {
           counts.put(counter, Math.max(0, total - previousTotals[counter.ordinal()]));
           previousTotals[counter.ordinal()] = total;
         });
+    gauges.forEach(
+        (counter, value) -> counts.put(counter, Math.round(value.getAsLong() * seconds * 1000)));
     Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
     for (Latency latency : Latency.values()) {
       Histogram sum = new Histogram(Interval.SIGNIFICANT_DIGITS);

@@ -40,14 +40,19 @@ public final class Summary {
     putPercentiles("append", all, Latency.APPEND);
     putPercentiles("read", all, Latency.READ);
     putPercentiles("delivery", all, Latency.DELIVERY);
-    if (all.getCount(Latency.OPEN) + all.getCount(Latency.EDIT) > 0) {
+    boolean hasTabs = period.getCount(Counter.CONNECTED_TABS) > 0;
+    if (hasTabs) {
+      putTabs(measurement.series().getLast(), period, all);
+    } else if (all.getCount(Latency.OPEN) + all.getCount(Latency.EDIT) > 0) {
       putSessions(period, all);
     }
     putPercentiles("pacerLag", all, Latency.PACER_LAG);
     json.put("errorCount", all.getErrorCount());
     json.put("rejectionCount", all.getCount(Counter.REJECTED_APPENDS));
     json.put("unknownOutcomeCount", all.getCount(Counter.UNKNOWN_OUTCOMES));
-    json.put("underReplicatedCount", all.getCount(Counter.UNDER_REPLICATED_APPENDS));
+    // HTTP does not report the copies behind an acknowledgment.
+    json.put(
+        "underReplicatedCount", hasTabs ? null : all.getCount(Counter.UNDER_REPLICATED_APPENDS));
     json.put("violationCount", result.violationCount());
     json.put("readBackLogCount", result.readBackLogCount());
     putCpu(period);
@@ -78,6 +83,32 @@ public final class Summary {
     putPercentiles("editDelivery", all, Latency.EDIT_DELIVERY);
     putPercentiles("flush", all, Latency.FLUSH);
     putPercentiles("flushDelivery", all, Latency.FLUSH_DELIVERY);
+  }
+
+  private void putTabs(Interval lastSecond, Interval period, Interval all) {
+    double tabCount = period.getMean(Counter.CONNECTED_TABS);
+    json.put("tabCount", Math.round(tabCount));
+    json.put("busiestServerTabCount", Math.round(lastSecond.getMean(Counter.BUSIEST_SERVER_TABS)));
+    json.put("reconnectionCount", all.getCount(Counter.RECONNECTIONS));
+    json.put("opensPerSecond", round(period.getRate(Latency.OPEN)));
+    json.put("presenceUpdatesPerSecond", round(period.getRate(Counter.PRESENCE_UPDATES)));
+    json.put("presenceDeliveriesPerSecond", round(period.getRate(Latency.PRESENCE_DELIVERY)));
+    putPercentiles("open", all, Latency.OPEN);
+    putPercentiles("presence", all, Latency.PRESENCE_DELIVERY);
+    if (all.getCount(Latency.EDIT) > 0) {
+      json.put("editsPerSecond", round(period.getRate(Latency.EDIT)));
+      json.put("editDeliveriesPerSecond", round(period.getRate(Latency.EDIT_DELIVERY)));
+      putPercentiles("edit", all, Latency.EDIT);
+      putPercentiles("editDelivery", all, Latency.EDIT_DELIVERY);
+    }
+    if (period.getCount(Counter.SERVER_CPU_NANOS) > 0) {
+      json.put(
+          "serverMicrosPerTabSecond",
+          round(period.getRate(Counter.SERVER_CPU_NANOS) / 1e3 / tabCount));
+      json.put(
+          "serverKibPerTab",
+          round(lastSecond.getMean(Counter.SERVER_MEMORY_GROWTH_KIB) / tabCount));
+    }
   }
 
   private void putPercentiles(String prefix, Interval interval, Latency latency) {
@@ -161,7 +192,7 @@ public final class Summary {
       for (JsonNode element : value.isArray() ? value : List.of(value)) {
         if (!element.isNull()) {
           String formatted = element.isValueNode() ? element.asText() : element.toString();
-          text.append(String.format(Locale.ROOT, "%-24s %s%n", field.getKey(), formatted));
+          text.append(String.format(Locale.ROOT, "%-27s %s%n", field.getKey(), formatted));
         }
       }
     }

@@ -23,6 +23,7 @@ public record Workload(
     Appends appends,
     Reads reads,
     Sessions sessions,
+    Tabs tabs,
     Generator generator,
     Cluster cluster) {
   public static final int MAX_RATE = 100_000_000;
@@ -45,6 +46,7 @@ public record Workload(
         Appends.readFrom(file),
         Reads.readFrom(file),
         Sessions.readFrom(file),
+        Tabs.readFrom(file),
         Generator.readFrom(file),
         Cluster.readFrom(file));
   }
@@ -59,7 +61,13 @@ public record Workload(
         && reads.subscribersPerLog + reads.tailPerAppend + reads.historyPerAppend == 0
         && logs.initialEntries + logs.initialActiveEntries == 0
         && logs.retainedEntries == 0
-        && !sessions.isEnabled();
+        && !sessions.isEnabled()
+        && !tabs.isEnabled();
+  }
+
+  /** Returns the number of tabs at {@code offeredRate}, which is in proportion to it. */
+  public int countTabs(double offeredRate) {
+    return Math.toIntExact(Math.round(tabs.count() * offeredRate / rate));
   }
 
   /** Which logs exist, and which of them get the traffic. */

@@ -36,7 +36,10 @@ final class WorkloadFile {
           "editing-sessions",
           "large-room",
           "cold-morning",
-          "cold-read");
+          "cold-read",
+          "tabs",
+          "idle-tabs",
+          "large-room-tabs");
 
   private static final int MAX_FILE_BYTES = 1 << 20;
 

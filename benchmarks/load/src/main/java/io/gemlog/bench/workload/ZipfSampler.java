@@ -33,7 +33,16 @@ public final class ZipfSampler {
 
   /** Returns the local index of a rank. The share must be positive. */
   public int sampleIndex(RandomGenerator random) {
-    int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(partitionWeight));
+    return findIndex(random.nextDouble(partitionWeight));
+  }
+
+  /** Returns the local index of the rank at {@code quantile}, which is at least 0 and below 1. */
+  public int getIndexAtQuantile(double quantile) {
+    return findIndex(quantile * partitionWeight);
+  }
+
+  private int findIndex(double cumulativeWeight) {
+    int index = Arrays.binarySearch(cumulativeWeights, cumulativeWeight);
     return index >= 0 ? index : -index - 1;
   }
 }

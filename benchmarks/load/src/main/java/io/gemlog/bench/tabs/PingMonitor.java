@@ -1,0 +1,145 @@
+package io.gemlog.bench.tabs;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.gemlog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Pings a socket's server, and closes the socket if it is silent, when the browser client's
+ * HealthMonitor would. Times are in milliseconds. Owned by the loop.
+ */
+final class PingMonitor {
+  private static final int TICK_MILLIS = 50;
+  private static final int IDLE_TICK_MILLIS = 1500;
+  private static final int ACTIVITY_WINDOW_MILLIS = 30_000;
+  private static final int SILENT_TICKS_BEFORE_PING = 2;
+  private static final int PING_TIMEOUT_MILLIS = 200;
+  private static final int RESPONSE_TIMEOUT_MILLIS = 750;
+  private static final int MAX_ROUND_TRIP_MILLIS = 1000;
+  private static final int PACKET_BYTES = 1400;
+  private static final int MIN_TRANSFER_BYTES_PER_MILLI = 4;
+  private static final long NOT_RECEIVED = -1;
+
+  private record Ping(int precedingBytes, boolean probes, long sentMillis, int requestId) {}
+
+  private final EventLoop loop;
+  private final TabSocket socket;
+  private final int timeoutFactor;
+  private final long createdMillis;
+  private final Queue<Ping> pings = new ArrayDeque<>(2);
+
+  /** Identifies the latest timer, since the loop cancels none. It is 0 unless the monitor runs. */
+  private int timerId;
+
+  private long activeUntilMillis;
+  private long roundTripMillis;
+  private boolean awaitingPong;
+  private int silentTickCount;
+  private int oldestRequestId;
+  private int oldestRequestTickCount;
+  private long oldestReceivedMillis = NOT_RECEIVED;
+
+  PingMonitor(EventLoop loop, TabSocket socket, int timeoutFactor) {
+    this.loop = loop;
+    this.socket = socket;
+    this.timeoutFactor = timeoutFactor;
+    createdMillis = getMillis();
+  }
+
+  void start() {
+    roundTripMillis = getMillis() - createdMillis;
+    socket.sendPing(/* probes= */ true);
+    scheduleTick();
+  }
+
+  void stop() {
+    timerId = 0;
+  }
+
+  void recordInput() {
+    silentTickCount = 0;
+  }
+
+  void recordActivity() {
+    boolean wasIdle = isIdle();
+    activeUntilMillis = getMillis() + ACTIVITY_WINDOW_MILLIS;
+    if (wasIdle && timerId != 0) {
+      scheduleTick();
+    }
+  }
+
+  void recordPing(int precedingBytes, boolean probes) {
+    pings.add(new Ping(precedingBytes, probes, getMillis(), oldestRequestId));
+    if (probes) {
+      awaitingPong = true;
+      silentTickCount = 0;
+      oldestRequestTickCount = 0;
+    }
+  }
+
+  void handlePong() {
+    Ping ping = pings.remove();
+    if (!ping.probes) {
+      return;
+    }
+    awaitingPong = false;
+    roundTripMillis = getMillis() - ping.sentMillis;
+    if (ping.requestId != 0 && ping.requestId == socket.findOldestUnansweredId()) {
+      if (oldestReceivedMillis == NOT_RECEIVED) {
+        oldestReceivedMillis = getMillis();
+      } else if (ping.sentMillis - oldestReceivedMillis >= scaleTimeout(RESPONSE_TIMEOUT_MILLIS)) {
+        socket.close("the server did not answer a request");
+      }
+    }
+  }
+
+  private boolean isIdle() {
+    return !awaitingPong && oldestRequestId == 0 && getMillis() >= activeUntilMillis;
+  }
+
+  /** The ticks of one millisecond share a wake-up of the loop. */
+  private void scheduleTick() {
+    int id = ++timerId;
+    long dueMillis = getMillis() + (isIdle() ? IDLE_TICK_MILLIS : TICK_MILLIS);
+    loop.schedule(
+        MILLISECONDS.toNanos(dueMillis) - loop.getNanoTime(),
+        () -> {
+          if (id == timerId) {
+            handleTick();
+          }
+        });
+  }
+
+  private void handleTick() {
+    silentTickCount++;
+    int requestId = socket.findOldestUnansweredId();
+    if (requestId != 0 && requestId == oldestRequestId) {
+      oldestRequestTickCount++;
+    } else {
+      oldestRequestId = requestId;
+      oldestRequestTickCount = 0;
+      oldestReceivedMillis = NOT_RECEIVED;
+    }
+    scheduleTick();
+    if (awaitingPong) {
+      int transferMillis =
+          Math.max(0, pings.element().precedingBytes - PACKET_BYTES) / MIN_TRANSFER_BYTES_PER_MILLI;
+      if ((long) silentTickCount * TICK_MILLIS
+          >= scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis) {
+        socket.close("the server did not answer a ping");
+      }
+    } else if (Math.max(silentTickCount, oldestRequestTickCount) >= SILENT_TICKS_BEFORE_PING) {
+      socket.sendPing(/* probes= */ true);
+    }
+  }
+
+  private long scaleTimeout(long baseMillis) {
+    return timeoutFactor * baseMillis + 2 * Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);
+  }
+
+  private long getMillis() {
+    return loop.getNanoTime() / 1_000_000;
+  }
+}

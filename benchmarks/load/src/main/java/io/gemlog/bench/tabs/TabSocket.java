@@ -1,0 +1,217 @@
+package io.gemlog.bench.tabs;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.gemlog.runtime.netty.NettyRuntime;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concurrent requests on one WebSocket, like the browser client's Connection. Owned by the loop.
+ */
+final class TabSocket {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectReader HEAD_READER =
+      MAPPER.readerFor(new TypeReference<Map<String, String>>() {});
+  private static final byte[] NO_BYTES = new byte[0];
+  private static final int PREFIX_BYTES = 7;
+  private static final int MAX_PART_BYTES = 16 << 10;
+
+  // The kinds of messages, from docs/http.md.
+  private static final int PART = 0;
+  private static final int END = 1;
+  private static final int CHUNK_END = 2;
+  private static final int PING = 4;
+  private static final int HELLO = 5;
+  private static final int DRAINING = 6;
+
+  /** A request or a response. Its head has the pseudo-headers. */
+  record Message(Map<String, String> head, byte[] body) {
+    int getStatus() {
+      return Integer.parseInt(head.getOrDefault(":status", "0"));
+    }
+  }
+
+  /** Receives the answer to one request. */
+  interface ResponseHandler {
+    void onChunk(byte[] chunk);
+
+    /** {@code response} is null if the socket has closed, or the server has aborted it. */
+    void onResponse(@Nullable Message response);
+  }
+
+  private static final class OpenRequest {
+    final ResponseHandler handler;
+    Map<String, String> head = Map.of();
+    @Nullable ByteArrayOutputStream parts;
+    boolean answered;
+
+    OpenRequest(ResponseHandler handler) {
+      this.handler = handler;
+    }
+  }
+
+  final Endpoints.Server server;
+  private final Consumer<TabSocket> helloHandler;
+  private final Consumer<TabSocket> lossHandler;
+  private final WebSocketChannel channel;
+  private final PingMonitor monitor;
+  private final Map<Integer, OpenRequest> requests = new LinkedHashMap<>(4);
+  private int lastRequestId;
+  private int bytesSincePing;
+
+  /** Why the socket takes no further request, or null. */
+  private @Nullable String lossReason;
+
+  TabSocket(
+      NettyRuntime runtime,
+      Endpoints endpoints,
+      Endpoints.Server server,
+      int timeoutFactor,
+      Consumer<TabSocket> helloHandler,
+      Consumer<TabSocket> lossHandler) {
+    this.server = server;
+    this.helloHandler = helloHandler;
+    this.lossHandler = lossHandler;
+    monitor = new PingMonitor(runtime, this, timeoutFactor);
+    channel = new WebSocketChannel(runtime, endpoints, server, this::handleMessage, this::close);
+  }
+
+  @Nullable String findLossReason() {
+    return lossReason;
+  }
+
+  void recordActivity() {
+    monitor.recordActivity();
+  }
+
+  void sendRequest(Message request, ResponseHandler handler) {
+    requests.put(++lastRequestId, new OpenRequest(handler));
+    byte[] body = request.body;
+    if (body.length > MAX_PART_BYTES) {
+      request.head.put("content-length", Integer.toString(body.length));
+    }
+    byte[] head;
+    try {
+      head = MAPPER.writeValueAsBytes(request.head);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int requestId = lastRequestId;
+    int offset = 0;
+    do {
+      int length = Math.min(body.length - offset, MAX_PART_BYTES);
+      int kind = offset + length < body.length ? PART : END;
+      sendMessage(kind, requestId, offset == 0 ? head : NO_BYTES, body, offset, length);
+      offset += length;
+      if (bytesSincePing >= MAX_PART_BYTES) {
+        sendPing(/* probes= */ false);
+      }
+    } while (offset < body.length);
+  }
+
+  /** A ping either probes the server, or acknowledges the bytes before it. */
+  void sendPing(boolean probes) {
+    monitor.recordPing(bytesSincePing, probes);
+    sendMessage(PING, 0, NO_BYTES, NO_BYTES, 0, 0);
+    bytesSincePing = 0;
+  }
+
+  private void sendMessage(
+      int kind, int requestId, byte[] head, byte[] body, int offset, int length) {
+    int sizeBytes = PREFIX_BYTES + head.length + length;
+    bytesSincePing += sizeBytes;
+    channel.sendMessage(
+        channel
+            .allocateBuffer(sizeBytes)
+            .writeByte(kind)
+            .writeInt(requestId)
+            .writeShort(head.length)
+            .writeBytes(head)
+            .writeBytes(body, offset, length));
+  }
+
+  /** Returns 0 if every request has had an answer. */
+  int findOldestUnansweredId() {
+    for (Map.Entry<Integer, OpenRequest> request : requests.entrySet()) {
+      if (!request.getValue().answered) {
+        return request.getKey();
+      }
+    }
+    return 0;
+  }
+
+  private void handleMessage(ByteBuf message) {
+    monitor.recordInput();
+    int kind = message.readUnsignedByte();
+    int requestId = message.readInt();
+    ByteBuf head = message.readSlice(message.readUnsignedShort());
+    switch (kind) {
+      case HELLO -> {
+        monitor.start();
+        helloHandler.accept(this);
+      }
+      case PING -> monitor.handlePong();
+      case DRAINING -> reportLoss("the server is stopping");
+      default -> handleResponsePart(kind, requestId, head, ByteBufUtil.getBytes(message));
+    }
+    // The open requests of a stopping server complete, while the tab connects to another.
+    if (lossReason != null && findOldestUnansweredId() == 0) {
+      close(lossReason);
+    }
+  }
+
+  private void handleResponsePart(int kind, int requestId, ByteBuf head, byte[] part) {
+    OpenRequest request = requests.get(requestId);
+    if (request == null) {
+      return;
+    }
+    request.answered = true;
+    if (head.isReadable()) {
+      try {
+        request.head = HEAD_READER.readValue(ByteBufUtil.getBytes(head));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    byte[] body = part;
+    if (kind == PART || request.parts != null) {
+      ByteArrayOutputStream parts =
+          request.parts == null ? new ByteArrayOutputStream() : request.parts;
+      parts.writeBytes(part);
+      request.parts = kind == PART ? parts : null;
+      body = kind == PART ? NO_BYTES : parts.toByteArray();
+    }
+    if (kind == CHUNK_END) {
+      request.handler.onChunk(body);
+    } else if (kind != PART) {
+      requests.remove(requestId);
+      request.handler.onResponse(kind == END ? new Message(request.head, body) : null);
+    }
+  }
+
+  private void reportLoss(String reason) {
+    if (lossReason == null) {
+      lossReason = reason;
+      lossHandler.accept(this);
+    }
+  }
+
+  void close(String reason) {
+    reportLoss(reason);
+    monitor.stop();
+    channel.close();
+    List<OpenRequest> abortedRequests = List.copyOf(requests.values());
+    requests.clear();
+    abortedRequests.forEach(request -> request.handler.onResponse(null));
+  }
+}
