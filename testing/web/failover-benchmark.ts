@@ -10,8 +10,6 @@
  *     --load-set KEY=VALUE  overrides a key of that workload
  */
 
-import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -19,6 +17,7 @@ import { startBackgroundLoad } from "./background-load.js";
 import { startClientEditor, startTraceEditor } from "./benchmark-editors.js";
 import { startBrowser, startWorkload } from "./browser.js";
 import { Cluster, type NodeStatus } from "./cluster.js";
+import { CoreAssignment } from "./core-assignment.js";
 
 const WARM_UP_MILLIS = 2000;
 const OBSERVATION_MILLIS = 1500;
@@ -38,19 +37,15 @@ const {
   allowPositionals: true,
 });
 const { traces } = options;
-const coresPerServer = Number(options["cores-per-server"]);
 const loadRate = Number(options["load-rate"]);
 const loadSeconds = Number(options["load-seconds"]);
 const signals =
   chosenSignals.length > 0 ? chosenSignals : ["SIGKILL", "SIGTERM", "SIGSTOP"];
 
-const allowedCores = coresPerServer > 0 ? readAllowedCores() : [];
-if (coresPerServer > 0) {
-  const otherCores = allowedCores
-    .slice(Number(options.servers) * coresPerServer)
-    .join();
-  execFileSync("taskset", ["-acp", otherCores, String(process.pid)]);
-}
+const cores = new CoreAssignment(
+  Number(options.servers),
+  Number(options["cores-per-server"]),
+);
 const browser = await startBrowser(traces && "trace-replay.ts");
 const cluster = await Cluster.start(
   { GEMLOG_CORS_ORIGINS: browser.origin },
@@ -59,30 +54,6 @@ const cluster = await Cluster.start(
 const otherEditors: Awaited<ReturnType<typeof startWorkload>>[] = [];
 const faultSeconds: number[] = [];
 let load: Awaited<ReturnType<typeof startBackgroundLoad>> | undefined;
-
-function readAllowedCores(): number[] {
-  const status = readFileSync("/proc/self/status", "utf8");
-  return /Cpus_allowed_list:\s*(\S+)/
-    .exec(status)![1]
-    .split(",")
-    .flatMap((range) => {
-      const [first, last = first] = range.split("-").map(Number);
-      return Array.from(
-        { length: last - first + 1 },
-        (_, index) => first + index,
-      );
-    });
-}
-
-function startServer({ id }: NodeStatus): Promise<void> {
-  const endCore = Number(id.replace("server-", "")) * coresPerServer;
-  return cluster.startNode(
-    id,
-    coresPerServer > 0
-      ? allowedCores.slice(endCore - coresPerServer, endCore).join()
-      : undefined,
-  );
-}
 
 async function measureFault(
   signal: NodeJS.Signals,
@@ -115,7 +86,7 @@ async function measureFault(
       sleep(OBSERVATION_MILLIS),
     ]);
     await editor.finishEditing();
-    await startServer(server);
+    await cores.startServer(cluster, server);
   }
   const during = await editor.takeLongestMillis();
   const details = await editor.verifyEdits();
@@ -136,14 +107,7 @@ async function measureFault(
 
 try {
   const servers = await cluster.getServers();
-  if (coresPerServer > 0) {
-    // A JVM sizes its thread pools at startup, so pinning needs a restart.
-    await Promise.all(
-      servers.map((server) => cluster.stopServer(server, "SIGKILL")),
-    );
-    for (const server of servers) await startServer(server);
-    await cluster.waitUntilHealthy();
-  }
+  await cores.pinServers(cluster);
   // Each server has other users, as in production.
   for (const { id, httpUrl } of servers) {
     otherEditors.push(await startWorkload(undefined, [httpUrl], id, id));
