@@ -8,6 +8,8 @@ import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
@@ -148,11 +150,60 @@ final class DefaultClient implements BackupClient {
       return subscriber ->
           submitRequest(
               new Subscription(
-                  engine, name, fromEntryNumber, condition, requireNonNull(subscriber)));
+                  engine,
+                  name,
+                  fromEntryNumber,
+                  LogIdentity.ofCreatedAfter(condition.identity().maxCreatedAfter()),
+                  condition,
+                  requireNonNull(subscriber)));
     } catch (IllegalArgumentException invalid) {
       var failure = new RejectedException(Reason.INVALID, String.valueOf(invalid.getMessage()));
       return subscriber -> Subscription.rejectSubscriber(requireNonNull(subscriber), failure);
     }
+  }
+
+  @Override
+  public Flow.Publisher<Entry> subscribeAfter(String log, LogCursor cursor) {
+    return subscriber -> {
+      requireNonNull(subscriber);
+      // Without a branch to verify, the subscription waits out an outage from its start.
+      CompletableFuture<LogCursor> verification =
+          cursor.identity().branchId() == LogIdentity.ANY_BRANCH
+              ? rejectIfInvalid(
+                  () -> {
+                    LogName.of(log).validate();
+                    cursor.validate();
+                    return CompletableFuture.completedFuture(cursor);
+                  })
+              : verifyCursor(log, cursor);
+      verification.whenComplete(
+          (verified, failure) -> {
+            if (failure != null) {
+              Subscription.rejectSubscriber(subscriber, failure);
+              return;
+            }
+            var identity = LogIdentity.ofCreatedAfter(cursor.identity().maxCreatedAfter());
+            submitRequest(
+                new Subscription(
+                    engine,
+                    LogName.of(log),
+                    cursor.entryNumber() + 1,
+                    identity,
+                    WriteCondition.NONE,
+                    subscriber));
+          });
+    };
+  }
+
+  @Override
+  public CompletableFuture<LogCursor> verifyCursor(String log, LogCursor cursor) {
+    return rejectIfInvalid(
+        () -> {
+          cursor.validate();
+          var query = new CursorQuery(engine.inbox, computeDeadline(), LogName.of(log), cursor);
+          submitRequest(query);
+          return query.future;
+        });
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.gemlog.client.RejectedException.Reason;
 import java.util.concurrent.CompletableFuture;
 
 /** A query that ends with one result or one failure, and then frees its share of the limits. */
-abstract sealed class FutureQuery<T> extends Query permits ReadQuery, NamePageQuery {
+abstract sealed class FutureQuery<T> extends Query permits CursorQuery, ReadQuery, NamePageQuery {
   final CompletableFuture<T> future;
 
   private final Inbox inbox;
@@ -25,9 +25,9 @@ abstract sealed class FutureQuery<T> extends Query permits ReadQuery, NamePageQu
     fail(new RejectedException(reason, message));
   }
 
-  final void fail(RejectedException rejection) {
+  final void fail(GemlogException failure) {
     release();
-    reportFailure(rejection);
+    reportFailure(failure);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
@@ -162,12 +163,23 @@ public interface GemlogClient extends AutoCloseable {
    * least 1), in order and without gaps, as they commit. Neither the log nor the entry need exist.
    *
    * <p>A subscription survives failovers and has no timeout. It ends when it is cancelled, or with
-   * {@code onError}: a {@link TrimmedException} if its next entry is gone, otherwise a {@link
-   * RejectedException}, as when the client closes. It never calls {@code onComplete}.
+   * {@code onError}: a {@link DeletedException} when the log is deleted, even if it has caught up
+   * or the name is recreated, a {@link TrimmedException} if its next entry is gone, otherwise a
+   * {@link RejectedException}, as when the client closes. It never calls {@code onComplete}.
    */
   default Flow.Publisher<Entry> subscribe(String log, long fromEntryNumber) {
     return subscribeWhile(log, fromEntryNumber, WriteCondition.NONE);
   }
+
+  /** Subscribes to the entries after {@code cursor}, or fails as {@link #verifyCursor} does. */
+  Flow.Publisher<Entry> subscribeAfter(String log, LogCursor cursor);
+
+  /**
+   * Returns {@code cursor} for the current branch of the history, if the log can continue from it.
+   * Linearizable. Otherwise it fails with a {@link DeletedException}, a {@link TrimmedException} or
+   * {@link RejectedException.Reason#HISTORY_CHANGED}.
+   */
+  CompletableFuture<LogCursor> verifyCursor(String log, LogCursor cursor);
 
   /**
    * Subscribes like {@link #subscribe}, and ends with a {@link ConflictException} once the log does

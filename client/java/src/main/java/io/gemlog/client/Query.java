@@ -17,6 +17,11 @@ abstract sealed class Query extends Request permits FutureQuery, Listing.ShardQu
 
   abstract void handleResult(ClientMessage result);
 
+  /** Ends a query whose next entry a trim or delete has removed. */
+  void handleRemoval(TrimmedException removal) {
+    abort(RejectedException.Reason.INVALID, String.valueOf(removal.getMessage()));
+  }
+
   /** Sends another attempt at once, after the current one has been answered. */
   final void requestNextPage() {
     ((QueryQueue) requireNonNull(queue)).repeatQuery(this);

@@ -100,9 +100,10 @@ final class QueryQueue extends RequestQueue {
         && (subscription.source == Subscribe.Source.BACKUP
             || refusal.code() == RefusalCode.USE_BACKUP)) {
       mover.accept(subscription, refusal);
-    } else if (refusal.code() == RefusalCode.TRIMMED
-        && request instanceof Subscription subscription) {
-      subscription.handleTrim(refusal.value());
+    } else if (refusal.code() == RefusalCode.TRIMMED) {
+      ((Query) request).handleRemoval(new TrimmedException(refusal.message(), refusal.value()));
+    } else if (refusal.code() == RefusalCode.DELETED) {
+      ((Query) request).handleRemoval(new DeletedException(refusal.message(), refusal.value()));
     } else if (refusal.code() == RefusalCode.CONDITION_FAILED
         && request instanceof Subscription subscription) {
       subscription.handleConflict(refusal.message(), refusal.value());

@@ -45,6 +45,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   private final Range range;
   private final List<Entry> entries = new ArrayList<>();
   private @Nullable LogState state;
+  private long branchId;
   private long nextEntryNumber;
   private int remainingEntries;
   private int remainingBytes;
@@ -103,6 +104,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
     if (!(result instanceof ReadResult page)) {
       return;
     }
+    branchId = page.mark().branchId();
     LogState readState = state == null ? fixRange(page.state()) : state;
     if (!addEntries(page.entries())) {
       resetProgress();
@@ -114,7 +116,8 @@ final class ReadQuery extends FutureQuery<LogSlice> {
 
   private void handleSealedPage(SealedReadResult sealed) {
     if (state == null) {
-      LogSlice slice = new LogSlice(sealed.surviving().state(), sealed.surviving().entries());
+      ReadResult page = sealed.surviving();
+      LogSlice slice = new LogSlice(page.state(), page.entries(), page.mark().branchId());
       fail(new IncompleteLogException(sealed.message(), slice));
     } else {
       resetProgress();
@@ -125,7 +128,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   private void continueRead(LogState readState) {
     ReadQuery half = secondHalf;
     if (remainingEntries == 0 || remainingBytes <= 0) {
-      complete(new LogSlice(readState, Collections.unmodifiableList(entries)));
+      complete(new LogSlice(readState, Collections.unmodifiableList(entries), branchId));
     } else if (half != null && isAtSecondHalf()) {
       // Deferred, because a failure may be reported while the queue is being traversed.
       half.future.whenCompleteAsync(

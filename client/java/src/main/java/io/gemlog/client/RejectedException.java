@@ -29,7 +29,9 @@ public sealed class RejectedException extends GemlogException permits Incomplete
     CLOSED,
 
     /** A server of the log's shard has no room for the write. Trims and deletes still succeed. */
-    STORAGE_FULL
+    STORAGE_FULL,
+    /** A recovery may have replaced the entry before a cursor, as after a restore of all disks. */
+    HISTORY_CHANGED
   }
 
   private final Reason reason;

@@ -122,7 +122,8 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   final boolean abortIfFinal(Request request, Refusal refusal) {
     Reason reason =
         switch (refusal.code()) {
-          case INVALID, TRIMMED, CONDITION_FAILED -> Reason.INVALID;
+          case HISTORY_CHANGED -> Reason.HISTORY_CHANGED;
+          case INVALID, DELETED, TRIMMED, CONDITION_FAILED -> Reason.INVALID;
           case FORBIDDEN -> Reason.FORBIDDEN;
           case SEALED -> Reason.SEALED;
           case STORAGE_FULL -> Reason.STORAGE_FULL;

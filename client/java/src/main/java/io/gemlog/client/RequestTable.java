@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.ClientMessage.ListResult;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.SealedReadResult;
+import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,8 @@ final class RequestTable {
       return result.surviving().requestId();
     } else if (answer instanceof ReadResult result) {
       return result.requestId();
+    } else if (answer instanceof SubscribedLog log) {
+      return log.requestId();
     } else if (answer instanceof ListResult result) {
       return result.requestId();
     }

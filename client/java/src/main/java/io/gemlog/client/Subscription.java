@@ -2,12 +2,14 @@ package io.gemlog.client;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -44,6 +46,7 @@ final class Subscription extends Query implements Flow.Subscription {
   private final Queue<Entry> buffer = new ArrayDeque<>(1);
   private volatile boolean cancelled;
   private long nextEntryNumber;
+  private LogIdentity identity;
   private Subscribe.Observation observation = Subscribe.Observation.NONE;
   private long unreportedLastEntryNumber;
   private long bufferedBytes;
@@ -66,6 +69,7 @@ final class Subscription extends Query implements Flow.Subscription {
       ClientEngine engine,
       LogName name,
       long fromEntryNumber,
+      LogIdentity identity,
       WriteCondition condition,
       Flow.Subscriber<? super Entry> subscriber) {
     super(NO_DEADLINE);
@@ -73,6 +77,7 @@ final class Subscription extends Query implements Flow.Subscription {
     this.loop = engine.loop;
     this.windowBytes = engine.options.subscriptionBufferBytes();
     this.name = name;
+    this.identity = identity;
     this.condition = condition;
     this.source =
         condition.equals(WriteCondition.NONE) ? Subscribe.Source.ANY : Subscribe.Source.PRIMARY;
@@ -142,17 +147,23 @@ final class Subscription extends Query implements Flow.Subscription {
   Message createAttempt() {
     creditBytes = Math.max(0, windowBytes - bufferedBytes);
     return new Subscribe(
-        id, name, nextEntryNumber, (int) creditBytes, condition, source, observation);
+        id, name, nextEntryNumber, (int) creditBytes, condition, source, observation, identity);
   }
 
   @Override
   void handleResult(ClientMessage result) {
+    if (result instanceof SubscribedLog log) {
+      identity = LogIdentity.ofCreatedAfter(log.createdAfter());
+    }
     if (!(result instanceof Delivery delivery)) {
       return;
     }
     unreportedLastEntryNumber = delivery.lastEntryNumber();
     if (source == Subscribe.Source.PRIMARY && delivery.mark().sequence() > 0) {
       observation = Subscribe.Observation.of(delivery);
+    }
+    if (identity.equals(LogIdentity.ANY) && !delivery.entries().isEmpty()) {
+      identity = LogIdentity.ofCreatedAfter(nextEntryNumber - 1);
     }
     for (Entry entry : delivery.entries()) {
       if (entry.number() != nextEntryNumber) {
@@ -220,14 +231,6 @@ final class Subscription extends Query implements Flow.Subscription {
     fail(new ConflictException(message, lastEntryNumber));
   }
 
-  void handleTrim(long firstEntryNumber) {
-    fail(
-        new TrimmedException(
-            "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
-                .formatted(nextEntryNumber, name, firstEntryNumber),
-            firstEntryNumber));
-  }
-
   @Override
   void abort(Reason reason, String message) {
     RejectedException rejection = new RejectedException(reason, message);
@@ -241,6 +244,11 @@ final class Subscription extends Query implements Flow.Subscription {
   @Override
   void reportFailure(GemlogException failure) {
     rejectSubscriber(subscriber, failure);
+  }
+
+  @Override
+  void handleRemoval(TrimmedException removal) {
+    fail(removal);
   }
 
   private void fail(Throwable failure) {

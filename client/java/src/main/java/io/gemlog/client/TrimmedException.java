@@ -1,7 +1,7 @@
 package io.gemlog.client;
 
-/** A subscription ended because a trim or a delete removed its next entry. */
-public final class TrimmedException extends GemlogException {
+/** A trim or a delete has removed the next entry of a subscription or cursor. */
+public sealed class TrimmedException extends GemlogException permits DeletedException {
   private static final long serialVersionUID = 1;
 
   private final long firstEntryNumber;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
@@ -200,7 +201,8 @@ final class WriteRequest extends Request {
     minCreatedMillis = Long.MIN_VALUE;
     release();
     if (applied) {
-      future.complete(new Acknowledgment(last - entryCount + 1, last, result.copyCount()));
+      LogCursor cursor = LogCursor.of(last, result.atLogStart(), result.mark().branchId());
+      future.complete(new Acknowledgment(last - entryCount + 1, last, result.copyCount(), cursor));
       inbox.forgetWrite(this);
     } else {
       reportFailure(new ConflictException(describeConflict(last), last));

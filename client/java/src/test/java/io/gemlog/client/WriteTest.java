@@ -122,7 +122,8 @@ class WriteTest {
     writes.forEach(
         write ->
             answers.add(
-                new WriteResult(write.requestId(), true, 1, 3, creditBytes, HistoryMark.NONE)));
+                new WriteResult(
+                    write.requestId(), true, 1, false, 3, creditBytes, HistoryMark.NONE)));
     cluster.machines.getFirst().getProcess().execute(() -> answers.forEach(primary::sendToAll));
     cluster.runForMillis(10);
     return writes.size();

@@ -2,6 +2,7 @@ package io.gemlog.protocol;
 
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
 import java.util.List;
 
 /**
@@ -10,13 +11,33 @@ import java.util.List;
  * @param exists false if the log was never written or is deleted
  * @param firstEntryNumber the first entry not trimmed; {@code lastEntryNumber + 1} if there is none
  * @param lastEntryNumber the highest number ever assigned, which a deleted log keeps
+ * @param createdAfter the last entry number of the deleted log whose name this one reuses, or 0.
+ *     For an absent log, it is that of the next log with the name
  */
 public record LogState(
-    boolean exists, long firstEntryNumber, long lastEntryNumber, LogProperties properties) {
+    boolean exists,
+    long firstEntryNumber,
+    long lastEntryNumber,
+    LogProperties properties,
+    long createdAfter) {
   public static final LogState NEVER_WRITTEN = new LogState(false, 1, 0, LogProperties.EMPTY);
 
+  private static final int EXISTS = 1;
+  private static final int HAS_CREATED_AFTER = 2;
+
+  /** Creates the state of an absent log, or of the first log with its name. */
+  public LogState(
+      boolean exists, long firstEntryNumber, long lastEntryNumber, LogProperties properties) {
+    this(exists, firstEntryNumber, lastEntryNumber, properties, exists ? 0 : firstEntryNumber - 1);
+  }
+
+  /** Returns the state of this log once it exists with that range of entries. */
+  public LogState withEntryRange(long first, long last) {
+    return new LogState(true, first, last, properties, createdAfter);
+  }
+
   public LogState withProperties(LogProperties replacement) {
-    return new LogState(exists, firstEntryNumber, lastEntryNumber, replacement);
+    return new LogState(exists, firstEntryNumber, lastEntryNumber, replacement, createdAfter);
   }
 
   public LogState withoutProperties() {
@@ -25,6 +46,10 @@ public record LogState(
 
   /** Returns the state after a delete. */
   public LogState toDeleted() {
+    return ofDeleted(lastEntryNumber);
+  }
+
+  public static LogState ofDeleted(long lastEntryNumber) {
     return new LogState(false, lastEntryNumber + 1, lastEntryNumber, LogProperties.EMPTY);
   }
 
@@ -33,16 +58,30 @@ public record LogState(
     return keys.isEmpty() ? this : withProperties(properties.selectKeys(keys));
   }
 
+  /** Returns the state without the field that clients before protocol version 3 cannot decode. */
+  public LogState withoutCreatedAfter() {
+    return new LogState(exists, firstEntryNumber, lastEntryNumber, properties, 0);
+  }
+
   public void writeTo(ByteWriter writer) {
-    writer.writeBoolean(exists).writeVarLong(firstEntryNumber).writeVarLong(lastEntryNumber);
+    writer.writeByte((exists ? EXISTS : 0) | (createdAfter > 0 ? HAS_CREATED_AFTER : 0));
+    writer.writeVarLong(firstEntryNumber).writeVarLong(lastEntryNumber);
     properties.writeTo(writer);
+    if (createdAfter > 0) {
+      writer.writeVarLong(createdAfter);
+    }
   }
 
   public static LogState readFrom(ByteReader reader) {
+    int flags = reader.readByte();
+    if ((flags & ~(EXISTS | HAS_CREATED_AFTER)) != 0) {
+      throw new MalformedDataException("unknown flags=" + flags + " in the state of a log");
+    }
     return new LogState(
-        reader.readBoolean(),
+        (flags & EXISTS) != 0,
         reader.readVarLong(),
         reader.readVarLong(),
-        LogProperties.readFrom(reader));
+        LogProperties.readFrom(reader),
+        (flags & HAS_CREATED_AFTER) == 0 ? 0 : reader.readVarLong());
   }
 }

@@ -9,9 +9,13 @@ import io.gemlog.protocol.codec.ByteWriter;
  * What must hold for a write to take effect.
  *
  * @param expectedLastEntryNumber the log's last entry number, or {@link #ANY_ENTRY_NUMBER}
+ * @param identity the log must not have been deleted since, and its shard must be in that branch
  */
 public record WriteCondition(
-    long expectedLastEntryNumber, Existence existence, LogProperties expectedProperties) {
+    long expectedLastEntryNumber,
+    Existence existence,
+    LogProperties expectedProperties,
+    LogIdentity identity) {
   public static final long ANY_ENTRY_NUMBER = -1;
   public static final WriteCondition NONE = ofLastEntryNumber(ANY_ENTRY_NUMBER);
 
@@ -27,6 +31,21 @@ public record WriteCondition(
   public WriteCondition {
     requireNonNull(existence, "existence");
     requireNonNull(expectedProperties, "expectedProperties");
+    requireNonNull(identity, "identity");
+  }
+
+  public WriteCondition(
+      long expectedLastEntryNumber, Existence existence, LogProperties expectedProperties) {
+    this(expectedLastEntryNumber, existence, expectedProperties, LogIdentity.ANY);
+  }
+
+  /** Returns the condition that the log of {@code cursor} still ends there. */
+  public static WriteCondition ofCursor(LogCursor cursor) {
+    return ofLastEntryNumber(cursor.entryNumber()).withIdentity(cursor.identity());
+  }
+
+  public WriteCondition withIdentity(LogIdentity required) {
+    return new WriteCondition(expectedLastEntryNumber, existence, expectedProperties, required);
   }
 
   public static WriteCondition ofLastEntryNumber(long expectedLastEntryNumber) {
@@ -39,10 +58,12 @@ public record WriteCondition(
       throw new IllegalArgumentException(
           "expectedLastEntryNumber=" + expectedLastEntryNumber + " is out of range");
     }
+    identity.validate();
     Limits.checkLimit(
         "condition bytes", expectedProperties.estimateBytes(), Limits.MAX_PROPERTIES_BYTES);
   }
 
+  /** Tests all but the branch of {@link #identity}. */
   public boolean isSatisfiedBy(LogState state) {
     return isSatisfiedIgnoringProperties(state) && state.properties().matches(expectedProperties);
   }
@@ -50,16 +71,21 @@ public record WriteCondition(
   public boolean isSatisfiedIgnoringProperties(LogState state) {
     return (expectedLastEntryNumber == ANY_ENTRY_NUMBER
             || expectedLastEntryNumber == state.lastEntryNumber())
+        && !identity.isDeletedIn(state)
         && (existence == Existence.ANY || state.exists() == (existence == Existence.PRESENT));
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(expectedLastEntryNumber + 1).writeEnum(existence);
     expectedProperties.writeTo(writer);
+    identity.writeTo(writer);
   }
 
   public static WriteCondition readFrom(ByteReader reader) {
     return new WriteCondition(
-        reader.readVarLong() - 1, reader.readEnum(EXISTENCES), LogProperties.readFrom(reader));
+        reader.readVarLong() - 1,
+        reader.readEnum(EXISTENCES),
+        LogProperties.readFrom(reader),
+        LogIdentity.readFrom(reader));
   }
 }

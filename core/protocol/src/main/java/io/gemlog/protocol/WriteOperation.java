@@ -105,8 +105,7 @@ public sealed interface WriteOperation {
       long first = Math.min(beforeEntryNumber, state.lastEntryNumber() + 1);
       return first <= state.firstEntryNumber()
           ? Change.NONE
-          : new LogChange.Reset(
-              name, new LogState(true, first, state.lastEntryNumber(), state.properties()));
+          : new LogChange.Reset(name, state.withEntryRange(first, state.lastEntryNumber()));
     }
 
     @Override
@@ -132,7 +131,7 @@ public sealed interface WriteOperation {
 
   /**
    * Appends zero or more entries of a backup with their original numbers and timestamp. They must
-   * continue the log, unless it was never written: then the earlier numbers count as trimmed.
+   * continue the log, unless it is absent: then the skipped numbers count as trimmed.
    */
   record Import(long firstEntryNumber, long timestampMillis, EntryBatch entries)
       implements WriteOperation {
@@ -157,8 +156,8 @@ public sealed interface WriteOperation {
 
     @Override
     public boolean isApplicableTo(LogState state) {
-      return state.equals(LogState.NEVER_WRITTEN)
-          ? firstEntryNumber >= 1
+      return !state.exists()
+          ? firstEntryNumber > state.lastEntryNumber()
           : firstEntryNumber == state.lastEntryNumber() + 1 && !LifecycleProperties.isClosed(state);
     }
 

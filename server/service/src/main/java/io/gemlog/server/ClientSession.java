@@ -23,6 +23,7 @@ import io.gemlog.protocol.message.ClientMessage.RequireHistory;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.ClientMessage.VerifyCursor;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
@@ -77,6 +78,7 @@ final class ClientSession implements ConnectionHandler {
     switch (message) {
       case Write write -> onWrite(write);
       case Read read -> onRead(read);
+      case VerifyCursor verification -> onVerifyCursor(verification);
       case GrantCredit grant -> subscriptions.addCredit(grant);
       case Subscribe subscribe -> onSubscribe(subscribe);
       case Unsubscribe unsubscribe -> subscriptions.removeSubscription(unsubscribe.requestId());
@@ -163,6 +165,16 @@ final class ClientSession implements ConnectionHandler {
     ShardService shard = findShard(read.requestId(), getShard(read.name()));
     if (shard != null) {
       new Query.ReadQuery(this, shard, read).submitQuery();
+    }
+  }
+
+  private void onVerifyCursor(VerifyCursor request) {
+    if (!checkNameBytes(request.requestId(), request.name().getBytes().length)) {
+      return;
+    }
+    ShardService shard = findShard(request.requestId(), getShard(request.name()));
+    if (shard != null) {
+      new CursorQuery(this, shard, request).submitQuery();
     }
   }
 

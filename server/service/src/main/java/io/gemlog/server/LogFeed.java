@@ -103,6 +103,13 @@ final class LogFeed extends FairTask {
     if ((onlyAddsEntries ? appendDependentCount : conditionalCount) > 0) {
       endViolatedSubscriptions(change, storage.getLogState(change.name()));
     }
+    if (change instanceof LogChange.Reset reset && !reset.state().exists()) {
+      for (Subscription subscription : copySubscriptions()) {
+        if (subscription.isDeletedIn(reset.state())) {
+          subscription.endAtDelete(recent.getEntries(), reset.state());
+        }
+      }
+    }
     if (change instanceof LogChange.Append append && append.entries().count() > 0) {
       recent.addAppend(append);
       roundDue = true;

@@ -22,6 +22,7 @@ final class PendingResponses {
       long requestId,
       boolean applied,
       long lastEntryNumber,
+      boolean atLogStart,
       int bytes,
       int excessBytes,
       boolean retry) {}
@@ -75,14 +76,27 @@ final class PendingResponses {
    * {@code retry} may be older than the current witnesses.
    */
   void addResponse(
-      ClientSession session, Write write, boolean applied, long lastEntryNumber, boolean retry) {
+      ClientSession session,
+      Write write,
+      boolean applied,
+      long lastEntryNumber,
+      boolean atLogStart,
+      boolean retry) {
     int bytes = WriteAdmission.estimateBytes(write);
     int excess = services.admission.fitsShare(pendingBytes + bytes) ? 0 : bytes;
     addExcessBytes(excess);
     long sequence = primary.getStorage().getLastSequence();
     responses.add(
         new Response(
-            sequence, session, write.requestId(), applied, lastEntryNumber, bytes, excess, retry));
+            sequence,
+            session,
+            write.requestId(),
+            applied,
+            lastEntryNumber,
+            atLogStart,
+            bytes,
+            excess,
+            retry));
     pendingBytes += bytes;
     services.admission.addPendingBytes(session, bytes);
   }
@@ -98,6 +112,7 @@ final class PendingResponses {
               response.requestId(),
               response.applied(),
               response.lastEntryNumber(),
+              response.atLogStart(),
               copyCount,
               creditBytes.getAsInt(),
               primary.getHistoryMark());

@@ -18,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable request: it is confirmed, waits for its turn, reads the storage and answers. */
-abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
+abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
   /** A query and its request without their variable fields, and its entry in a queue. */
   private static final int OVERHEAD_BYTES = 208;
 
@@ -27,7 +27,7 @@ abstract sealed class Query<T> implements ReadCallback, ShardStorage.Callback<T>
   private final long requestId;
   private final int chargedBytes;
 
-  private Query(ClientSession session, ShardService shard, long requestId, int fieldBytes) {
+  Query(ClientSession session, ShardService shard, long requestId, int fieldBytes) {
     this.chargedBytes = OVERHEAD_BYTES + fieldBytes;
     this.session = session;
     this.shard = shard;

@@ -2,7 +2,6 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
-import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.UnconfirmedLogNames;
 import io.gemlog.protocol.WriteCondition;
@@ -49,9 +48,12 @@ public final class SealedLogs {
 
   /** Returns the committed state that clients see. */
   public LogState getLogState(LogName name) {
-    return predatesSeal(name) && !isSealed(name)
-        ? getDeletedState(name)
-        : storage.getLogState(name);
+    if (predatesSeal(name) && !isSealed(name)) {
+      return getDeletedState(name);
+    }
+    // A delete of format 2 has stored no createdAfter.
+    LogState state = storage.getLogState(name);
+    return state.exists() || state.lastEntryNumber() == 0 ? state : state.toDeleted();
   }
 
   /**
@@ -101,7 +103,7 @@ public final class SealedLogs {
 
   LogState getDeletedState(LogName name) {
     long last = recoveries.computeEntryNumberAfterLoss(storage.getLogState(name).lastEntryNumber());
-    return new LogState(false, last + 1, last, LogProperties.EMPTY);
+    return LogState.ofDeleted(last);
   }
 
   public Refusal createRefusal(long requestId, LogName name) {

@@ -8,6 +8,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
@@ -82,6 +83,10 @@ final class ShardService implements PrimaryListener {
     return primary.getStorage();
   }
 
+  ShardLineage getLineage() {
+    return primary.getConfiguration().recoveries().lineage();
+  }
+
   HistoryMark getHistoryMark() {
     return primary.getHistoryMark();
   }
@@ -125,14 +130,18 @@ final class ShardService implements PrimaryListener {
       return;
     }
     Runnable start = () -> deferRequest(() -> startSubscription(subscription, name, acceptsBackup));
-    if (subscription.isConditional()) {
+    if (subscription.isConditional()
+        || subscription.needsCurrentState(sealedLogs.getLogState(name))) {
       confirmSubscription(subscription, start);
     } else {
       start.run();
     }
   }
 
-  /** The test of a condition is a read, which a deposed primary must not answer. */
+  /**
+   * The test of a condition or the choice of a log is a read, which a deposed primary must not
+   * answer.
+   */
   private void confirmSubscription(Subscription subscription, Runnable start) {
     QueryScheduler queries = subscription.getSession().getQueries();
     if (!queries.admitQuery(CONFIRMATION_BYTES)) {
@@ -167,7 +176,10 @@ final class ShardService implements PrimaryListener {
     int memberIndex = Math.floorMod(subscription.getSession().getClientId(), members.size());
     if (delay != null) {
       subscription.endWithRefusal(RefusalCode.UNAVAILABLE, 0, delay);
-    } else if (acceptsBackup
+      return;
+    }
+    subscription.bindToLog(state);
+    if (acceptsBackup
         && memberIndex > 0
         && feeds.countSubscriptions(name) >= MAX_UNSHARED_SUBSCRIPTIONS
         && !subscription.isTrimmedIn(state)) {

@@ -3,6 +3,7 @@ package io.gemlog.server;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -11,6 +12,7 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.storage.ShardStorage;
@@ -49,6 +51,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private Phase phase = Phase.NEW;
   private WriteCondition condition;
 
+  /** Has no {@code maxCreatedAfter} before {@link #start}, or for a client before version 3. */
+  private LogIdentity identity;
+
   /** Null unless a resumed subscription is starting. */
   private @Nullable MissedViolationSearch violationSearch;
 
@@ -70,6 +75,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     this.requestId = request.requestId();
     this.name = request.name();
     this.condition = request.condition();
+    this.identity = request.identity();
     this.violationSearch =
         request.observation().equals(Subscribe.Observation.NONE)
             ? null
@@ -91,9 +97,35 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   void start() {
     if (phase == Phase.NEW) {
       phase = Phase.STARTING;
+      if (isUnbound()) {
+        // The primary had the next entry. The client derives the same from its first delivery.
+        identity = LogIdentity.ofCreatedAfter(nextEntryNumber - 1);
+      }
       feeds.addSubscription(name, this);
       testCondition();
     }
+  }
+
+  /** Returns whether {@link #bindToLog} would rely on a {@code state} that may be stale. */
+  boolean needsCurrentState(LogState state) {
+    return isUnbound() && nextEntryNumber > state.lastEntryNumber();
+  }
+
+  /** Selects the log in the confirmed {@code state}, unless the next entry identifies one. */
+  void bindToLog(LogState state) {
+    if (phase == Phase.NEW && needsCurrentState(state)) {
+      identity = LogIdentity.ofCreatedAfter(state.createdAfter());
+      session.send(new SubscribedLog(requestId, state.createdAfter()));
+    }
+  }
+
+  private boolean isUnbound() {
+    return identity.maxCreatedAfter() == LogIdentity.ANY_CREATED_AFTER
+        && session.getProtocolVersion() >= 3;
+  }
+
+  boolean isDeletedIn(LogState state) {
+    return identity.isDeletedIn(state);
   }
 
   boolean isTrimmedIn(LogState state) {
@@ -112,14 +144,19 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
             : storage.findProperties(name);
     if (properties == null) {
       startRead(this::loadProperties);
-    } else if (!condition.isSatisfiedBy(state.withProperties(properties))) {
+    } else if (!condition.isSatisfiedBy(state.withProperties(properties))
+        || !condition.identity().matchesBranch(feeds.historyMark.get().branchId())) {
       endWithConflict();
+    } else if (!MissedViolationSearch.isRestorable(condition) && isDeletedIn(state)) {
+      endAsDeleted(state);
     } else if (!MissedViolationSearch.isRestorable(condition) || logs.isSealed(name)) {
       startDeliveries();
     } else if (violationSearch != null && violationSearch.isNeeded()) {
       startRead(this::searchForViolation);
     } else if (violationSearch != null && violationSearch.isInconclusive()) {
       endAsUnverifiable(state);
+    } else if (isDeletedIn(state)) {
+      endAsDeleted(state);
     } else {
       sendObservation();
       startDeliveries();
@@ -138,11 +175,12 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     }
   }
 
+  private void endAsDeleted(LogState state) {
+    endWithRefusal(CursorQuery.createDeletedRefusal(requestId, name, state));
+  }
+
   private void endAsTrimmed(LogState state) {
-    String message =
-        "entryNumber=%d of log=%s is trimmed: firstEntryNumber=%d"
-            .formatted(nextEntryNumber, name, state.firstEntryNumber());
-    endWithRefusal(RefusalCode.TRIMMED, state.firstEntryNumber(), message);
+    endWithRefusal(CursorQuery.createTrimmedRefusal(requestId, name, nextEntryNumber, state));
   }
 
   /** Tells the client that the condition has held so far. */
@@ -222,6 +260,17 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   /** Delivers what it can of the {@code recent} entries, which precede the violating commit. */
   void endAtViolation(List<Entry> recent) {
+    deliverLastEntries(recent);
+    endWithConflict();
+  }
+
+  /** Delivers what it can of the {@code recent} entries, which precede the delete. */
+  void endAtDelete(List<Entry> recent, LogState deleted) {
+    deliverLastEntries(recent);
+    endAsDeleted(deleted);
+  }
+
+  private void deliverLastEntries(List<Entry> recent) {
     List<Entry> entries = selectRecentEntries(recent);
     if (!entries.isEmpty()) {
       // If only this delivery arrives, the client must not count the violation as observed.
@@ -232,7 +281,6 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
           nextEntryNumber - 1,
           new HistoryMark(mark.branchId(), mark.epoch(), mark.sequence() - 1));
     }
-    endWithConflict();
   }
 
   private void endWithConflict() {

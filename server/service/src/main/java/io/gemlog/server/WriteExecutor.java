@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -121,7 +122,12 @@ final class WriteExecutor {
     if (original != null) {
       LOGGER.debug("Answering a retry from its receipt");
       responses.addResponse(
-          session, write, original.applied(), original.lastEntryNumber(), /* retry= */ true);
+          session,
+          write,
+          original.applied(),
+          original.lastEntryNumber(),
+          createsEmptyLog(write),
+          /* retry= */ true);
       responses.sendCommittedResponses();
       return;
     }
@@ -132,6 +138,12 @@ final class WriteExecutor {
     } else {
       session.send(refusal);
     }
+  }
+
+  /** A receipt lacks the state of its log, so only this shows a retry that the log had no entry. */
+  private static boolean createsEmptyLog(Write write) {
+    return write.condition().existence() == WriteCondition.Existence.ABSENT
+        && write.operation().entries().count() == 0;
   }
 
   private @Nullable String findSessionOverload(long clientId, Write write) {
@@ -221,6 +233,10 @@ final class WriteExecutor {
     }
     boolean applied =
         write.condition().isSatisfiedBy(state)
+            && write
+                .condition()
+                .identity()
+                .matchesBranch(primary.getConfiguration().recoveries().lineage().branchId())
             && write.operation().isApplicableTo(state)
             && hasPredecessorApplied(clientId, write);
     Change change = applied ? write.operation().toChange(name, state, clockMillis) : Change.NONE;
@@ -237,6 +253,9 @@ final class WriteExecutor {
         session.send(refusal);
         return;
       }
+      if (!previous.exists()) {
+        storeCreatedAfter(name, previous);
+      }
       pendingLogs.putState(name, storage.getLastSequence() + 1, state);
     }
     updateExpiry(name, state, /* resetTtl= */ applied);
@@ -251,7 +270,25 @@ final class WriteExecutor {
     ShardRecord record = primary.appendRecord(receipt, change);
     pendingSessions.applyRecord(record);
     services.metrics.add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
-    responses.addResponse(session, write, applied, state.lastEntryNumber(), /* retry= */ false);
+    responses.addResponse(
+        session,
+        write,
+        applied,
+        state.lastEntryNumber(),
+        state.createdAfter() == state.lastEntryNumber(),
+        /* retry= */ false);
+  }
+
+  /**
+   * An append takes {@link LogState#createdAfter} from the stored delete. A name that an accepted
+   * loss or format 2 has deleted gets another delete first.
+   */
+  private void storeCreatedAfter(LogName name, LogState deleted) {
+    if (deleted.createdAfter() > 0
+        && pendingLogs.findState(name) == null
+        && !storage.getLogState(name).equals(deleted)) {
+      primary.appendRecord(null, new LogChange.Reset(name, deleted));
+    }
   }
 
   private boolean isSealed(LogName name) {

@@ -20,17 +20,19 @@ record IndexUpdate(
     long sequence,
     long lastEntryNumber,
     long firstEntryNumber,
+    long createdAfter,
     boolean exists,
     boolean changesProperties,
     @Nullable LogProperties summary) {
   static final IndexUpdate NONE =
       of(new NameHasher.Fingerprint(0, 0), 0, LogState.NEVER_WRITTEN, false, false);
 
-  private static final int MAX_FIXED_BYTES = 42;
+  private static final int MAX_FIXED_BYTES = 51;
 
   private static final int EXISTS = 1;
   private static final int CHANGES_PROPERTIES = 2;
   private static final int PARTIAL_SUMMARY = 4;
+  private static final int HAS_CREATED_AFTER = 8;
 
   static IndexUpdate of(
       NameHasher.Fingerprint fingerprint,
@@ -43,6 +45,7 @@ record IndexUpdate(
         sequence,
         state.lastEntryNumber(),
         state.firstEntryNumber(),
+        state.createdAfter(),
         state.exists(),
         changesProperties,
         withSummary ? state.properties() : null);
@@ -50,7 +53,11 @@ record IndexUpdate(
 
   LogState toState(LogProperties currentSummary) {
     return new LogState(
-        exists, firstEntryNumber, lastEntryNumber, summary != null ? summary : currentSummary);
+        exists,
+        firstEntryNumber,
+        lastEntryNumber,
+        summary != null ? summary : currentSummary,
+        createdAfter);
   }
 
   int getMaxBytes() {
@@ -62,8 +69,12 @@ record IndexUpdate(
     writer.writeVarLong(sequence).writeVarLong(lastEntryNumber).writeVarLong(firstEntryNumber);
     writer.writeByte(
         (exists ? EXISTS : 0)
+            | (createdAfter > 0 ? HAS_CREATED_AFTER : 0)
             | (changesProperties ? CHANGES_PROPERTIES : 0)
             | (summary != null && PropertySummary.isPartial(summary) ? PARTIAL_SUMMARY : 0));
+    if (createdAfter > 0) {
+      writer.writeVarLong(createdAfter);
+    }
     writer.writeNullable(
         summary, (value, output) -> PropertySummary.withPartialFlag(value, false).writeTo(output));
   }
@@ -79,6 +90,7 @@ record IndexUpdate(
         sequence,
         lastEntryNumber,
         firstEntryNumber,
+        (flags & HAS_CREATED_AFTER) == 0 ? 0 : reader.readVarLong(),
         (flags & EXISTS) != 0,
         (flags & CHANGES_PROPERTIES) != 0,
         reader.readBoolean() ? readSummary(reader, (flags & PARTIAL_SUMMARY) != 0) : null);

@@ -5,6 +5,8 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,10 @@ final class LogIndex {
   /** The low 32 bits of the fingerprint, below the 32-bit tail pointer. */
   private static final int FINGERPRINT_LOW = 1;
 
-  /** The sequence of the last change, which is 0 in a free slot. */
+  /**
+   * The sequence of the last change, which is 0 in a free slot. The sign bit says that the log has
+   * a {@link LogState#createdAfter}.
+   */
   private static final int SEQUENCE = 2;
 
   /**
@@ -44,7 +49,13 @@ final class LogIndex {
   /** A replica's part of the name and the timer that the primary keeps for an expiring log. */
   private static final int TIMER_BYTES = 256;
 
+  /** An entry of {@link #trimmedCreatedAfters}, with its key and value. */
+  private static final int CREATED_AFTER_BYTES = 88;
+
   private SharedSummaries sharedSummaries = new SharedSummaries();
+
+  /** Only for recreated logs that were trimmed. Until then, it precedes the first entry number. */
+  private final Map<NameHasher.Fingerprint, Long> trimmedCreatedAfters = new HashMap<>();
 
   /** By slot, with null for a log without properties. Null while no log has had any. */
   private @Nullable LogProperties @Nullable [] summaries;
@@ -64,6 +75,7 @@ final class LogIndex {
   void clear() {
     Arrays.fill(words, 0);
     sharedSummaries = new SharedSummaries();
+    trimmedCreatedAfters.clear();
     summaries = null;
     logCount = 0;
   }
@@ -76,6 +88,7 @@ final class LogIndex {
   long estimateHeapBytes() {
     return (long) logCount * MAX_BYTES_PER_LOG
         + (long) sharedSummaries.getExpiringLogCount() * TIMER_BYTES
+        + (long) trimmedCreatedAfters.size() * CREATED_AFTER_BYTES
         + sharedSummaries.getHeapBytes();
   }
 
@@ -116,7 +129,7 @@ final class LogIndex {
 
   /** Returns the sequence of the log's last change, or 0. */
   long getSequence(int slot) {
-    return words[slot + SEQUENCE];
+    return words[slot + SEQUENCE] & ~SIGN_BIT;
   }
 
   /** Returns a hint at the log's last change in memory: see {@link ChangeBuffer}. */
@@ -130,11 +143,17 @@ final class LogIndex {
     }
     long low = words[slot + ENTRY_NUMBERS];
     long high = highBits == null ? 0 : highBits[slot / SLOT_WORDS];
-    return new LogState(
-        low < 0,
-        (high >>> Integer.SIZE << FIRST_NUMBER_BITS) | ((low & ~SIGN_BIT) >>> Integer.SIZE),
-        joinHalves(high, low),
-        getSummary(slot));
+    long first =
+        (high >>> Integer.SIZE << FIRST_NUMBER_BITS) | ((low & ~SIGN_BIT) >>> Integer.SIZE);
+    long createdAfter =
+        hasCreatedAfter(slot)
+            ? trimmedCreatedAfters.getOrDefault(getFingerprint(slot), first - 1)
+            : 0;
+    return new LogState(low < 0, first, joinHalves(high, low), getSummary(slot), createdAfter);
+  }
+
+  private boolean hasCreatedAfter(int slot) {
+    return words[slot + SEQUENCE] < 0;
   }
 
   /** Stores the summarized state of a log in the slot that {@link #prepareSlot} returned. */
@@ -152,7 +171,13 @@ final class LogIndex {
     }
     words[slot + FINGERPRINT_HIGH] = fingerprint.high();
     words[slot + FINGERPRINT_LOW] = joinHalves(tailPointer, fingerprint.low());
-    words[slot + SEQUENCE] = sequence;
+    long createdAfter = state.createdAfter();
+    if (createdAfter > 0 && createdAfter != state.firstEntryNumber() - 1) {
+      trimmedCreatedAfters.put(fingerprint, createdAfter);
+    } else if (hasCreatedAfter(slot)) {
+      trimmedCreatedAfters.remove(fingerprint);
+    }
+    words[slot + SEQUENCE] = sequence | (createdAfter > 0 ? SIGN_BIT : 0);
     putEntryNumbers(slot, state);
   }
 

@@ -137,7 +137,7 @@ final class ShardLogs {
     if (existenceListener != null && state.exists() != previous.exists()) {
       existenceListener.onExistenceChanged(change.name(), state.exists());
     }
-    if (previousSequence == 0 || summaryChanged) {
+    if (previousSequence == 0 || summaryChanged || state.createdAfter() > 0) {
       chargeIndex(dropped ? 0 : index.estimateHeapBytes());
     }
   }

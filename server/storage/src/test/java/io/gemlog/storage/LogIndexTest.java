@@ -7,6 +7,8 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,29 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LogIndexTest {
   private final NameHasher hasher = new NameHasher(1, 2);
+
+  @Test
+  void createdAfterCostsMemoryOnlyInARecreatedLogThatWasTrimmed() {
+    LogIndex index = new LogIndex();
+    NameHasher.Fingerprint fingerprint = computeFingerprint(1);
+    LogState recreated = LogState.ofDeleted(5).withEntryRange(6, 9);
+    List<Long> heapBytes = new ArrayList<>();
+    for (LogState state :
+        List.of(
+            new LogState(true, 2, 5, LogProperties.EMPTY),
+            LogState.ofDeleted(5),
+            recreated,
+            recreated.withEntryRange(8, 9),
+            LogState.ofDeleted(9))) {
+      index.putState(index.prepareSlot(fingerprint), fingerprint, heapBytes.size() + 1, state, 0);
+      heapBytes.add(index.estimateHeapBytes());
+      LogIndex loaded = new LogIndex();
+      loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)));
+      assertThat(loaded.getState(loaded.findSlot(fingerprint))).isEqualTo(state);
+      assertThat(loaded.getSequence(loaded.findSlot(fingerprint))).isEqualTo(heapBytes.size());
+    }
+    assertThat(heapBytes).containsExactly(64L, 64L, 64L, 152L, 64L);
+  }
 
   @ParameterizedTest
   @CsvSource({"1, 52", "1000003, 63"})

@@ -76,9 +76,14 @@ public record BackupRestore(
         reserveEntryNumbers(restored.state().lastEntryNumber(), reservedGapCount);
         for (Map.Entry<String, LogImage> part : progress.splitLog(restored, snapshot).entrySet()) {
           String name = part.getKey();
+          LogState state = part.getValue().state();
+          if (state.exists() && state.createdAfter() > 0) {
+            // The deleted predecessor gives the log its identity.
+            restoreState(name, LogState.ofDeleted(state.createdAfter()), window, budget);
+          }
           reader.readEntries(
               part.getValue(), entries -> importEntries(name, entries, window, budget));
-          restoreState(name, part.getValue().state(), window, budget);
+          restoreState(name, state, window, budget);
         }
         progress.addLog();
       }

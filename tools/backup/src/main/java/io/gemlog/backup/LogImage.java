@@ -69,7 +69,9 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
     LogProperties properties =
         state.properties().merge(LogProperties.of(Map.of(LifecycleProperties.CLOSED, "")));
     return new LogImage(
-        name, new LogState(true, firstEntryNumber, lastEntryNumber, properties), partExtents);
+        name,
+        state.withEntryRange(firstEntryNumber, lastEntryNumber).withProperties(properties),
+        partExtents);
   }
 
   private String formatPartName(String clusterId, long firstEntryNumber) {
@@ -87,10 +89,16 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
             output.writeVarLong(extent.offset()).writeVarLong(extent.lastEntryNumber()));
   }
 
+  /** An export of version 0.2.0 has no {@link LogState#createdAfter}. */
+  private static LogState readState(ByteReader reader) {
+    LogState state = LogState.readFrom(reader);
+    return state.exists() ? state : state.toDeleted();
+  }
+
   static LogImage readFrom(ByteReader reader) {
     return new LogImage(
         LogName.readFrom(reader),
-        LogState.readFrom(reader),
+        readState(reader),
         reader.readList(input -> new Extent(input.readVarLong(), input.readVarLong())));
   }
 }

@@ -1,6 +1,5 @@
 package io.gemlog.backup;
 
-import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -14,8 +13,8 @@ import java.util.List;
  * @param shards by shard number in the exported cluster
  */
 public record Snapshot(int number, String clusterId, List<Shard> shards) {
-  /** Adds {@link Shard#unusedLastEntryNumber}, and is written only if one is not 0. */
-  private static final int FORMAT_VERSION = 2;
+  /** Version 2 added {@link Shard#unusedLastEntryNumber}, and 3 {@link LogState#createdAfter}. */
+  private static final int FORMAT_VERSION = 3;
 
   /**
    * The files of one shard.
@@ -41,20 +40,17 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
     long number = shards.get(log.name().getShard(shards.size())).unusedLastEntryNumber();
     return log.state().exists() || log.state().lastEntryNumber() >= number
         ? log
-        : new LogImage(
-            log.name(), new LogState(false, number + 1, number, LogProperties.EMPTY), List.of());
+        : new LogImage(log.name(), LogState.ofDeleted(number), List.of());
   }
 
   void writeTo(ByteWriter writer) {
-    boolean hasLoss = shards.stream().anyMatch(shard -> shard.unusedLastEntryNumber() > 0);
-    writer.writeInt(hasLoss ? FORMAT_VERSION : 1).writeVarLong(number).writeString(clusterId);
+
+    writer.writeInt(FORMAT_VERSION).writeVarLong(number).writeString(clusterId);
     writer.writeList(
         shards,
         (shard, output) -> {
           output.writeVarLong(shard.logCount()).writeVarLong(shard.dataBytes());
-          if (hasLoss) {
-            output.writeVarLong(shard.unusedLastEntryNumber());
-          }
+          output.writeVarLong(shard.unusedLastEntryNumber());
         });
   }
 

@@ -7,6 +7,8 @@ import io.gemlog.client.RejectedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import java.io.IOException;
 import java.util.List;
@@ -88,7 +90,8 @@ final class ReadCommand extends LogCommand {
         }
       }
       if (follow) {
-        followLog(client, printer, startNumber + printedCount.get());
+        var identity = LogIdentity.ofCreatedAfter(state.createdAfter());
+        followLog(client, printer, new LogCursor(startNumber + printedCount.get() - 1, identity));
       }
     }
   }
@@ -138,10 +141,10 @@ final class ReadCommand extends LogCommand {
         : client.read(log, first, (int) Math.min(PAGE_ENTRIES, last - first + 1));
   }
 
-  private void followLog(GemlogClient client, EntryPrinter printer, long first)
+  private void followLog(GemlogClient client, EntryPrinter printer, LogCursor start)
       throws IOException, InterruptedException {
     EntryQueue queue = new EntryQueue();
-    client.subscribe(log, first).subscribe(queue);
+    client.subscribeAfter(log, start).subscribe(queue);
     while (true) {
       printer.flush();
       for (Entry entry : queue.takeEntries()) {

@@ -87,6 +87,10 @@ class BackupCommandTest {
     client.delete("deleted").join();
     client.delete("recreated").join();
     client.append("recreated", encode("new")).join();
+    client.append("recreated-trimmed", encode("a")).join();
+    client.delete("recreated-trimmed").join();
+    client.append("recreated-trimmed", encode("b")).join();
+    client.trim("recreated-trimmed", 3).join();
     // Together, these properties exceed the limit of one write.
     for (String key : List.of("a", "m", "z")) {
       LogProperties large = LogProperties.of(Map.of(key, key.repeat(200_000)));
@@ -117,11 +121,14 @@ class BackupCommandTest {
             "emptied",
             "deleted",
             "recreated",
+            "recreated-trimmed",
             "closed",
             "no-entries",
             "large")) {
       assertThat(describeLog(restored, log)).isEqualTo(describeLog(client, log));
     }
+    assertThat(restored.getState("recreated").join().createdAfter()).isEqualTo(3);
+    assertThat(restored.getState("recreated-trimmed").join().createdAfter()).isEqualTo(1);
     assertThat(restored.append("deleted", encode("x")).join().lastEntryNumber()).isEqualTo(4);
 
     runBackup(target, "verify", "--compare").assertFailure(1, "log=deleted");

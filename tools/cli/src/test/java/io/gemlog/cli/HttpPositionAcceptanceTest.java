@@ -554,19 +554,17 @@ final class HttpPositionAcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a delete looks like a trim", withExceptions = AssertionError.class)
   void carryOfADeletedLogStaysOutOfTheRecreatedOne() {
-    api.send("PUT", path + "/text", "old\r", "Content-Type", "text/plain");
+    var created = api.send("PUT", path + "/text", "old\r", "Content-Type", "text/plain");
+    String offset = getHeader(created, "Stream-Next-Offset");
     api.send("DELETE", path + "/text", "");
     api.send("PUT", path + "/text", "\nnew", "Content-Type", "text/plain");
 
+    assertError(api.send("GET", path + "/text?offset=" + offset + "_0d", ""), 410, "deleted");
     assertThat(api.send("GET", path + "/text?offset=1_0d", "").body()).isEqualTo("\nnew");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "such an id equals the offset of a plain read",
-      withExceptions = AssertionError.class)
   void eventIdFromBeforeTheUpgradeDoublesNoLineBreak() {
     api.send("PUT", path + "/text", "one\r", "Content-Type", "text/plain");
     api.send("POST", path + "/text", "\ntwo", "Content-Type", "text/plain");

@@ -54,6 +54,21 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
     return false;
   }
 
+  /**
+   * Returns the last sequence that the current branch has inherited from {@code earlierBranchId},
+   * or 0 if that is no ancestor.
+   */
+  public long findInheritedSequence(long earlierBranchId) {
+    long sequence = Long.MAX_VALUE;
+    for (int index = ancestors.size() - 1; index >= 0; index--) {
+      sequence = Math.min(sequence, ancestors.get(index).tail().sequence());
+      if (ancestors.get(index).branchId() == earlierBranchId) {
+        return sequence;
+      }
+    }
+    return 0;
+  }
+
   /** Returns whether the branch of {@code mark} began later, so that this may be an old copy. */
   public boolean predatesMark(HistoryMark mark) {
     return getFirstEpoch() < mark.branchId() >>> Integer.SIZE;

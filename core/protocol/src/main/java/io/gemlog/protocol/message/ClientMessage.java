@@ -2,6 +2,8 @@ package io.gemlog.protocol.message;
 
 import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
@@ -72,6 +74,7 @@ public sealed interface ClientMessage extends Message {
    *
    * @param applied false for a conflict
    * @param lastEntryNumber the log's last entry number after the write
+   * @param atLogStart whether that is provably the log's {@link LogState#createdAfter}
    * @param copyCount the number of members and witnesses that hold the write; for a retry, a lower
    *     bound
    * @param creditBytes the client should send a write to this shard only while at most this much is
@@ -81,6 +84,7 @@ public sealed interface ClientMessage extends Message {
       long requestId,
       boolean applied,
       long lastEntryNumber,
+      boolean atLogStart,
       int copyCount,
       int creditBytes,
       HistoryMark mark)
@@ -90,12 +94,15 @@ public sealed interface ClientMessage extends Message {
 
     public WriteResult(
         long requestId, boolean applied, long lastEntryNumber, int copyCount, HistoryMark mark) {
-      this(requestId, applied, lastEntryNumber, copyCount, DEFAULT_CREDIT_BYTES, mark);
+      this(requestId, applied, lastEntryNumber, false, copyCount, DEFAULT_CREDIT_BYTES, mark);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId).writeBoolean(applied).writeVarLong(lastEntryNumber);
+      if (writer.getVersion() >= 3) {
+        writer.writeBoolean(atLogStart);
+      }
       writer.writeVarLong(copyCount);
       if (writer.getVersion() >= 2) {
         writer.writeVarLong(creditBytes);
@@ -108,6 +115,7 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           reader.readBoolean(),
           reader.readVarLong(),
+          reader.getVersion() >= 3 && reader.readBoolean(),
           reader.readVarInt(),
           reader.getVersion() >= 2 ? reader.readVarInt() : DEFAULT_CREDIT_BYTES,
           HistoryMark.readFrom(reader));
@@ -208,7 +216,7 @@ public sealed interface ClientMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId);
-      state.writeTo(writer);
+      (writer.getVersion() >= 3 ? state : state.withoutCreatedAfter()).writeTo(writer);
       EncodedEntries.writeList(entries, writer);
       mark.writeTo(writer);
     }
@@ -219,6 +227,25 @@ public sealed interface ClientMessage extends Message {
           LogState.readFrom(reader),
           reader.readList(Entry::readFrom),
           HistoryMark.readFrom(reader));
+    }
+  }
+
+  /**
+   * Asks whether the shard's current history has what a client has seen up to {@code cursor}. If it
+   * provably has, the answer is a {@link ReadResult} without entries. It needs version 3.
+   */
+  record VerifyCursor(long requestId, LogName name, LogCursor cursor) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      name.writeTo(writer.writeVarLong(requestId));
+      cursor.identity().writeTo(writer.writeVarLong(cursor.entryNumber()));
+    }
+
+    static VerifyCursor readFrom(ByteReader reader) {
+      return new VerifyCursor(
+          reader.readVarLong(),
+          LogName.readFrom(reader),
+          new LogCursor(reader.readVarLong(), LogIdentity.readFrom(reader)));
     }
   }
 
@@ -306,6 +333,8 @@ public sealed interface ClientMessage extends Message {
    * subscription.
    *
    * @param condition tested at the start, and after each trim, delete or update of properties
+   * @param identity the subscription ends when that log is deleted. Without a {@code
+   *     maxCreatedAfter}, it takes the current log. The branch is not tested
    * @param observation from the deliveries of an earlier attempt. Version 1 omits it
    */
   record Subscribe(
@@ -315,7 +344,8 @@ public sealed interface ClientMessage extends Message {
       int creditBytes,
       WriteCondition condition,
       Source source,
-      Observation observation)
+      Observation observation,
+      LogIdentity identity)
       implements ClientMessage {
     /**
      * The subscription was active after the shard's record {@code sequence}, when the log had at
@@ -361,7 +391,8 @@ public sealed interface ClientMessage extends Message {
           creditBytes,
           condition,
           Source.PRIMARY,
-          Observation.NONE);
+          Observation.NONE,
+          LogIdentity.ANY);
     }
 
     @Override
@@ -373,6 +404,7 @@ public sealed interface ClientMessage extends Message {
       if (writer.getVersion() >= 2) {
         observation.writeTo(writer.writeEnum(source));
       }
+      identity.writeTo(writer);
     }
 
     static Subscribe readFrom(ByteReader reader) {
@@ -383,7 +415,23 @@ public sealed interface ClientMessage extends Message {
           reader.readVarInt(),
           WriteCondition.readFrom(reader),
           reader.getVersion() >= 2 ? reader.readEnum(Source.values()) : Source.PRIMARY,
-          reader.getVersion() >= 2 ? Observation.readFrom(reader) : Observation.NONE);
+          reader.getVersion() >= 2 ? Observation.readFrom(reader) : Observation.NONE,
+          LogIdentity.readFrom(reader));
+    }
+  }
+
+  /**
+   * Tells a subscription that has no identity, and no entry to receive yet, which log it follows.
+   * It needs version 3.
+   */
+  record SubscribedLog(long requestId, long createdAfter) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(requestId).writeVarLong(createdAfter);
+    }
+
+    static SubscribedLog readFrom(ByteReader reader) {
+      return new SubscribedLog(reader.readVarLong(), reader.readVarLong());
     }
   }
 

@@ -47,6 +47,8 @@ public final class MessageCodec {
 
     registerType(
         45, ClientMessage.SealedReadResult.class, ClientMessage.SealedReadResult::readFrom);
+    registerType(200, ClientMessage.VerifyCursor.class, ClientMessage.VerifyCursor::readFrom);
+    registerType(201, ClientMessage.SubscribedLog.class, ClientMessage.SubscribedLog::readFrom);
     registerType(44, ClientMessage.RequireHistory.class, ClientMessage.RequireHistory::readFrom);
     registerType(40, ClientMessage.EraseData.class, ClientMessage.EraseData::readFrom);
     registerType(46, ClientMessage.FetchStatistics.class, ClientMessage.FetchStatistics::readFrom);

@@ -38,5 +38,12 @@ public enum RefusalCode {
   /** The shard lacks the history that the request required. Final. */
   ROLLED_BACK,
   /** The log has many subscribers. The value is the id of a backup that should serve this one. */
-  USE_BACKUP
+  USE_BACKUP,
+  /**
+   * The log of a subscription or cursor was deleted. The value is the name's first entry number.
+   * Final.
+   */
+  DELETED,
+  /** The shard cannot prove that it has the entry before a cursor of another branch. Final. */
+  HISTORY_CHANGED
 }

@@ -20,6 +20,13 @@ public sealed interface LogChange extends Change {
   /** Returns whether this change may alter the properties of a log in {@code state}. */
   boolean changesProperties(LogState state);
 
+  /** Returns the last entry number of the log to which the primary applied this change. */
+  default long getPreviousEntryNumber() {
+    return this instanceof Append append
+        ? append.firstEntryNumber() - 1
+        : applyTo(LogState.NEVER_WRITTEN).lastEntryNumber();
+  }
+
   /** Estimates the encoded size. */
   int estimateBytes();
 
@@ -93,7 +100,8 @@ public sealed interface LogChange extends Change {
           true,
           contiguous ? state.firstEntryNumber() : firstEntryNumber,
           getLastEntryNumber(),
-          state.properties().merge(propertyUpdates));
+          state.properties().merge(propertyUpdates),
+          state.createdAfter());
     }
 
     @Override
@@ -122,8 +130,7 @@ public sealed interface LogChange extends Change {
     private static final int TAG = 3;
 
     public static Reset ofDelete(LogName name, long lastEntryNumber) {
-      return new Reset(
-          name, new LogState(false, lastEntryNumber + 1, lastEntryNumber, LogProperties.EMPTY));
+      return new Reset(name, LogState.ofDeleted(lastEntryNumber));
     }
 
     @Override
@@ -135,7 +142,12 @@ public sealed interface LogChange extends Change {
               : previous.firstEntryNumber();
       return firstStored <= state.firstEntryNumber()
           ? state
-          : new LogState(state.exists(), firstStored, state.lastEntryNumber(), state.properties());
+          : new LogState(
+              state.exists(),
+              firstStored,
+              state.lastEntryNumber(),
+              state.properties(),
+              state.createdAfter());
     }
 
     @Override
@@ -181,8 +193,8 @@ public sealed interface LogChange extends Change {
 
     @Override
     public LogState applyTo(LogState previous) {
-      LogState state = new LogState(true, firstEntryNumber, lastEntryNumber, previous.properties());
-      return new Reset(name, state).applyTo(previous);
+      return new Reset(name, previous.withEntryRange(firstEntryNumber, lastEntryNumber))
+          .applyTo(previous);
     }
 
     @Override

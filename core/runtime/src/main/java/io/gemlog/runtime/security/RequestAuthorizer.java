@@ -15,6 +15,7 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.ClientMessage.VerifyCursor;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
@@ -80,6 +81,8 @@ public final class RequestAuthorizer implements ConnectionHandler {
       return findWriteDenial(write);
     } else if (message instanceof Read read) {
       return findLogDenial(read.requestId(), Operation.READ, read.name());
+    } else if (message instanceof VerifyCursor verification) {
+      return findLogDenial(verification.requestId(), Operation.READ, verification.name());
     } else if (message instanceof Subscribe subscribe) {
       return findLogDenial(subscribe.requestId(), Operation.READ, subscribe.name());
     } else if (message instanceof ListLogs list) {

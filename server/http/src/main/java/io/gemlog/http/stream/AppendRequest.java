@@ -12,6 +12,7 @@ import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
@@ -67,7 +68,7 @@ final class AppendRequest extends WriteRequest {
       exchange.getAuthorization().checkLog(Operation.MANAGE, log);
     }
     this.createsLog = exchange.hasParameter("absent", "empty");
-    this.expectedLastEntryNumber = StreamHeaders.parseIfMatch(exchange);
+    this.expectedLastEntryNumber = precondition.expectedLastEntryNumber;
     this.producer = Producer.parseHeaders(exchange);
     this.producerProperties =
         producer == null
@@ -141,16 +142,20 @@ final class AppendRequest extends WriteRequest {
     if (producer != null && accepted != null && producer.isDuplicateOf(accepted)) {
       handleDuplicate(state, accepted);
     } else if (closed && entries.isEmpty() && producer == null) {
-      StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
+      precondition.checkLastEntryNumber(state);
       respondWithoutWrite(
           state,
-          () -> respond(NO_CONTENT, exchange.createHeaders(), state.lastEntryNumber(), true));
+          () ->
+              respond(
+                  NO_CONTENT,
+                  exchange.createHeaders(),
+                  precondition.getCursor(state.lastEntryNumber()),
+                  true));
     } else if (closed) {
       throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
           .withHeader(StreamHeaders.CLOSED, true)
           .withHeader(
-              StreamHeaders.NEXT_OFFSET,
-              exchange.getOffsets().formatOffset(state.lastEntryNumber()));
+              StreamHeaders.NEXT_OFFSET, precondition.formatOffset(state.lastEntryNumber()));
     } else if (!scheduleRetryIfEarly(accepted)) {
       submitWriteIfValid(state, accepted);
     }
@@ -189,7 +194,7 @@ final class AppendRequest extends WriteRequest {
         ProducerEviction.addRegistration(updates, getProducerProperties().getUpdatedKey(), state);
       }
     }
-    StreamErrors.checkLastEntryNumber(exchange, log, state, expectedLastEntryNumber);
+    precondition.checkLastEntryNumber(state);
     if (writerSequence != null) {
       String stored = state.properties().getValue(WRITER_SEQUENCE_PROPERTY);
       if (writerSequence.compareTo(stored) <= 0) {
@@ -224,8 +229,7 @@ final class AppendRequest extends WriteRequest {
       updates.put(LifecycleProperties.CLOSED, "true");
     }
     var condition =
-        new WriteCondition(
-            expectedLastEntryNumber,
+        precondition.createCondition(
             createsLog ? WriteCondition.Existence.ANY : WriteCondition.Existence.PRESENT,
             LogProperties.of(expected));
     awaitAttempt(client.appendBatchIf(log, condition, entries, LogProperties.of(updates)));
@@ -242,7 +246,11 @@ final class AppendRequest extends WriteRequest {
         ProducerEviction.handleRegistration(client, log, producer);
       }
     }
-    respond(producer == null || entries.isEmpty() ? NO_CONTENT : OK, headers, last, closing);
+    respond(
+        producer == null || entries.isEmpty() ? NO_CONTENT : OK,
+        headers,
+        acknowledgment.cursor(),
+        closing);
   }
 
   /** A log whose properties are full refuses a new producer, which a Yjs update does not need. */
@@ -359,12 +367,13 @@ final class AppendRequest extends WriteRequest {
 
   private void respondToDuplicate(LogState state, ResponseHeaders headers, long last) {
     boolean endsClosedLog = LifecycleProperties.isClosed(state) && last == state.lastEntryNumber();
-    respondWithoutWrite(state, () -> respond(NO_CONTENT, headers, last, endsClosedLog));
+    respondWithoutWrite(
+        state, () -> respond(NO_CONTENT, headers, precondition.getCursor(last), endsClosedLog));
   }
 
   private void respond(
-      HttpResponseStatus status, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
-    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closed);
+      HttpResponseStatus status, ResponseHeaders headers, LogCursor cursor, boolean closed) {
+    StreamHeaders.addPosition(exchange, headers, cursor, closed);
     exchange.respond(status, headers);
   }
 }

@@ -46,7 +46,7 @@ record ClusterDiscovery(GemlogClient client, EventLoop loop) {
     boolean known = client.getFeatureLevel() > 0;
     if (known) {
       exchange.getOffsets().setBootstrapId(client.getBootstrapId());
-      exchange.getOffsets().setFeatureLevel(client.getFeatureLevel());
+
       action.run();
     }
     return known;

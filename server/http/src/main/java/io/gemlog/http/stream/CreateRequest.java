@@ -11,6 +11,7 @@ import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
@@ -47,8 +48,9 @@ final class CreateRequest extends WriteRequest {
     if (exchange.findHeader(StreamHeaders.FORKED_FROM) != null) {
       throw StreamErrors.createUnsupported("forks (Stream-Forked-From)");
     }
-    if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null) {
-      throw StreamErrors.createUnsupported("If-Match on PUT");
+    if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null
+        || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
+      throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on PUT");
     }
     if ("length-prefixed".equals(exchange.findParameter("format"))) {
       throw StreamErrors.createUnsupported("format=length-prefixed on PUT");
@@ -137,21 +139,25 @@ final class CreateRequest extends WriteRequest {
     }
     respondWithoutWrite(
         state,
-        () -> exchange.respond(OK, createHeaders(ContentType.of(state), state.lastEntryNumber())));
+        () ->
+            exchange.respond(
+                OK,
+                createHeaders(
+                    ContentType.of(state), precondition.getCursor(state.lastEntryNumber()))));
   }
 
   @Override
   void handleAcknowledgment(Acknowledgment acknowledgment) {
     long last = acknowledgment.lastEntryNumber();
-    ResponseHeaders headers = createHeaders(contentType, last);
+    ResponseHeaders headers = createHeaders(contentType, acknowledgment.cursor());
     StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
     exchange.respond(CREATED, headers.add(HttpHeaderNames.LOCATION, exchange.getLocation()));
   }
 
-  private ResponseHeaders createHeaders(ContentType storedType, long lastEntryNumber) {
+  private ResponseHeaders createHeaders(ContentType storedType, LogCursor end) {
     ResponseHeaders headers =
         exchange.createHeaders().add(HttpHeaderNames.CONTENT_TYPE, storedType.toString());
-    StreamHeaders.addPosition(exchange, headers, lastEntryNumber, closing);
+    StreamHeaders.addPosition(exchange, headers, end, closing);
     return headers;
   }
 }

@@ -15,7 +15,7 @@ final class EventEncoder implements Iterator<byte[]> {
   private static final int MAX_SINGLE_LINE_BYTES = 2 << 20;
 
   /** Exceeds everything but the data lines. */
-  private static final int FRAMING_BYTES = 80;
+  private static final int FRAMING_BYTES = 100;
 
   private final BodyEncoder body;
   private final EventEncoding encoding;
@@ -39,11 +39,13 @@ final class EventEncoder implements Iterator<byte[]> {
 
   /** Returns the control event with {@code offset}, which is the position after {@code page}. */
   static byte[] encodeControlEvent(Page page, String offset, long cursor) {
+    long createdAfter = page.identity.maxCreatedAfter();
     String event =
         "event: control\ndata:{\"streamNextOffset\":\""
             + offset
             + "\""
             + (page.closed ? ",\"streamClosed\":true" : ",\"streamCursor\":\"" + cursor + "\"")
+            + (createdAfter == 0 ? "" : ",\"createdAfter\":" + createdAfter)
             + (page.upToDate ? ",\"upToDate\":true}" : "}")
             + formatEnding(offset);
     return event.getBytes(US_ASCII);

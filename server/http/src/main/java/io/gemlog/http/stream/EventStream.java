@@ -60,10 +60,10 @@ final class EventStream extends LiveReader {
   void handlePage(Page page) {
     if (contentType == null) {
       handleFirstPage(page);
-    } else if (contentType.equals(page.contentType) && !cursor.isPrefixRemoved()) {
+    } else if (contentType.equals(page.contentType)) {
       sendPage(page);
     } else {
-      endResponse(); // The log may have been deleted and created again.
+      endResponse(); // A log without entries was deleted and created again.
     }
   }
 
@@ -82,9 +82,7 @@ final class EventStream extends LiveReader {
     } else if (SplitText.isIncompleteCharacter(carry) && continuesByteRead()) {
       encoding = EventEncoding.BASE64;
       cursorBase = MIN_BYTE_READ_CURSOR;
-    } else if (SplitText.isReturn(carry)
-        && cursor.followsRawBytes
-        && exchange.getOffsets().includesCarry()) {
+    } else if (SplitText.isReturn(carry) && cursor.followsRawBytes) {
       carry = SplitText.NO_CARRY;
     }
     startResponse(page);

@@ -100,7 +100,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
       readers.addReader(this);
     }
     scheduleTtlRenewal(result.state());
-    tailCondition = LogTail.createCondition(result.state());
+    tailCondition = LogTail.createCondition(result.state(), page.identity);
     cursor.advancePast(page);
     handlePage(page);
   }

@@ -5,6 +5,7 @@ import io.gemlog.client.TailSubscriber;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.HeapSize;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
@@ -86,10 +87,10 @@ final class LogTail extends FairTask implements TailSubscriber {
   }
 
   /**
-   * Returns the condition that the log is open, and has the existence, media type and TTL of {@code
-   * state}.
+   * Returns the condition that the log is open, and has {@code identity} and the existence, media
+   * type and TTL of {@code state}.
    */
-  static WriteCondition createCondition(LogState state) {
+  static WriteCondition createCondition(LogState state, LogIdentity identity) {
     String mediaType = state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY);
     String ttlSeconds = state.properties().getValue(LifecycleProperties.TTL_SECONDS);
     return new WriteCondition(
@@ -102,7 +103,8 @@ final class LogTail extends FairTask implements TailSubscriber {
                 LifecycleProperties.TTL_SECONDS,
                 ttlSeconds,
                 LifecycleProperties.CLOSED,
-                "")));
+                "")),
+        identity);
   }
 
   /** Subscribes in a later task, so that a rejection cannot precede the first reader. */
@@ -217,7 +219,14 @@ final class LogTail extends FairTask implements TailSubscriber {
   private void startPage() {
     position = unpublished.getLast().number();
     boolean upToDate = position == lastEntryNumber;
-    page = new Page(contentType, unpublished, position, upToDate, /* closed= */ false);
+    page =
+        new Page(
+            contentType,
+            condition.identity(),
+            unpublished,
+            position,
+            upToDate,
+            /* closed= */ false);
     recipients = List.copyOf(readers).iterator();
     unpublished = new ArrayList<>();
     unpublishedBytes = 0;

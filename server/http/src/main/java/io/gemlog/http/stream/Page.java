@@ -6,6 +6,8 @@ import io.gemlog.http.transport.Offsets;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.HeapSize;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,7 @@ final class Page {
   private static final int MAX_STORED_ENCODING_BYTES = 3 << 19;
 
   final ContentType contentType;
+  final LogIdentity identity;
   final List<Entry> entries;
 
   /** The number of the last entry before the reader's next position. */
@@ -48,11 +51,13 @@ final class Page {
 
   Page(
       ContentType contentType,
+      LogIdentity identity,
       List<Entry> entries,
       long endEntryNumber,
       boolean upToDate,
       boolean closed) {
     this.contentType = contentType;
+    this.identity = identity;
     this.entries = entries;
     this.endEntryNumber = endEntryNumber;
     this.upToDate = upToDate;
@@ -73,10 +78,15 @@ final class Page {
     List<Entry> entries = slice.entries();
     return new Page(
         ContentType.of(state),
+        slice.getIdentity(),
         entries,
         entries.isEmpty() ? state.lastEntryNumber() : entries.getLast().number(),
         slice.isAtEnd(),
         slice.isAtEnd() && LifecycleProperties.isClosed(state));
+  }
+
+  LogCursor getEndCursor() {
+    return LogCursor.of(endEntryNumber, identity);
   }
 
   /** Returns the number of the first entry, or of the next if there is none. */
@@ -90,7 +100,12 @@ final class Page {
     return count == 0
         ? this
         : new Page(
-            contentType, entries.subList(count, entries.size()), endEntryNumber, upToDate, closed);
+            contentType,
+            identity,
+            entries.subList(count, entries.size()),
+            endEntryNumber,
+            upToDate,
+            closed);
   }
 
   /** Returns this page, which has entries, for a reader that SSE has left with {@code carry}. */
@@ -101,7 +116,7 @@ final class Page {
         0,
         new Entry(
             first.number(), first.timestampMillis(), SplitText.joinCarry(carry, first.data())));
-    return new Page(contentType, joined, endEntryNumber, upToDate, closed);
+    return new Page(contentType, identity, joined, endEntryNumber, upToDate, closed);
   }
 
   boolean isJsonValue(int entryIndex) {
@@ -139,7 +154,7 @@ final class Page {
                             encoding,
                             carry,
                             offsets.formatOffset(
-                                endEntryNumber,
+                                getEndCursor(),
                                 encoding == EventEncoding.TEXT
                                     ? SplitText.advanceCarry(carry, entries)
                                     : SplitText.NO_CARRY))));
@@ -151,7 +166,7 @@ final class Page {
       controlCursor = cursor;
       controlEvent =
           EventEncoder.encodeControlEvent(
-              this, offsets.formatOffset(endEntryNumber, carry), cursor);
+              this, offsets.formatOffset(getEndCursor(), carry), cursor);
     }
     return controlEvent;
   }

@@ -9,10 +9,13 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.IncompleteLogException;
 import io.gemlog.client.LogSlice;
+import io.gemlog.client.TrimmedException;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.Offsets;
 import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -43,18 +46,19 @@ final class ReadCursor {
   private final int lastEntryCount;
 
   /** The {@link SplitText} carry in the request's offset, which an event stream has issued. */
-  final byte[] offsetCarry;
+  byte[] offsetCarry;
 
-  /** Whether the request has an offset without a carry, as a plain read issues it. */
+  /**
+   * Whether the reader is still at an offset without a carry, as a plain read issues it. An event
+   * id beyond that offset follows text, although version 0.1.0 gave it no carry.
+   */
   final boolean followsRawBytes;
 
   /** The number of the last entry that the client has. */
   private long position;
 
-  /** The log's first entry number at the latest read. */
-  private long firstEntryNumber = Long.MAX_VALUE;
-
-  private boolean prefixRemoved;
+  /** That of the request's offset, and then of the latest page. */
+  private LogIdentity identity;
 
   ReadCursor(
       GemlogClient client,
@@ -83,19 +87,25 @@ final class ReadCursor {
     this.lastEntryCount = last == null ? 0 : parseLastEntryCount(last);
     String start = lastEventId == null ? offset : lastEventId;
     this.offsetCarry = Offsets.parseCarry(start == null ? "" : start);
-    this.followsRawBytes = start != null && !start.equals("now") && offsetCarry.length == 0;
-    if (lastEventId != null) {
-      this.position = exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
-    } else {
-      this.position = last == null ? parsePosition(offset) : LAST_ENTRIES;
-    }
+
+    LogCursor cursor =
+        lastEventId == null
+            ? parseStart(offset, last)
+            : exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
+    this.position = cursor.entryNumber();
+    this.followsRawBytes =
+        offset != null
+            && offsetCarry.length == 0
+            && position >= START
+            && (lastEventId == null || position == parseStart(offset, null).entryNumber());
+    this.identity = StreamHeaders.restrictIdentity(exchange, cursor.identity());
   }
 
-  private long parsePosition(@Nullable String offset) {
+  private LogCursor parseStart(@Nullable String offset, @Nullable String last) {
     return switch (offset) {
-      case null -> START;
-      case "-1" -> START;
-      case "now" -> NOW;
+      case null -> new LogCursor(last == null ? START : LAST_ENTRIES, LogIdentity.ANY);
+      case "-1" -> new LogCursor(START, LogIdentity.ANY);
+      case "now" -> new LogCursor(NOW, LogIdentity.ANY);
       default -> exchange.getOffsets().parseOffset("offset", offset);
     };
   }
@@ -114,6 +124,7 @@ final class ReadCursor {
 
   void advancePast(Page page) {
     position = page.endEntryNumber;
+    identity = page.identity;
   }
 
   void rewindTo(long entryNumber) {
@@ -129,6 +140,42 @@ final class ReadCursor {
 
   /** Starts a linearizable read at the position. Pass its result to {@link #getPage}. */
   CompletableFuture<ReadPacer.Result> startRead() {
+    return readAtPosition()
+        .thenCompose(
+            result ->
+                needsVerification(result)
+                    ? verifyCursor(client, log, new LogCursor(position, identity))
+                        .thenCompose(
+                            verified -> {
+                              identity = verified.identity();
+                              return startRead();
+                            })
+                    : CompletableFuture.completedFuture(result));
+  }
+
+  /** A position that {@link #getPage} refuses in every branch needs none. */
+  private boolean needsVerification(ReadPacer.Result result) {
+    LogState state = result.state();
+    return !identity.matchesBranch(result.page().identity.branchId())
+        && (state.exists() || absentIsEmpty)
+        && !identity.isDeletedIn(state)
+        && position + 1 >= state.firstEntryNumber();
+  }
+
+  /**
+   * Returns {@code cursor} unchanged after a trim or delete, which the caller's next read reports.
+   */
+  static CompletableFuture<LogCursor> verifyCursor(
+      GemlogClient client, String log, LogCursor cursor) {
+    CompletableFuture<LogCursor> verification = client.verifyCursor(log, cursor);
+    return verification.exceptionallyCompose(
+        failure ->
+            failure instanceof TrimmedException
+                ? CompletableFuture.completedFuture(cursor)
+                : verification);
+  }
+
+  private CompletableFuture<ReadPacer.Result> readAtPosition() {
     if (position == LAST_ENTRIES && lastEntryCount > 0) {
       return readEntries(0, lastEntryCount);
     }
@@ -164,7 +211,8 @@ final class ReadCursor {
     if (survivingNumber == expectedNumber) {
       return CompletableFuture.completedFuture(extendEnd(slice));
     }
-    String nextOffset = exchange.getOffsets().formatOffset(survivingNumber - 1);
+    String nextOffset =
+        exchange.getOffsets().formatOffset(LogCursor.of(survivingNumber - 1, slice.getIdentity()));
     return CompletableFuture.failedFuture(
         new HttpError(
                 LOCKED,
@@ -178,9 +226,9 @@ final class ReadCursor {
   private static LogSlice extendEnd(LogSlice slice) {
     LogState state = slice.state();
     return new LogSlice(
-        new LogState(
-            true, state.firstEntryNumber(), state.lastEntryNumber() + 1, state.properties()),
-        slice.entries());
+        state.withEntryRange(state.firstEntryNumber(), state.lastEntryNumber() + 1),
+        slice.entries(),
+        slice.branchId());
   }
 
   CompletableFuture<LogSlice> restartTtl() {
@@ -202,13 +250,19 @@ final class ReadCursor {
     if (!absentIsEmpty) {
       StreamErrors.checkExists(log, state);
     }
+    StreamErrors.checkNotDeleted(log, state, identity);
+    if (position == state.createdAfter()) {
+      offsetCarry = SplitText.NO_CARRY; // After a plain entry number, it may be a deleted log's.
+    }
     long last = state.lastEntryNumber();
     if (position > last) {
       throw new HttpError(
               BAD_REQUEST,
               "offset-beyond-end",
               "offset=%d is beyond lastEntryNumber=%d of log=%s".formatted(position, last, log))
-          .withHeader(StreamHeaders.NEXT_OFFSET, exchange.getOffsets().formatOffset(last));
+          .withHeader(
+              StreamHeaders.NEXT_OFFSET,
+              exchange.getOffsets().formatOffset(LogCursor.of(last, result.page().identity)));
     }
     long first = state.firstEntryNumber();
     if (position >= 0 && position + 1 < first) {
@@ -219,24 +273,16 @@ final class ReadCursor {
                   .formatted(position + 1, log, first))
           .withHeader(StreamHeaders.FIRST_ENTRY, first);
     }
-    prefixRemoved = first > firstEntryNumber && first > position;
-    firstEntryNumber = first;
-    return result.page();
-  }
 
-  /**
-   * Returns whether every entry up to the position was removed between the last two reads. That is
-   * all that shows of a delete after which the log was created again.
-   */
-  boolean isPrefixRemoved() {
-    return prefixRemoved;
+    return result.page();
   }
 
   /** Returns the headers that describe the position after {@code page}. */
   ResponseHeaders createHeaders(Page page) {
     ResponseHeaders headers = exchange.createHeaders();
     byte[] carry = page.entries.isEmpty() ? offsetCarry : SplitText.NO_CARRY;
-    StreamHeaders.addPosition(exchange, headers, page.endEntryNumber, carry, page.closed);
+    StreamHeaders.addPosition(exchange, headers, page.getEndCursor(), carry, page.closed);
+    StreamHeaders.addCreatedAfter(headers, page.identity.maxCreatedAfter());
     StreamHeaders.addEntryRange(headers, page.getFirstEntryNumber(), page.endEntryNumber);
     if (page.upToDate) {
       headers.add(StreamHeaders.UP_TO_DATE, StreamHeaders.TRUE);
@@ -254,7 +300,7 @@ final class ReadCursor {
         "\""
             + page.getFirstEntryNumber()
             + ":"
-            + exchange.getOffsets().formatOffset(page.endEntryNumber)
+            + exchange.getOffsets().formatOffset(page.getEndCursor())
             + ":"
             + ending
             + ":"

@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /** Deletes or trims an existing log, under the condition of If-Match. */
 final class RemoveRequest extends WriteRequest {
-  private final WriteCondition condition;
+
   private final Function<WriteCondition, CompletableFuture<Acknowledgment>> removal;
 
   RemoveRequest(
@@ -22,23 +22,21 @@ final class RemoveRequest extends WriteRequest {
       String log,
       Function<WriteCondition, CompletableFuture<Acknowledgment>> removal) {
     super(client, exchange, log);
-    this.condition =
-        new WriteCondition(
-            StreamHeaders.parseIfMatch(exchange),
-            WriteCondition.Existence.PRESENT,
-            LogProperties.EMPTY);
+
     this.removal = removal;
   }
 
   @Override
   void start() {
-    awaitAttempt(removal.apply(condition));
+    awaitAttempt(
+        removal.apply(
+            precondition.createCondition(WriteCondition.Existence.PRESENT, LogProperties.EMPTY)));
   }
 
   @Override
   void handleState(LogState state) {
     StreamErrors.checkExists(log, state);
-    StreamErrors.checkLastEntryNumber(exchange, log, state, condition.expectedLastEntryNumber());
+    precondition.checkLastEntryNumber(state);
     start();
   }
 

@@ -3,6 +3,7 @@ package io.gemlog.http.stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.LogSlice;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.HttpSettings;
@@ -10,6 +11,7 @@ import io.gemlog.http.transport.PageMemory;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.http.transport.Route;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.runtime.EventLoop;
@@ -153,8 +155,8 @@ public final class StreamApi {
       case "GET" -> readLog(exchange, log);
       case "HEAD" ->
           exchange.await(
-              client.getState(log, PropertySummary.KEYS),
-              state -> describeLog(exchange, log, state));
+              client.readWithProperties(log, 1, 0, 1, PropertySummary.KEYS),
+              slice -> describeLog(exchange, log, slice));
       case "PUT" ->
           BodySplitter.prepareSplitter(
               exchange,
@@ -227,16 +229,19 @@ public final class StreamApi {
     }
   }
 
-  private static void describeLog(Exchange exchange, String log, LogState state) {
+  private static void describeLog(Exchange exchange, String log, LogSlice slice) {
+    LogState state = slice.state();
     StreamErrors.checkExists(log, state);
+    StreamErrors.checkNotDeleted(
+        log, state, StreamHeaders.restrictIdentity(exchange, LogIdentity.ANY));
     ResponseHeaders headers = exchange.createHeaders();
     headers.add(HttpHeaderNames.CONTENT_TYPE, ContentType.of(state).toString());
     headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     headers.add(
-        HttpHeaderNames.ETAG,
-        "\"" + exchange.getOffsets().formatOffset(state.lastEntryNumber()) + "\"");
+        HttpHeaderNames.ETAG, "\"" + exchange.getOffsets().formatOffset(slice.getCursor()) + "\"");
     StreamHeaders.addPosition(
-        exchange, headers, state.lastEntryNumber(), LifecycleProperties.isClosed(state));
+        exchange, headers, slice.getCursor(), LifecycleProperties.isClosed(state));
+    StreamHeaders.addCreatedAfter(headers, state.createdAfter());
     StreamHeaders.addEntryRange(headers, state.firstEntryNumber(), state.lastEntryNumber());
     long ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
     if (ttlSeconds >= 0) {

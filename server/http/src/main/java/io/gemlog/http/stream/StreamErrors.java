@@ -1,14 +1,12 @@
 package io.gemlog.http.stream;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
-import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
-import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
-import io.gemlog.protocol.WriteCondition;
-import io.netty.handler.codec.http.HttpHeaderNames;
 
 /** The errors that depend on the state of a log. */
 final class StreamErrors {
@@ -23,15 +21,18 @@ final class StreamErrors {
     }
   }
 
-  static void checkLastEntryNumber(Exchange exchange, String log, LogState state, long expected) {
-    long last = state.lastEntryNumber();
-    if (expected != WriteCondition.ANY_ENTRY_NUMBER && expected != last) {
-      String message =
-          "expectedLastEntryNumber=%d does not match lastEntryNumber=%d for log=%s"
-              .formatted(expected, last, log);
-      throw new HttpError(PRECONDITION_FAILED, "precondition-failed", message)
-          .withHeader(StreamHeaders.NEXT_OFFSET, exchange.getOffsets().formatOffset(last))
-          .withHeader(HttpHeaderNames.ETAG, "\"" + exchange.getOffsets().formatOffset(last) + "\"");
+  /**
+   * Refuses a request for the log with {@code identity}, if that was deleted before {@code state}.
+   */
+  static void checkNotDeleted(String log, LogState state, LogIdentity identity) {
+    if (identity.isDeletedIn(state)) {
+      throw new HttpError(
+              GONE,
+              "deleted",
+              "log=%s was deleted after entryNumber=%d: a later log with its name starts at offset=-1"
+                  .formatted(log, state.createdAfter()))
+          .withHeader(StreamHeaders.CREATED_AFTER, state.createdAfter())
+          .withHeader(StreamHeaders.FIRST_ENTRY, state.firstEntryNumber());
     }
   }
 

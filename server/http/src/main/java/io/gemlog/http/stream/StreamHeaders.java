@@ -3,8 +3,8 @@ package io.gemlog.http.stream;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
-import io.gemlog.protocol.WriteCondition;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.netty.util.AsciiString;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +29,7 @@ final class StreamHeaders {
   static final AsciiString PRODUCER_RECEIVED_SEQUENCE = AsciiString.cached("producer-received-seq");
   static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
   static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
+  static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");
   static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
   static final AsciiString TRUE = AsciiString.cached("true");
 
@@ -39,7 +40,7 @@ final class StreamHeaders {
 
   /** That of a GET has further fields, and a proxy that compresses a response makes it weak. */
   private static final Pattern ENTITY_TAG =
-      Pattern.compile("(?:W/)?\"(?:[0-9]+:)?([0-9a-f_]+)(?::[a-z]+:[0-9a-f]+)?\"");
+      Pattern.compile("(?:W/)?\"(?:[0-9]+:)?([0-9a-z_]+)(?::[a-z]+:[0-9a-f]+)?\"");
 
   private StreamHeaders() {}
 
@@ -59,16 +60,20 @@ final class StreamHeaders {
     return "true".equalsIgnoreCase(exchange.findHeader(CLOSED));
   }
 
-  /**
-   * Returns the last entry number that If-Match requires, or {@link
-   * WriteCondition#ANY_ENTRY_NUMBER}.
-   */
-  static long parseIfMatch(Exchange exchange) {
-    String tag = exchange.findHeader(HttpHeaderNames.IF_MATCH);
-    if (tag == null || tag.equals("*")) {
-      return WriteCondition.ANY_ENTRY_NUMBER;
+  /** Returns {@code identity}, restricted to the log that Gemlog-Created-After names, if any. */
+  static LogIdentity restrictIdentity(Exchange exchange, LogIdentity identity) {
+    String text = exchange.findHeader(CREATED_AFTER);
+    return text == null
+        ? identity
+        : new LogIdentity(
+            Math.min(identity.maxCreatedAfter(), parseNumber("Gemlog-Created-After", text)),
+            identity.branchId());
+  }
+
+  static void addCreatedAfter(ResponseHeaders headers, long createdAfter) {
+    if (createdAfter > 0) {
+      headers.add(CREATED_AFTER, createdAfter);
     }
-    return exchange.getOffsets().parseOffset("If-Match", extractOffset(tag));
   }
 
   /** Returns the offset in the ETag of any response, or else {@code tag} itself. */
@@ -77,19 +82,15 @@ final class StreamHeaders {
     return matcher.matches() ? matcher.group(1) : tag;
   }
 
-  /** Adds the position after {@code lastEntryNumber}, and whether the log ends there for good. */
+  /** Adds the position of {@code cursor}, and whether the log ends there for good. */
   static void addPosition(
-      Exchange exchange, ResponseHeaders headers, long lastEntryNumber, boolean closed) {
-    addPosition(exchange, headers, lastEntryNumber, SplitText.NO_CARRY, closed);
+      Exchange exchange, ResponseHeaders headers, LogCursor cursor, boolean closed) {
+    addPosition(exchange, headers, cursor, SplitText.NO_CARRY, closed);
   }
 
   static void addPosition(
-      Exchange exchange,
-      ResponseHeaders headers,
-      long lastEntryNumber,
-      byte[] carry,
-      boolean closed) {
-    headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(lastEntryNumber, carry));
+      Exchange exchange, ResponseHeaders headers, LogCursor cursor, byte[] carry, boolean closed) {
+    headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(cursor, carry));
     if (closed) {
       headers.add(CLOSED, TRUE);
     }

@@ -22,12 +22,14 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
   final GemlogClient client;
   final Exchange exchange;
   final String log;
+  final Precondition precondition;
   private int attemptCount;
 
   WriteRequest(GemlogClient client, Exchange exchange, String log) {
     this.client = client;
     this.exchange = exchange;
     this.log = log;
+    this.precondition = new Precondition(exchange, log);
   }
 
   abstract void start();
@@ -87,7 +89,10 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
 
   /** Reads the state like {@link #readState}, but not for another attempt. */
   final void pollState() {
-    exchange.await(client.getState(log, getPropertyKeys()), this::handleState);
+    precondition.readState(
+        client,
+        () -> client.readWithProperties(log, 1, 0, 1, getPropertyKeys()),
+        this::handleState);
   }
 
   /** Runs the {@code response} to a request that succeeds without a write, which restarts a TTL. */

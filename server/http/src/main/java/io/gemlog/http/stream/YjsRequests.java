@@ -11,6 +11,7 @@ import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.security.Operation;
@@ -50,12 +51,12 @@ final class YjsRequests {
     Producer producer = requireNonNull(Producer.parseHeaders(exchange));
     var properties = new ProducerProperties(producer, /* subject= */ null, client::getFeatureLevel);
     exchange.await(
-        client.getState(log, properties.getKeys()),
-        state -> {
+        client.readWithProperties(log, 1, 0, 1, properties.getKeys()),
+        slice -> {
+          LogState state = slice.state();
           StreamErrors.checkExists(log, state);
           ResponseHeaders headers = exchange.createHeaders();
-          StreamHeaders.addPosition(
-              exchange, headers, state.lastEntryNumber(), /* closed= */ false);
+          StreamHeaders.addPosition(exchange, headers, slice.getCursor(), /* closed= */ false);
           Consumer<Object> response = _ -> exchange.respond(NO_CONTENT, headers);
           if (properties.hasOldServers()
               && properties.isCurrentEpoch(state)

@@ -87,6 +87,8 @@ public final class HttpError extends RuntimeException {
             case INVALID -> ofInvalid(message);
             case BUFFER_FULL -> ofOverloaded(message);
             case SEALED -> new HttpError(HttpResponseStatus.LOCKED, "sealed", message);
+            case HISTORY_CHANGED ->
+                new HttpError(HttpResponseStatus.GONE, "history-changed", message);
             case STORAGE_FULL ->
                 new HttpError(HttpResponseStatus.INSUFFICIENT_STORAGE, "storage-full", message);
             default -> ofUnavailable(message);

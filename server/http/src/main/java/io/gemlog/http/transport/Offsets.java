@@ -2,6 +2,8 @@ package io.gemlog.http.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HexFormat;
@@ -11,20 +13,20 @@ import java.util.zip.CRC32C;
 
 /**
  * The protocol's offsets: a tag of the cluster, then the number of the last entry before a
- * position. Both are padded, so that offsets sort as text. A recreated or restored cluster gives
- * some numbers to other entries, and the tag lets it refuse its predecessor's offsets. Owned by the
- * loop.
+ * position. Both are padded, so that offsets sort as text. Suffixes follow: {@code _n} at the start
+ * of a recreated log, {@code _r} with the branch after a recovery of the shard, and the carry of an
+ * event stream. Owned by the loop. See journal/log-identity.md.
  */
 public final class Offsets {
   private static final String ZEROS = "0000000000000000";
   private static final Pattern OFFSET =
-      Pattern.compile("(?:([0-9]{16})_)?([0-9]{1,16})(?:_(0d|(?:[89a-f][0-9a-f]){1,3}))?");
-
+      Pattern.compile(
+          "(?:(?<tag>[0-9]{16})_)?(?<number>[0-9]{1,16})(?<start>_n)?(?:_r(?<branch>[0-6][0-9a-f]{15}))?"
+              + "(?:_(?<carry>0d|(?:[89a-f][0-9a-f]){1,3}))?");
   private static final long TAG_MODULUS = 1_000_000_000_000_000L;
 
   private String clusterTag;
   private long bootstrapId;
-  private int featureLevel;
 
   Offsets(String clusterId) {
     CRC32C checksum = new CRC32C();
@@ -40,53 +42,54 @@ public final class Offsets {
     }
   }
 
-  public void setFeatureLevel(int featureLevel) {
-    this.featureLevel = featureLevel;
-  }
-
-  /**
-   * At feature level 1, the next request may reach a server that refuses an offset with a carry.
-   */
-  public boolean includesCarry() {
-    return featureLevel >= 2;
-  }
-
   public String getClusterTag() {
     return clusterTag;
   }
 
-  public String formatOffset(long entryNumber) {
-    return clusterTag + "_" + padNumber(entryNumber);
+  public String formatOffset(LogCursor cursor) {
+    long branchId = cursor.identity().branchId();
+    return clusterTag
+        + "_"
+        + padNumber(cursor.entryNumber())
+        + (cursor.isAtStartOfRecreatedLog() ? "_n" : "")
+        + (branchId == 0 ? "" : "_r" + HexFormat.of().toHexDigits(branchId));
   }
 
   /** Returns the offset of a reader that has not received the bytes {@code carry} as such. */
-  public String formatOffset(long entryNumber, byte[] carry) {
-    return formatOffset(entryNumber)
-        + (carry.length == 0 || !includesCarry() ? "" : "_" + HexFormat.of().formatHex(carry));
+  public String formatOffset(LogCursor cursor, byte[] carry) {
+    return formatOffset(cursor) + (carry.length == 0 ? "" : "_" + HexFormat.of().formatHex(carry));
   }
 
   /** Returns the carry with which {@code offset} was formatted. */
   public static byte[] parseCarry(String offset) {
     Matcher matcher = OFFSET.matcher(offset);
-    String digits = matcher.matches() ? matcher.group(3) : null;
+    String digits = matcher.matches() ? matcher.group("carry") : null;
     return HexFormat.of().parseHex(digits == null ? "" : digits);
   }
 
   /** Accepts an offset of this cluster, or an entry number that is plain or follows zeros. */
-  public long parseOffset(String parameter, String text) {
+  public LogCursor parseOffset(String parameter, String text) {
     Matcher matcher = OFFSET.matcher(text);
     if (!matcher.matches()) {
       throw HttpError.ofInvalid(
           parameter + "=\"" + text + "\" is neither an offset nor an entry number");
     }
-    String tag = matcher.group(1);
+    String tag = matcher.group("tag");
     if (tag != null && !tag.equals(clusterTag) && !tag.equals(ZEROS)) {
       throw new HttpError(
           HttpResponseStatus.GONE,
           "other-cluster",
           parameter + "=" + text + " was issued by another cluster: read again from offset=-1");
     }
-    return Long.parseLong(matcher.group(2));
+    long entryNumber = Long.parseLong(matcher.group("number"));
+    if (!clusterTag.equals(tag)) {
+      return new LogCursor(entryNumber, LogIdentity.ANY);
+    }
+    String branch = matcher.group("branch");
+    return LogCursor.of(
+        entryNumber,
+        matcher.group("start") != null,
+        branch == null ? 0 : HexFormat.fromHexDigitsToLong(branch));
   }
 
   private static String padNumber(long number) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogIdentity;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +57,13 @@ final class EventEncoderTest {
   @Test
   void base64OmitsTheCarryThatTheClientHas() {
     Page page =
-        new Page(ContentType.DEFAULT, List.of(new Entry(2, 5, new byte[3])), 2, true, false);
+        new Page(
+            ContentType.DEFAULT,
+            new LogIdentity(0, 0),
+            List.of(new Entry(2, 5, new byte[3])),
+            2,
+            true,
+            false);
 
     byte[] event =
         new EventEncoder(page, EventEncoding.BASE64, new byte[] {(byte) 0xf0}, "2").next();
@@ -71,7 +78,8 @@ final class EventEncoderTest {
       int end = Math.min(data.length, start + entryBytes);
       entries.add(new Entry(entries.size() + 1, 5, Arrays.copyOfRange(data, start, end)));
     }
-    Page page = new Page(ContentType.DEFAULT, entries, entries.size(), true, false);
+    Page page =
+        new Page(ContentType.DEFAULT, new LogIdentity(0, 0), entries, entries.size(), true, false);
     ByteArrayOutputStream event = new ByteArrayOutputStream();
     new EventEncoder(page, encoding, SplitText.NO_CARRY, "1").forEachRemaining(event::writeBytes);
     return event

@@ -63,8 +63,7 @@ public final class LogRewriter {
   public void addChange(StoredChange stored) {
     LogChange change = stored.change();
     if (!(change instanceof LogChange.Append append && append.marksLostEntries())) {
-      markLostEntries(
-          change.name(), SalvageMerge.getPreviousEntryNumber(change), stored.sequence());
+      markLostEntries(change.name(), change.getPreviousEntryNumber(), stored.sequence());
       storeChange(stored.sequence(), change);
     }
   }

@@ -144,10 +144,10 @@ public final class SalvageMerge {
       return;
     }
     LogState state = storage.getLogState(change.name());
-    long lostCount = getPreviousEntryNumber(change) - state.lastEntryNumber();
+    long lostCount = change.getPreviousEntryNumber() - state.lastEntryNumber();
     if (lostCount > 0) {
       LostEntries lost =
-          new LostEntries(state.lastEntryNumber() + 1, getPreviousEntryNumber(change));
+          new LostEntries(state.lastEntryNumber() + 1, change.getPreviousEntryNumber());
       storeChange(storage, sequence - 1, lost.toChange(change.name()));
     }
     if (lostCount >= 0) {
@@ -159,14 +159,5 @@ public final class SalvageMerge {
   static void storeChange(ShardStorage target, long sequence, LogChange change) {
     target.addTransferPage(
         new ChangePage(List.of(new StoredChange(sequence, change)), /* last= */ false));
-  }
-
-  /** Returns the last entry number of the log to which the primary applied {@code change}. */
-  static long getPreviousEntryNumber(LogChange change) {
-    return switch (change) {
-      case LogChange.Append append -> append.firstEntryNumber() - 1;
-      case LogChange.Reset reset -> reset.state().lastEntryNumber();
-      case LogChange.Trim trim -> trim.lastEntryNumber();
-    };
   }
 }

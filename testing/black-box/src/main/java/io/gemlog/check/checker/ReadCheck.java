@@ -41,6 +41,15 @@ record ReadCheck(LogHistory log, EntryAssignment assignment) {
     };
   }
 
+  private boolean mayFollowDelete(long timeNanos) {
+    return log.operations().stream()
+        .anyMatch(
+            operation ->
+                operation.request() instanceof Request.Delete
+                    && !operation.isRefused()
+                    && operation.startNanos() < timeNanos);
+  }
+
   private void checkSubscription(SubscriptionTrace subscription, long lastEntryNumber) {
     long expectedNumber = subscription.fromEntryNumber();
     for (Delivery delivery : subscription.deliveries()) {
@@ -55,6 +64,9 @@ record ReadCheck(LogHistory log, EntryAssignment assignment) {
           case SubscriptionTrace.Open _ -> expectedNumber > lastEntryNumber;
           case SubscriptionTrace.Cancelled _ -> true;
           case SubscriptionTrace.Trimmed(long first, _) -> expectedNumber < first;
+          case SubscriptionTrace.Deleted(long first, long timeNanos) ->
+              (expectedNumber <= first || subscription.deliveries().isEmpty())
+                  && mayFollowDelete(timeNanos);
           case SubscriptionTrace.Failed _ -> false;
         };
     if (!endedCorrectly) {

@@ -44,6 +44,8 @@ final class RemovalCheck {
     for (SubscriptionTrace subscription : log.subscriptions()) {
       if (subscription.ending() instanceof SubscriptionTrace.Trimmed trimmed) {
         addFirstEntryNumber(trimmed.firstEntryNumber(), trimmed.timeNanos(), trimmed);
+      } else if (subscription.ending() instanceof SubscriptionTrace.Deleted deleted) {
+        addFirstEntryNumber(deleted.firstEntryNumber(), deleted.timeNanos(), deleted);
       }
     }
     for (Removal removal : unexplainedRemovals.values()) {

@@ -18,5 +18,8 @@ public record SubscriptionTrace(
 
   public record Trimmed(long firstEntryNumber, long timeNanos) implements Ending {}
 
+  /** The delete may precede later changes, which have raised {@code firstEntryNumber}. */
+  public record Deleted(long firstEntryNumber, long timeNanos) implements Ending {}
+
   public record Failed(String message) implements Ending {}
 }

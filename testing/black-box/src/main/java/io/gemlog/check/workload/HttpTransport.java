@@ -186,7 +186,7 @@ final class HttpTransport implements AutoCloseable {
 
   private static long parseOffset(HttpAnswer<String> response) {
     String offset = response.headers().firstValue("Stream-Next-Offset").orElseThrow();
-    return Long.parseLong(offset.substring(offset.indexOf('_') + 1));
+    return Long.parseLong(offset.split("_", -1)[1]);
   }
 
   /** The requests are valid, so only an absent log or an outage may refuse one. */

@@ -3,6 +3,7 @@ package io.gemlog.check.workload;
 import io.gemlog.check.history.SubscriptionTrace;
 import io.gemlog.check.history.SubscriptionTrace.Delivery;
 import io.gemlog.check.history.SubscriptionTrace.Ending;
+import io.gemlog.client.DeletedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
 import java.util.ArrayList;
@@ -44,9 +45,12 @@ final class RecordingSubscriber implements Flow.Subscriber<Entry> {
   @Override
   public void onError(Throwable failure) {
     endTrace(
-        failure instanceof TrimmedException trimmed
-            ? new SubscriptionTrace.Trimmed(trimmed.getFirstEntryNumber(), recorder.getTimeNanos())
-            : new SubscriptionTrace.Failed(failure.toString()));
+        failure instanceof DeletedException deleted
+            ? new SubscriptionTrace.Deleted(deleted.getFirstEntryNumber(), recorder.getTimeNanos())
+            : failure instanceof TrimmedException trimmed
+                ? new SubscriptionTrace.Trimmed(
+                    trimmed.getFirstEntryNumber(), recorder.getTimeNanos())
+                : new SubscriptionTrace.Failed(failure.toString()));
   }
 
   @Override

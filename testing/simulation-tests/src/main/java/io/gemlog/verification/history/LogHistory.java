@@ -6,9 +6,11 @@ import static io.gemlog.verification.history.Invariant.P1_DURABILITY;
 import static io.gemlog.verification.history.Invariant.P2_DENSITY;
 import static io.gemlog.verification.history.Invariant.P3_CONDITION;
 import static io.gemlog.verification.history.Invariant.P4_LINEARIZABILITY;
+import static io.gemlog.verification.history.Invariant.P4_SUBSCRIPTION_ORDER;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
+import io.gemlog.client.DeletedException;
 import io.gemlog.client.IncompleteLogException;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.OutcomeUnknownException;
@@ -17,7 +19,11 @@ import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +41,7 @@ public final class LogHistory {
   public static final long DELETE = Long.MAX_VALUE;
 
   /** What any request that begins now must see at least. */
-  public record Bounds(long firstEntryNumber, long lastEntryNumber) {}
+  public record Bounds(long firstEntryNumber, long lastEntryNumber, long createdAfter) {}
 
   /** One call of a trim or a delete. */
   public static final class Removal {
@@ -55,6 +61,12 @@ public final class LogHistory {
   /** The appends with a TTL that were called so recently that it cannot have passed. */
   private final List<Append> unexpiredAppends = new ArrayList<>();
 
+  /** The entry numbers after which the log is known to have been deleted, and 0. */
+  private final NavigableSet<Long> deletePoints = new TreeSet<>(List.of(0L));
+
+  /** The entry numbers that a subscription has delivered together with the next one. */
+  private final Set<Long> continuedEntryNumbers = new HashSet<>();
+
   private boolean expiryPossible;
   private long firstEntryNumber = 1;
   private boolean deletePossible;
@@ -71,7 +83,7 @@ public final class LogHistory {
   }
 
   public Bounds getBounds() {
-    return new Bounds(firstEntryNumber, entries.getLastEntryNumber());
+    return new Bounds(firstEntryNumber, entries.getLastEntryNumber(), deletePoints.last());
   }
 
   /** Returns a number that no entry of this log can exceed. */
@@ -137,7 +149,7 @@ public final class LogHistory {
     }
     if (failure instanceof ConflictException conflict) {
       long last = conflict.getLastEntryNumber();
-      observeLastEntryNumber(last, new Bounds(1, append.lastEntryNumberAtCall));
+      observeLastEntryNumber(last, new Bounds(1, append.lastEntryNumberAtCall, 0));
       P3_CONDITION.check(
           append.isConditional()
               && (last != append.expectedLastEntryNumber || append.predecessor != null),
@@ -170,6 +182,9 @@ public final class LogHistory {
 
   public void acknowledgeRemoval(Removal removal, Acknowledgment result) {
     observeLastEntryNumber(result.lastEntryNumber(), removal.boundsAtCall);
+    if (removal.beforeEntryNumber == DELETE) {
+      observeDeletePoint(result.lastEntryNumber());
+    }
     removal.beforeEntryNumber = Math.min(removal.beforeEntryNumber, result.lastEntryNumber() + 1);
     observeFirstEntryNumber(removal.beforeEntryNumber);
   }
@@ -199,6 +214,51 @@ public final class LogHistory {
     return entries.identifyAppend(entry);
   }
 
+  /** Records that one subscription has delivered {@code entryNumber} and the next entry. */
+  public void observeContinuation(long entryNumber) {
+    continuedEntryNumbers.add(entryNumber);
+    checkNoContinuation(entryNumber);
+  }
+
+  private void observeDeletePoint(long entryNumber) {
+    deletePoints.add(entryNumber);
+    checkNoContinuation(entryNumber);
+  }
+
+  private void checkNoContinuation(long entryNumber) {
+    P4_SUBSCRIPTION_ORDER.check(
+        !deletePoints.contains(entryNumber) || !continuedEntryNumbers.contains(entryNumber),
+        "log=%s was deleted after entry=%d, and a subscription continued",
+        name,
+        entryNumber);
+  }
+
+  /** Checks the error of a subscription to a log that existed at or after {@code createdAfter}. */
+  public void observeDeletion(DeletedException deletion, long createdAfter) {
+    P4_SUBSCRIPTION_ORDER.check(
+        deletePossible && deletion.getFirstEntryNumber() - 1 > createdAfter,
+        "log=%s with createdAfter=%d ended a subscription with %s",
+        name,
+        createdAfter,
+        deletion);
+    observeFirstEntryNumber(deletion.getFirstEntryNumber());
+  }
+
+  private void observeCreatedAfter(LogState state, Bounds boundsAtCall) {
+    long createdAfter = state.createdAfter();
+    P4_LINEARIZABILITY.check(
+        createdAfter >= boundsAtCall.createdAfter
+            && (createdAfter == 0 || deletePossible || salvaged)
+            && (state.exists()
+                ? createdAfter < state.firstEntryNumber()
+                : createdAfter == state.lastEntryNumber()),
+        "log=%s has %s after %s",
+        name,
+        state,
+        boundsAtCall);
+    observeDeletePoint(createdAfter);
+  }
+
   public void observeFirstEntryNumber(long number) {
     P1_DURABILITY.check(
         isRemovalPossible(number),
@@ -211,6 +271,7 @@ public final class LogHistory {
   public void observeState(LogState state, Bounds boundsAtCall) {
     observeLastEntryNumber(state.lastEntryNumber(), boundsAtCall);
     observeFirstEntryNumber(state.firstEntryNumber());
+    observeCreatedAfter(state, boundsAtCall);
     P4_LINEARIZABILITY.check(
         state.firstEntryNumber() >= boundsAtCall.firstEntryNumber,
         "log=%s has %s after entries below %d were removed",

@@ -3,6 +3,7 @@ package io.gemlog.verification.workload;
 import static io.gemlog.verification.history.Invariant.P4_SUBSCRIPTION_ORDER;
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.client.DeletedException;
 import io.gemlog.client.RejectedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
@@ -24,6 +25,11 @@ final class CheckedSubscriber implements Flow.Subscriber<Entry> {
   private final Duration batchDelay;
   private Flow.@Nullable Subscription subscription;
   private long nextEntryNumber;
+  private final long fromEntryNumber;
+
+  /** The least {@code createdAfter} of the log that the subscription can follow. */
+  private final long minCreatedAfter;
+
   private long demand;
   private boolean ended;
 
@@ -36,6 +42,10 @@ final class CheckedSubscriber implements Flow.Subscriber<Entry> {
     this.simulation = simulation;
     this.log = log;
     this.nextEntryNumber = fromEntryNumber;
+    this.fromEntryNumber = fromEntryNumber;
+    // A subscription may start in an earlier log only if that had its first entry.
+    long createdAfter = log.getBounds().createdAfter();
+    this.minCreatedAfter = Math.min(createdAfter, fromEntryNumber - 1);
     this.batchEntries = batchEntries;
     this.batchDelay = batchDelay;
   }
@@ -54,7 +64,14 @@ final class CheckedSubscriber implements Flow.Subscriber<Entry> {
 
   /** A salvaged log has no known end, at which a subscription could wait without an error. */
   boolean isLagging() {
-    return !ended && (log.isSalvaged() || nextEntryNumber <= log.getBounds().lastEntryNumber());
+    return !ended
+        && (log.isSalvaged()
+            || nextEntryNumber <= log.getBounds().lastEntryNumber()
+            || missesDelete());
+  }
+
+  private boolean missesDelete() {
+    return nextEntryNumber > fromEntryNumber && log.getBounds().createdAfter() >= fromEntryNumber;
   }
 
   void cancel() {
@@ -83,6 +100,9 @@ final class CheckedSubscriber implements Flow.Subscriber<Entry> {
               nextEntryNumber,
               demand);
           log.observeEntry(entry);
+          if (entry.number() > fromEntryNumber) {
+            log.observeContinuation(entry.number() - 1);
+          }
         });
     nextEntryNumber++;
     if (--demand == 0) {
@@ -100,6 +120,9 @@ final class CheckedSubscriber implements Flow.Subscriber<Entry> {
               && (failure instanceof TrimmedException
                   || isRejection(failure, RejectedException.Reason.SEALED))) {
             LOGGER.debug("A salvage ended a subscription");
+          } else if (failure instanceof DeletedException deletion) {
+            LOGGER.debug("A delete ended a subscription");
+            log.observeDeletion(deletion, minCreatedAfter);
           } else if (failure instanceof TrimmedException trimmed
               && trimmed.getFirstEntryNumber() > nextEntryNumber) {
             LOGGER.debug("A removal ended a subscription");

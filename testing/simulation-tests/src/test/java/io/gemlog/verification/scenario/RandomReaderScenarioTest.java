@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
+import io.gemlog.client.DeletedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.RejectedException;
@@ -129,7 +130,12 @@ final class RandomReaderScenarioTest {
       addWrite(
           log,
           writer.appendBatchIf(log.name, WriteCondition.NONE, entries, updates),
-          new LogState(true, state.firstEntryNumber(), last, state.properties().merge(updates)));
+          new LogState(
+              true,
+              state.firstEntryNumber(),
+              last,
+              state.properties().merge(updates),
+              state.createdAfter()));
     }
 
     private void removeEntries(ModelLog log) {
@@ -143,7 +149,7 @@ final class RandomReaderScenarioTest {
         addWrite(
             log,
             writer.trim(log.name, first),
-            new LogState(state.exists(), first, last, state.properties()));
+            new LogState(state.exists(), first, last, state.properties(), state.createdAfter()));
       }
     }
 
@@ -281,6 +287,8 @@ final class RandomReaderScenarioTest {
     private final class ModelSubscriber implements Flow.Subscriber<Entry> {
       private final ModelLog log;
       private final WriteCondition condition;
+      private final long fromEntryNumber;
+      private final long minCreatedAfter;
       private final int startIndex;
       private final long batchEntries = random.nextBoolean() ? Long.MAX_VALUE : drawSize(7);
       private final List<Throwable> failures = new ArrayList<>();
@@ -295,6 +303,8 @@ final class RandomReaderScenarioTest {
         this.condition = condition;
         startIndex = log.acknowledgedIndex;
         nextEntryNumber = drawEntryNumber(log);
+        fromEntryNumber = nextEntryNumber;
+        minCreatedAfter = Math.min(fromEntryNumber - 1, log.states.get(startIndex).createdAfter());
       }
 
       void cancel() {
@@ -308,7 +318,9 @@ final class RandomReaderScenarioTest {
         LogState state = log.states.getLast();
         return cancelled
             || !failures.isEmpty()
-            || (nextEntryNumber > state.lastEntryNumber() && condition.isSatisfiedBy(state));
+            || (nextEntryNumber > state.lastEntryNumber()
+                && condition.isSatisfiedBy(state)
+                && (nextEntryNumber == fromEntryNumber || state.createdAfter() < fromEntryNumber));
       }
 
       void checkOutcome() {
@@ -316,6 +328,12 @@ final class RandomReaderScenarioTest {
         for (Throwable failure : failures) {
           List<LogState> states = log.listStatesFrom(startIndex);
           switch (failure) {
+            case DeletedException deleted ->
+                assertThat(states)
+                    .anyMatch(
+                        state ->
+                            state.firstEntryNumber() == deleted.getFirstEntryNumber()
+                                && state.createdAfter() > minCreatedAfter);
             case TrimmedException trimmed -> {
               assertThat(trimmed.getFirstEntryNumber()).isGreaterThan(nextEntryNumber);
               assertThat(states)
@@ -351,6 +369,10 @@ final class RandomReaderScenarioTest {
       public void onNext(Entry entry) {
         if (cancelled || demand-- == 0 || !failures.isEmpty()) {
           failures.add(new AssertionError("entryNumber=" + entry.number() + " was not requested"));
+        }
+        if (nextEntryNumber > fromEntryNumber
+            && log.states.stream().anyMatch(state -> state.createdAfter() == nextEntryNumber - 1)) {
+          failures.add(new AssertionError("entryNumber=" + entry.number() + " follows a delete"));
         }
         checkEntry(log, entry, nextEntryNumber++);
         if (demand == 0) {
