@@ -197,6 +197,10 @@ paths:
           in: query
           description: The size of a page. Without it, all names are streamed.
           schema: { type: integer, minimum: 1, maximum: 10000 }
+        - name: surviving
+          in: query
+          description: Accepts a listing that may lack the lost logs of a sealed shard, instead of 423.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The names. A failure while they are streamed aborts the response.

@@ -190,7 +190,8 @@ public interface GemlogClient extends AutoCloseable {
   /**
    * Returns the sorted names of the existing logs that start with {@code prefix}. It is not atomic,
    * and is rejected if the names exceed {@link ClientBuilder#maxResultBytes}. Cancelling the future
-   * stops the listing.
+   * stops the listing. Like {@link #listPage}, it fails with {@link IncompleteListingException}
+   * while a shard is sealed.
    */
   CompletableFuture<List<String>> list(String prefix);
 

@@ -38,6 +38,7 @@ final class Listing<T> {
   private int nextShard = 1;
   private int activeCount = 1;
   private boolean finished;
+  private @Nullable Integer sealedShard;
 
   private Listing(
       ClientEngine engine,
@@ -98,7 +99,12 @@ final class Listing<T> {
     }
     if (activeCount == 0) {
       release();
-      future.complete(resultFactory.apply(names.toPage()));
+      if (sealedShard == null) {
+        future.complete(resultFactory.apply(names.toPage()));
+      } else {
+        future.completeExceptionally(
+            new IncompleteListingException(ListResult.describeSeal(sealedShard), names.toPage()));
+      }
     }
   }
 
@@ -175,6 +181,9 @@ final class Listing<T> {
       }
       withdraw();
       activeCount--;
+      if (page.sealed()) {
+        sealedShard = shard;
+      }
       receivedCount += page.names().size();
       if (!page.last()) {
         continuations.addLast(this);

@@ -3,7 +3,8 @@ package io.gemlog.client;
 import java.util.concurrent.CompletableFuture;
 
 /** The request had no effect and never will, so it is safe to repeat. */
-public sealed class RejectedException extends GemlogException permits IncompleteLogException {
+public sealed class RejectedException extends GemlogException
+    permits IncompleteLogException, IncompleteListingException {
   private static final long serialVersionUID = 1;
 
   /** Why a request was rejected. */

@@ -126,6 +126,10 @@ final class ScriptedStore {
             .limit(MAX_PAGE_NAMES)
             .toList();
     return new ListResult(
-        list.requestId(), names, names.size() < MAX_PAGE_NAMES, /* sorted= */ false);
+        list.requestId(),
+        names,
+        names.size() < MAX_PAGE_NAMES,
+        /* sorted= */ false,
+        /* sealed= */ false);
   }
 }

@@ -166,12 +166,19 @@ final class ListQuery implements ReadCallback {
   }
 
   private void sendNames(List<LogName> names, boolean last) {
+    boolean sealed = shard.getSealedLogs().hasUnacceptedLoss();
+    // A client of version 2 cannot see the flag. Its backups take the seal from the view.
+    if (sealed && session.getProtocolVersion() < 3 && !request.includeDeleted()) {
+      refuseQuery(RefusalCode.SEALED, ListResult.describeSeal(request.shard()));
+      return;
+    }
     session.send(
         new ListResult(
             request.requestId(),
             names.subList(0, Math.min(names.size(), maxNames)),
             last && names.size() <= maxNames,
-            sortedRange != null));
+            sortedRange != null,
+            sealed));
     session.getQueries().releaseQuery(CHARGED_BYTES);
   }
 

@@ -46,6 +46,11 @@ public final class SealedLogs {
     return predatesSeal(name) && (!lossAccepted || storage.getLogState(name).exists());
   }
 
+  /** Returns whether a listing may lack logs whose loss no operator has accepted. */
+  boolean hasUnacceptedLoss() {
+    return !lossAccepted;
+  }
+
   /** Returns the committed state that clients see. */
   public LogState getLogState(LogName name) {
     if (predatesSeal(name) && !isSealed(name)) {

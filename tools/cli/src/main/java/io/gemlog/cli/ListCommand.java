@@ -1,9 +1,12 @@
 package io.gemlog.cli;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.IncompleteListingException;
 import io.gemlog.client.LogPage;
 import io.gemlog.cluster.ClientOptions;
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,19 +32,27 @@ final class ListCommand extends Subcommand {
   void run(StandardStreams streams) throws IOException {
     long remainingCount = limit == null ? Long.MAX_VALUE : limit;
     checkMinimum("--limit", remainingCount, 1);
+    AtomicReference<@Nullable IncompleteListingException> incomplete = new AtomicReference<>();
     try (GemlogClient client = clientOptions.createClientBuilder().build()) {
       for (String afterName = after; remainingCount > 0; ) {
+        int maxNames = (int) Math.min(remainingCount, PAGE_NAMES);
         LogPage page =
-            client.listPage(prefix, afterName, (int) Math.min(remainingCount, PAGE_NAMES)).join();
+            IncompleteListingException.acceptSurviving(
+                    client.listPage(prefix, afterName, maxNames), incomplete::set)
+                .join();
         for (String name : page.names()) {
           streams.printLine(name);
         }
         if (page.last()) {
-          return;
+          break;
         }
         afterName = page.getLastName();
         remainingCount -= page.names().size();
       }
+    }
+    IncompleteListingException failure = incomplete.get();
+    if (failure != null) {
+      throw new CompletionException(failure);
     }
   }
 }

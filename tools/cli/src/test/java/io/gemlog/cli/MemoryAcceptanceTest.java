@@ -128,7 +128,8 @@ final class MemoryAcceptanceTest {
 
   @Test
   void messageThatWouldExpandBeyondTheHeapIsRefused() throws IOException {
-    Message names = new ListResult(1, Collections.nCopies(7_000_000, LogName.of("a")), true, true);
+    Message names =
+        new ListResult(1, Collections.nCopies(7_000_000, LogName.of("a")), true, true, false);
 
     assertThat(
             connectClient(CLUSTER.getCluster().getServer(1))

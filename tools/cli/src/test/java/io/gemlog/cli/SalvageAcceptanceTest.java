@@ -95,5 +95,15 @@ final class SalvageAcceptanceTest {
     assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
         .endsWith("salvaged 80 shards\n");
     CLUSTER.waitForStatus(" 0 blocked");
+
+    CommandResult listing = CLUSTER.runCommand("list");
+    assertThat(listing.output()).asString().isEqualTo("doc\n");
+    assertThat(listing.exitStatus()).isEqualTo(1);
+    assertThat(listing.error()).contains("may have lost logs");
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpApi api = new HttpApi(client, members.get(1).getHttpUrl());
+      HttpApi.assertError(api.send("GET", "/v1/streams", ""), 423, "may have lost logs");
+      assertThat(api.send("GET", "/v1/streams?surviving=true", "").body()).isEqualTo("[\"doc\"]");
+    }
   }
 }

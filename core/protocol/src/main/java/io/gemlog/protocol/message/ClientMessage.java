@@ -307,14 +307,24 @@ public sealed interface ClientMessage extends Message {
    * Answers a {@link ListLogs}; {@code last} says that no further name matches, and {@code sorted}
    * that the names follow {@code sortedAfter}.
    */
-  record ListResult(long requestId, List<LogName> names, boolean last, boolean sorted)
+  record ListResult(
+      long requestId, List<LogName> names, boolean last, boolean sorted, boolean sealed)
       implements ClientMessage {
+
+    /** Explains the flag {@code sealed}: the shard has a loss that no operator has accepted. */
+    public static String describeSeal(int shard) {
+      return "the listing is incomplete: shard=%d may have lost logs, and is sealed until `gemlog admin accept-loss`"
+          .formatted(shard);
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId).writeList(names, LogName::writeTo).writeBoolean(last);
       if (writer.getVersion() >= 2) {
         writer.writeBoolean(sorted);
+      }
+      if (writer.getVersion() >= 3) {
+        writer.writeBoolean(sealed);
       }
     }
 
@@ -323,7 +333,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           reader.readList(LogName::readFrom),
           reader.readBoolean(),
-          reader.getVersion() >= 2 && reader.readBoolean());
+          reader.getVersion() >= 2 && reader.readBoolean(),
+          reader.getVersion() >= 3 && reader.readBoolean());
     }
   }
 

@@ -3,6 +3,7 @@ package io.gemlog.http.stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.IncompleteListingException;
 import io.gemlog.client.LogPage;
 import io.gemlog.http.transport.Content;
 import io.gemlog.http.transport.Exchange;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.QueryStringEncoder;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -32,11 +34,15 @@ final class ListRequest {
   private final Exchange exchange;
   private final String prefix;
 
+  /** Whether the client accepts a listing without the logs that a sealed shard has lost. */
+  private final boolean acceptsSurviving;
+
   ListRequest(GemlogClient client, PageFetcher fetcher, Exchange exchange) {
     this.client = client;
     this.fetcher = fetcher;
     this.exchange = exchange;
     this.prefix = Objects.toString(exchange.findParameter("prefix"), "");
+    this.acceptsSurviving = "true".equals(exchange.findParameter("surviving"));
   }
 
   void start() {
@@ -61,7 +67,12 @@ final class ListRequest {
   }
 
   private void fetchPage(String after, int maxNames, Consumer<LogPage> onPage) {
-    fetcher.fetchPage(exchange, () -> client.listPage(prefix, after, maxNames), onPage);
+    fetcher.fetchPage(exchange, () -> listPage(after, maxNames), onPage);
+  }
+
+  private CompletableFuture<LogPage> listPage(String after, int maxNames) {
+    CompletableFuture<LogPage> page = client.listPage(prefix, after, maxNames);
+    return acceptsSurviving ? IncompleteListingException.acceptSurviving(page, _ -> {}) : page;
   }
 
   private void respondWithPage(LogPage page, int maxNames) {
@@ -72,6 +83,9 @@ final class ListRequest {
       next.addParam("prefix", prefix);
       next.addParam("after", page.getLastName());
       next.addParam("limit", Integer.toString(maxNames));
+      if (acceptsSurviving) {
+        next.addParam("surviving", "true");
+      }
       headers.add(LINK, "<" + next + ">; rel=\"next\"");
     }
     exchange.respond(OK, headers, encodeArray(page));

@@ -7,6 +7,7 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.AppendPipeline;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.GemlogException;
+import io.gemlog.client.IncompleteListingException;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
@@ -161,8 +162,7 @@ public final class CheckedClient {
     List<LogHistory> logs =
         allLogs.stream().filter(log -> log.getName().startsWith(prefix)).toList();
     List<Bounds> bounds = logs.stream().map(LogHistory::getBounds).toList();
-    check(
-        client.list(prefix),
+    Consumer<List<String>> checkNames =
         listedNames -> {
           List<String> names =
               listedNames.stream().filter(name -> !isUnconfirmedLogOf(name, logs)).toList();
@@ -176,8 +176,15 @@ public final class CheckedClient {
             LogHistory log = logs.get(index);
             log.observeListing(names.contains(log.getName()), bounds.get(index));
           }
-        },
-        _ -> {});
+        };
+    check(
+        client.list(prefix),
+        checkNames,
+        failure -> {
+          if (failure instanceof IncompleteListingException incomplete) {
+            checkNames.accept(incomplete.getSurvivingPage().names().stream().sorted().toList());
+          }
+        });
   }
 
   private static boolean isUnconfirmedLogOf(String name, List<LogHistory> logs) {

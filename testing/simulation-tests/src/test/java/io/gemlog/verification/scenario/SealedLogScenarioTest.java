@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogException;
+import io.gemlog.client.IncompleteListingException;
 import io.gemlog.protocol.WriteCondition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,6 +41,19 @@ final class SealedLogScenarioTest extends ShardScenario {
       assertSealed(client.readLast(log, 1));
     }
     assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a");
+  }
+
+  @Test
+  void listingIsIncompleteUntilTheLossIsAccepted() {
+    var listing = client.list("");
+    assertSealed(listing);
+    assertThat(((IncompleteListingException) listing.exceptionNow()).getSurvivingPage().names())
+        .containsExactly(LOG);
+    assertSealed(client.listPage(LOST_LOG, "", 10));
+
+    acceptLoss();
+
+    assertThat(awaitResult(client.list(""))).containsExactly(LOG);
   }
 
   @Test
