@@ -64,6 +64,38 @@ test("clients do not continue in a cluster whose disks were rolled back", async 
   }
 }, 240_000);
 
+test("a subscription and a cursor end with their log", async () => {
+  const DELETED = { name: "RejectedError", code: "deleted" };
+  const log = "deleted";
+  const { client, proxy, subscription } = await openStaleClient(log);
+  const writer = openClient(url);
+  const caughtUp = recordSubscription(writer, log, "end");
+  await pollValue(() => caughtUp.pages.length).toBe(1);
+  const { cursor, createdAfter } = await writer.read(log);
+  const queuedAppend = client.append(log, "spliced", { createdAfter });
+
+  await fetch(`${url}/v1/stream/${log}`, { method: "DELETE" });
+  await pollValue(() => caughtUp.errors).toMatchObject([DELETED]);
+  await fetch(`${url}/v1/stream/${log}`, { method: "PUT" });
+
+  await expect(writer.read(log, { from: { cursor } })).rejects.toMatchObject(
+    DELETED,
+  );
+  await expect(
+    writer.appendIf(log, { cursor }, "spliced"),
+  ).rejects.toMatchObject(DELETED);
+  const start = await writer.read(log);
+  expect(start).toMatchObject({ nextEntryNumber: 2, createdAfter: 1 });
+  await writer.appendIf(log, start, "new");
+  proxy.setOnline(true);
+  await expect(queuedAppend).rejects.toMatchObject(DELETED);
+  await pollValue(() => subscription).toMatchObject({
+    texts: ["old"],
+    errors: [DELETED],
+  });
+  expect(await readTexts(client, log)).toEqual(["new"]);
+});
+
 test("a recreated cluster of the same name gets nothing from a client, and refuses old offsets", async () => {
   const { client, proxy, subscription } = await openStaleClient("recreated");
   const queuedAppend = client.append("recreated", "spliced");

@@ -47,6 +47,8 @@ describe("without faults", () => {
     expect(await client.read("basic")).toEqual({
       entries: [],
       nextEntryNumber: 1,
+      cursor: expect.stringMatching(/_0{16}$/) as string,
+      createdAfter: 0,
       upToDate: true,
       closed: false,
     });

@@ -33,7 +33,7 @@ function flushUntilRefused(provider: GemlogProvider): Promise<unknown> {
 
 test.each([
   { cause: "compaction", imageCount: 12 },
-  { cause: "deletion", imageCount: 2 },
+  { cause: "trim", imageCount: 2 },
 ])(
   "$imageCount MB of queued edits are saved after a $cause",
   async ({ cause, imageCount }) => {
@@ -44,8 +44,8 @@ test.each([
     for (let index = 0; index < imageCount; index++) {
       doc.getArray("images").push([new Uint8Array(1_000_000)]);
     }
-    if (cause === "deletion") {
-      await fetch(`${url}/v1/stream/${cause}`, { method: "DELETE" });
+    if (cause === "trim") {
+      await openClient(url).trim(cause, 2);
     } else {
       const other = await loadEditor(openClient(url), cause);
       await other.saveText("second");
@@ -225,27 +225,6 @@ test("updates without their predecessor are merged once per transaction", async 
   expect(elementCount).toBeLessThan(50 * updates.length);
   await client.append("orphaned", encodeEntry([predecessor]));
   await pollValue(() => doc.getArray("elements").length).toBe(500);
-});
-
-test("a compaction after a deletion keeps only the new content", async () => {
-  const backend = await loadEditor(openClient(url), "recreated");
-  await openClient(url).append(
-    "recreated",
-    encodeEntry(pushElements(new Y.Doc(), 1, "deleted")),
-  );
-  await pollValue(() => backend.doc.getArray("elements").length).toBe(1);
-  await fetch(`${url}/v1/stream/recreated`, { method: "DELETE" });
-  await (await loadEditor(openClient(url), "recreated")).saveText("new");
-  await pollValue(backend.getText).toContain("new");
-
-  await backend.provider.compact();
-
-  const reader = await loadEditor(openClient(url), "recreated");
-  expect(reader.getText()).toBe("new");
-  expect(reader.doc.getArray("elements").length).toBe(0);
-  expect(await reader.provider.client.findFirstEntryNumber("recreated")).toBe(
-    3,
-  );
 });
 
 test("over 10 MiB of transactions are saved after a small edit from before connect", async () => {

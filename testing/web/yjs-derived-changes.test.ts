@@ -99,6 +99,8 @@ test("a snapshot deletes no format mark that the log has", () => {
           },
         ],
         nextEntryNumber: index + 2,
+        cursor: "",
+        createdAfter: 0,
         upToDate: true,
         closed: false,
       },

@@ -123,16 +123,6 @@ test("a deletion from another provider is stored, although it precedes its conte
   expect(await readStoredText("early-deletion")).toBe("y");
 });
 
-test("each edit directly after a deletion of the log stores the whole document", async () => {
-  const { saveText, getText } = await loadEditor(openClient(url), "redeleted");
-  await saveText("a");
-  for (const character of "bcd") {
-    await fetch(`${url}/v1/stream/redeleted`, { method: "DELETE" });
-    await saveText(character);
-    expect(await readStoredText("redeleted")).toBe(getText());
-  }
-});
-
 test("existing content and a deletion while disconnected are sent, and nothing else", async () => {
   const client = openClient(url);
   const doc = new Y.Doc();
@@ -199,52 +189,6 @@ test("content from another provider is saved, also if it waited for an update fr
   expect(await readStoredText("relayed")).toBe("one two three");
 });
 
-test("an edit after the deletion of the log is saved with the content that it depends on", async () => {
-  const client = openClient(url);
-  await openEditor(client, "deleted").saveText("before");
-  const editor = await loadEditor(client, "deleted");
-  await fetch(`${url}/v1/stream/deleted`, { method: "DELETE" });
-  await editor.saveText(" after");
-  client.close();
-  expect(await readStoredText("deleted")).toBe("before after");
-});
-
-test("an edit is saved after the log was deleted, written again and compacted", async () => {
-  const first = await loadEditor(openClient(url), "recreated");
-  await first.saveText("old ");
-  const observer = await loadEditor(openClient(url), "recreated");
-  await fetch(`${url}/v1/stream/recreated`, { method: "DELETE" });
-  const second = await loadEditor(openClient(url), "recreated");
-  await second.saveText("new ");
-  await pollValue(observer.getText).toContain("new ");
-  await second.provider.compact();
-  await second.saveText("!");
-  await pollValue(observer.getText).toContain("!");
-
-  observer.text.insert(observer.getText().indexOf("old") + 1, "edit");
-  await observer.provider.flush();
-
-  expect(await readStoredText("recreated")).toBe(observer.getText());
-});
-
-test("an edit is saved after a deletion that overtook a snapshot", async () => {
-  const client = openClient(url);
-  const editor = await loadEditor(client, "overtaken");
-  await editor.saveText("one");
-  const stored = new StoredDocument(new Y.Doc());
-  stored.applyPage(await client.read("overtaken"), console.error);
-  await editor.saveText(" two");
-  await pollValue(() => readStoredText("overtaken")).toBe("one two");
-  await fetch(`${url}/v1/stream/overtaken`, { method: "DELETE" });
-  await client.append("overtaken", stored.encodeSnapshot());
-  await client.append("overtaken", encodeEntry(createUpdates("!")));
-  await pollValue(editor.getText).toContain("!");
-
-  await editor.saveText(" three");
-  client.close();
-  expect(await readStoredText("overtaken")).toBe(editor.getText());
-});
-
 test("a compaction does not make other editors load the log again", async () => {
   const client = openClient(url);
   const first = await loadEditor(client, "compacted");
@@ -267,18 +211,6 @@ test("a compaction does not make other editors load the log again", async () => 
   }
   expect(syncEvents).toEqual([]);
   expect(states).toEqual(new Set(["saving", "saved"]));
-});
-
-test("a provider follows a log that was closed, deleted and written again", async () => {
-  await openEditor(openClient(url), "reopened").saveText("old");
-  await fetch(`${url}/v1/stream/reopened`, {
-    method: "POST",
-    headers: { "stream-closed": "true" },
-  });
-  const viewer = await loadEditor(openClient(url), "reopened");
-  await fetch(`${url}/v1/stream/reopened`, { method: "DELETE" });
-  await openEditor(openClient(url), "reopened").saveText("new");
-  await pollValue(viewer.getText).toContain("new");
 });
 
 test("concurrent editors and compactions lose nothing", async () => {

@@ -142,36 +142,6 @@ test("loading a subdocument leaves a reader saved", async () => {
   expect(reader.provider.saveState).toBe("saved");
 });
 
-test.each([
-  { edited: "page", deleted: ["root", "page"] },
-  { edited: "page", deleted: ["root"] },
-  { edited: "root", deleted: ["root", "page"] },
-])(
-  "an edit of the $edited stores the deleted $deleted again",
-  async ({ edited, deleted }) => {
-    const log = `deleted-${edited}-${deleted.length}`;
-    const { provider, doc, subdocument } = await loadParent(log);
-    await loadEditor(provider.client, subdocument.guid, {}, subdocument);
-    subdocument.getText().insert(0, "before");
-    await provider.flush();
-    for (const part of deleted) {
-      await fetch(
-        `${url}/v1/stream/${part === "root" ? log : subdocument.guid}`,
-        { method: "DELETE" },
-      );
-    }
-
-    (edited === "root" ? doc : subdocument).getText().insert(0, "after");
-    await provider.flush();
-    provider.client.close();
-
-    const root = await loadEditor(openClient(url), log);
-    expect([...root.doc.getSubdocGuids()]).toEqual([subdocument.guid]);
-    const page = await loadEditor(openClient(url), subdocument.guid);
-    expect(page.getText()).toBe(subdocument.getText().toJSON());
-  },
-);
-
 /** Gives each loaded subdocument a provider, as the manual says. */
 function providePages(client: GemlogClient, doc: Y.Doc): void {
   doc.on("subdocs", ({ loaded }) =>
@@ -256,16 +226,6 @@ test("the nested subdocuments of a moved one get providers", async () => {
   expect(reader.getText()).toBe("edit");
 });
 
-test("the flush of a subdocument waits until its deleted parent is stored again", async () => {
-  const page = await loadOrphanedPage("deleted-parent");
-
-  await page.saveText("after");
-  page.provider.client.close();
-
-  const root = await loadEditor(openClient(url), "deleted-parent");
-  expect([...root.doc.getSubdocGuids()]).toEqual([page.doc.guid]);
-});
-
 test("the awareness of a subdocument has its clientID", () => {
   const page = addSubdocument(new Y.Doc(), "awareness/page");
   const { awareness } = openEditor(
@@ -296,20 +256,6 @@ test("the nested edits of a moved subdocument are saved although it is not loade
   expect(reader.getText()).toBe("edit");
 });
 
-/** Returns the editor of a saved subdocument whose parent's log has been deleted. */
-async function loadOrphanedPage(log: string) {
-  const { provider, subdocument } = await loadParent(log);
-  const page = await loadEditor(
-    provider.client,
-    subdocument.guid,
-    {},
-    subdocument,
-  );
-  await page.saveText("before");
-  await fetch(`${url}/v1/stream/${log}`, { method: "DELETE" });
-  return page;
-}
-
 function forbidAppends(client: GemlogClient, forbiddenLog: string): void {
   const append = client.append.bind(client);
   vi.spyOn(client, "append").mockImplementation((log, ...rest) =>
@@ -318,35 +264,6 @@ function forbidAppends(client: GemlogClient, forbiddenLog: string): void {
       : append(log, ...rest),
   );
 }
-
-test("the flush of a subdocument ends if its deleted parent is read-only", async () => {
-  const page = await loadOrphanedPage("read-only");
-  forbidAppends(page.provider.client, "read-only");
-
-  await page.saveText("after");
-
-  const reader = await loadEditor(openClient(url), page.doc.guid);
-  expect(reader.getText()).toContain("after");
-}, 30_000);
-
-test("a subdocument is not saved before its deleted parent", async () => {
-  const { provider, text } = await loadOrphanedPage("unreachable");
-  const blocker = blockAppends(provider.client, "unreachable");
-  const states: string[] = [];
-  provider.on("save-state", ({ state }) => states.push(state));
-
-  text.insert(0, "after");
-  await blocker.waitUntilBlocked();
-  await waitUntilAcknowledged(provider, "after");
-
-  expect(states).not.toContain("saved");
-  expect(provider.hasUnsavedChanges).toBe(true);
-  blocker.releaseAppends();
-  await pollValue(() => states.at(-1)).toBe("saved");
-  provider.client.close();
-  const root = await loadEditor(openClient(url), "unreachable");
-  expect([...root.doc.getSubdocGuids()]).toEqual([provider.log]);
-});
 
 test("a flush saves the edits of a subdocument that moved to an unloaded parent", async () => {
   const { provider, doc } = await loadPages(openClient(url), "unloaded");
@@ -357,39 +274,6 @@ test("a flush saves the edits of a subdocument that moved to an unloaded parent"
 
   const reader = await loadEditor(openClient(url), "unloaded/page");
   expect(reader.getText()).toBe("edit");
-});
-
-test("a flush fails if the client closes before the deleted parent is stored again", async () => {
-  const { provider, text } = await loadOrphanedPage("closed-early");
-  const blocker = blockAppends(provider.client, "closed-early");
-  text.insert(0, "after");
-  const flushed = provider.flush();
-  await blocker.waitUntilBlocked();
-  await waitUntilAcknowledged(provider, "after");
-
-  provider.client.close();
-
-  await expect(flushed).rejects.toMatchObject({ code: "client-closed" });
-});
-
-test("a subdocument is not saved before a deleted parent that is still loading", async () => {
-  const { provider, subdocument } = await loadParent("reloading");
-  const page = await loadEditor(
-    openClient(url),
-    subdocument.guid,
-    {},
-    subdocument,
-  );
-  provider.disconnect();
-  await fetch(`${url}/v1/stream/reloading`, { method: "DELETE" });
-  const blocker = blockAppends(provider.client, "reloading");
-
-  provider.connect();
-  page.text.insert(0, "edit");
-  await blocker.waitUntilBlocked();
-  await waitUntilAcknowledged(page.provider, "edit");
-
-  expect(page.provider.hasUnsavedChanges).toBe(true);
 });
 
 /** Delays all later appends to `blockedLog` until `releaseAppends`. */

@@ -5,14 +5,12 @@ import {
   type EncodedEntries,
 } from "./http-api.js";
 import { concatenateBytes } from "./messages.js";
-import type { Producer } from "./producer.js";
+import type { AppendCondition, Producer } from "./producer.js";
 import { Attempts } from "./requester.js";
 import { addAbortListener } from "./timing.js";
 import type { EntryRange } from "./types.js";
 
-export interface Append extends EncodedEntries {
-  expectedLastEntryNumber?: number;
-}
+export interface Append extends EncodedEntries, AppendCondition {}
 
 interface QueuedAppend extends Append {
   resolve(range: EntryRange | undefined): void;
@@ -77,7 +75,7 @@ export class AppendQueue {
     this.onIdle();
   }
 
-  /** A conditional append is a batch of its own. */
+  /** A conditional append is a batch of its own, and a batch has one `createdAfter`. */
   private selectBatch(): QueuedAppend[] {
     const selected: QueuedAppend[] = [];
     let sizeBytes = 0;
@@ -90,6 +88,7 @@ export class AppendQueue {
       if (
         selected.length > 0 &&
         (conditional ||
+          append.createdAfter !== selected[0]?.createdAfter ||
           sizeBytes > MAX_BATCH_BYTES ||
           entryCount > MAX_BODY_ENTRIES)
       ) {
@@ -109,8 +108,9 @@ export class AppendQueue {
     const { awaited, attempts, controller } = this.batch;
     try {
       const response = await this.producer.sendWrite({
+        ...appends[0],
         body: concatenateBytes(appends.map(({ body }) => body)),
-        expectedLastEntryNumber: appends[0]?.expectedLastEntryNumber,
+
         signal: controller.signal,
         attempts,
       });

@@ -3,6 +3,9 @@ import { AppendQueues } from "./append-queues.js";
 import { Connector } from "./connector.js";
 import { checkInteger, hasCode, RejectedError, toError } from "./errors.js";
 import {
+  checkCursor,
+  formatIdentity,
+  parseOffset,
   createReadRequest,
   createTrimRequest,
   encodeEntries,
@@ -102,18 +105,23 @@ export class GemlogClient {
     return this.queueAppend(log, encodeEntries(data), options);
   }
 
-  /** Like {@link append}, but only if `log` ends at `expectedLastEntryNumber`, which is 0 for a new log. */
+  /** Like {@link append}, but only if `log` ends at `expected`: the cursor of a page, or an entry number, which is 0 for a new log. */
   async appendIf(
     log: LogAddress,
-    expectedLastEntryNumber: number,
+    expected: number | { cursor: string },
     data: AppendData,
     options?: RequestOptions,
   ): Promise<EntryRange> {
-    checkInteger("expectedLastEntryNumber", expectedLastEntryNumber, 0);
+    const expectedCursor =
+      typeof expected === "object" ? checkCursor(expected.cursor) : undefined;
+    const expectedLastEntryNumber =
+      typeof expected === "object"
+        ? parseOffset(expectedCursor)
+        : checkInteger("expectedLastEntryNumber", expected, 0);
     const entries = encodeEntries(data);
     await this.queueAppend(
       log,
-      { ...entries, expectedLastEntryNumber },
+      { ...entries, expectedLastEntryNumber, expectedCursor },
       options,
     );
     return {
@@ -128,7 +136,13 @@ export class GemlogClient {
     options?: RequestOptions,
   ): Promise<EntryRange | undefined> {
     return this.requests.runOperation(
-      (signal) => this.appendQueues.getQueue(log).addAppend(append, signal),
+      (signal) =>
+        this.appendQueues
+          .getQueue(log)
+          .addAppend(
+            { ...append, createdAfter: options?.createdAfter },
+            signal,
+          ),
       options?.signal,
       append.body.length,
     );
@@ -136,7 +150,11 @@ export class GemlogClient {
 
   /** Reads one page, which reflects every acknowledged write. An absent log reads as empty. */
   async read(log: LogAddress, options?: ReadOptions): Promise<Page> {
-    const request = createReadRequest(log, options?.from ?? "start");
+    const request = createReadRequest(
+      log,
+      options?.from ?? "start",
+      options?.createdAfter,
+    );
     return parsePage(await this.sendRead(request, options));
   }
 
@@ -158,7 +176,11 @@ export class GemlogClient {
   ): Promise<number | undefined> {
     try {
       const response = await this.sendRead(
-        { method: "HEAD", target: formatTarget(log) },
+        {
+          method: "HEAD",
+          target: formatTarget(log),
+          headers: formatIdentity(options?.createdAfter),
+        },
         options,
       );
       return parseEntryRange(response, 0, 1)?.firstEntryNumber;
@@ -190,6 +212,7 @@ export class GemlogClient {
     const request = createTrimRequest(
       log,
       Math.min(beforeEntryNumber, nextEntryNumber),
+      options?.createdAfter,
     );
     const attempts = new Attempts();
     try {
@@ -210,10 +233,16 @@ export class GemlogClient {
   /** Follows `log`, which need not exist yet, until `cancel`, an error or the end of a closed log. */
   subscribe(
     log: LogAddress,
-    { from = "start", onPage, onError }: SubscribeOptions,
+    { from = "start", createdAfter, onPage, onError }: SubscribeOptions,
   ): Subscription {
     const controller = new AbortController();
-    const follower = new LogFollower(this.requester, log, from, onPage);
+    const follower = new LogFollower(
+      this.requester,
+      log,
+      from,
+      createdAfter,
+      onPage,
+    );
     const cancel = () => {
       this.followedLogs.delete(controller.signal);
       controller.abort();

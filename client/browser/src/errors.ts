@@ -21,6 +21,7 @@ export type RejectionCode =
   | "queue-full"
   | "subject-changed"
   | "closed"
+  | "deleted"
   | "forbidden"
   | "invalid"
   | "not-found"
@@ -53,7 +54,7 @@ export class OutcomeUnknownError extends GemlogError {
   }
 }
 
-/** The requested entry was trimmed or deleted. The log now starts at `firstEntryNumber`. */
+/** The requested entry was trimmed, or its plain number is that of a deleted log. The log now starts at `firstEntryNumber`. */
 export class TrimmedError extends GemlogError {
   override readonly name = "TrimmedError";
 

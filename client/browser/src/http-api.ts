@@ -62,9 +62,32 @@ export function formatTarget(address: LogAddress): string {
     : `/v1/stream/${encodeName("log", address)}?absent=empty`;
 }
 
+export function checkCursor(cursor: string): string {
+  if (!/^\d{16}_\d{16}\w*$/.test(cursor)) {
+    throw new RejectedError(
+      "invalid",
+      `cursor=${JSON.stringify(cursor)} is not that of a page`,
+    );
+  }
+  return cursor;
+}
+
+/** Returns the header that restricts a request to the log with `createdAfter`. */
+export function formatIdentity(createdAfter: number | undefined): Head {
+  return createdAfter === undefined
+    ? {}
+    : {
+        "gemlog-created-after": String(
+          checkInteger("createdAfter", createdAfter, 0),
+        ),
+      };
+}
+
 function formatPosition(from: StartPosition): string {
   if (typeof from === "object") {
-    return `last=${checkInteger("last", from.last, 0)}`;
+    return "cursor" in from
+      ? `offset=${checkCursor(from.cursor)}`
+      : `last=${checkInteger("last", from.last, 0)}`;
   }
   if (from === "start" || from === "end") {
     return from === "start" ? "offset=-1" : "offset=now";
@@ -75,19 +98,26 @@ function formatPosition(from: StartPosition): string {
 export function createReadRequest(
   address: LogAddress,
   from: StartPosition,
+  createdAfter?: number,
   live?: "sse",
 ): HttpRequest {
   const target = `${formatTarget(address)}&format=entries&${formatPosition(from)}`;
-  return { method: "GET", target: live ? `${target}&live=${live}` : target };
+  return {
+    method: "GET",
+    target: live ? `${target}&live=${live}` : target,
+    headers: formatIdentity(createdAfter),
+  };
 }
 
 export function createTrimRequest(
   log: string,
   beforeEntryNumber: number,
+  createdAfter?: number,
 ): HttpRequest {
   return {
     method: "POST",
     target: `/v1/trim/${encodeName("log", log)}?before=${beforeEntryNumber}`,
+    headers: formatIdentity(createdAfter),
   };
 }
 
@@ -125,7 +155,7 @@ function prefixWithLength(entry: Uint8Array | string): Uint8Array[] {
 }
 
 /** Returns the number of the last entry before `offset`. */
-function parseOffset(offset: string | undefined): number {
+export function parseOffset(offset: string | undefined): number {
   return Number(offset?.split("_")[1]);
 }
 
@@ -153,6 +183,8 @@ export function parsePage({ headers, body }: HttpResponse): Page {
   return {
     entries: parseEntries(decodeText(body)),
     nextEntryNumber: parseOffset(headers["stream-next-offset"]) + 1,
+    cursor: headers["stream-next-offset"] ?? "",
+    createdAfter: Number(headers["gemlog-created-after"] ?? 0),
     upToDate: "stream-up-to-date" in headers,
     closed: "stream-closed" in headers,
   };
@@ -165,10 +197,15 @@ export function parseEvents(chunk: Uint8Array): Page {
     .filter((line) => line.startsWith("data:"))
     .map((line) => line.slice("data:".length))
     .reverse();
-  const control = JSON.parse(controlJson) as { streamNextOffset: string };
+  const control = JSON.parse(controlJson) as {
+    streamNextOffset: string;
+    createdAfter?: number;
+  };
   return {
     entries: parseEntries(entriesJson),
     nextEntryNumber: parseOffset(control.streamNextOffset) + 1,
+    cursor: control.streamNextOffset,
+    createdAfter: control.createdAfter ?? 0,
     upToDate: "upToDate" in control,
     closed: "streamClosed" in control,
   };
@@ -196,6 +233,7 @@ const CODES_BY_STATUS: Record<number, string> = {
   401: "unauthorized",
   403: "forbidden",
   404: "not-found",
+  410: "deleted",
   423: "sealed",
 };
 

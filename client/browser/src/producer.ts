@@ -1,5 +1,10 @@
 import { ConflictError, hasCode } from "./errors.js";
-import { parseError, type HttpRequest, type HttpResponse } from "./http-api.js";
+import {
+  formatIdentity,
+  parseError,
+  type HttpRequest,
+  type HttpResponse,
+} from "./http-api.js";
 import { isSuccess, type Attempts, type Requester } from "./requester.js";
 
 /** The producer id of one client, and its epochs, which rise over all logs. */
@@ -15,9 +20,15 @@ export class ProducerIdentity {
   }
 }
 
-export interface Write {
-  body: Uint8Array;
+export interface AppendCondition {
   expectedLastEntryNumber?: number;
+  /** The cursor that has `expectedLastEntryNumber`, if the caller gave one. */
+  expectedCursor?: string;
+  createdAfter?: number;
+}
+
+export interface Write extends AppendCondition {
+  body: Uint8Array;
   signal: AbortSignal;
   attempts: Attempts;
 }
@@ -107,18 +118,23 @@ export class Producer {
     }
   }
 
-  private createRequest({ expectedLastEntryNumber }: Write): HttpRequest {
+  private createRequest({
+    expectedLastEntryNumber,
+    expectedCursor,
+    createdAfter,
+  }: Write): HttpRequest {
     return {
       method: "POST",
       target: `${this.target}&format=length-prefixed`,
       headers: {
+        ...formatIdentity(createdAfter),
         "producer-id": this.identity.id,
         "producer-epoch": String(this.epoch),
         "producer-seq": String(this.sequence),
         "if-match":
           expectedLastEntryNumber === undefined
             ? undefined
-            : `"${expectedLastEntryNumber}"`,
+            : `"${expectedCursor ?? expectedLastEntryNumber}"`,
       },
     };
   }

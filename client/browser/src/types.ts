@@ -21,10 +21,13 @@ export type AppendData = Uint8Array | string | readonly (Uint8Array | string)[];
 export interface RequestOptions {
   /** Ends the retries, as with `AbortSignal.timeout(5000)`. By default, a request waits out any outage. */
   signal?: AbortSignal;
+  /** That of an earlier page. The request fails with the code `deleted` once that page's log is deleted. */
+  createdAfter?: number;
 }
 
-/** An entry number, the first retained entry, the next new entry, or the last `last` entries. */
-export type StartPosition = number | "start" | "end" | { last: number };
+/** An entry number, the first retained entry, the next new entry, the last `last` entries, or what follows the `cursor` of a page. */
+export type StartPosition =
+  number | "start" | "end" | { last: number } | { cursor: string };
 
 export interface ReadOptions extends RequestOptions {
   /** The default is `"start"`. */
@@ -46,15 +49,18 @@ export interface Entry {
 /** Consecutive entries: at most 10,000, ending with the one that reaches 1 MiB. */
 export interface Page {
   entries: Entry[];
-  /** The `from` that continues after this page. */
   nextEntryNumber: number;
+  /** The position after this page. Unlike a number, it does not continue in a recreated log or a replaced history. */
+  cursor: string;
+  /** The last entry number of the deleted log whose name this one reuses, or 0. */
+  createdAfter: number;
   /** Whether the page reaches the end of the log. */
   upToDate: boolean;
   /** Whether the log is closed, and has no entry after this page. */
   closed: boolean;
 }
 
-export interface SubscribeOptions {
+export interface SubscribeOptions extends Pick<RequestOptions, "createdAfter"> {
   /** The default is `"start"`. */
   from?: StartPosition;
   /** Receives each entry once and in order. The first page, and one that changes a flag, may be empty. */

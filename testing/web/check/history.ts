@@ -1,6 +1,8 @@
 /** What the users of one run have sent and received. Every value survives JSON. */
 
-import type { StartPosition } from "@gemlog/client";
+import type * as client from "@gemlog/client";
+
+export type StartPosition = Exclude<client.StartPosition, { cursor: string }>;
 
 /** The promises, as docs/verification.md names them. */
 export type PromiseName =

@@ -27,6 +27,12 @@ export function checkLogs(history: Operation[], report: ReportViolation): void {
     appends.forEach((append) => checkAppend(append, log, report));
     checkCallOrder(appends, log, report);
     operations.filter(isRead).forEach((read) => checkRead(read, log, report));
+    operations
+      .filter(isRead)
+      .filter((read) =>
+        deletes.some((removal) => continuesAfterDelete(read, removal)),
+      )
+      .forEach((read) => report("SUBSCRIPTION_ORDER", { read, deletes }));
     checkLinearizability(operations, log, report);
     operations
       .filter((operation) => !hasDocumentedOutcome(operation, deletes))
@@ -117,6 +123,19 @@ function checkRead(read: Read, log: ObservedLog, report: ReportViolation) {
   }
 }
 
+function continuesAfterDelete({ pages }: Read, removal: Operation): boolean {
+  const hasEntry = (entryNumber: number) =>
+    pages.some(({ entries }) =>
+      entries.some(([number]) => number === entryNumber),
+    );
+  return (
+    removal.kind === "delete" &&
+    isAcknowledged(removal) &&
+    hasEntry(removal.beforeEntryNumber - 1) &&
+    hasEntry(removal.beforeEntryNumber)
+  );
+}
+
 function isOpenSubscription({ kind, endMillis }: Operation): boolean {
   return kind === "subscribe" && endMillis === undefined;
 }
@@ -134,7 +153,12 @@ function hasDocumentedOutcome(
     case undefined:
       return true;
     case "RejectedError":
-      return hasExpectedCode;
+      return (
+        hasExpectedCode ||
+        (kind === "subscribe" &&
+          failure.code === "deleted" &&
+          deletes.some((removal) => removal.startMillis < endMillis))
+      );
     case "TrimmedError":
       return isRead(operation);
     case "ConflictError":

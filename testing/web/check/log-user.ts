@@ -1,6 +1,11 @@
-import type { RequestOptions, StartPosition } from "@gemlog/client";
+import type { RequestOptions } from "@gemlog/client";
 import * as prng from "lib0/prng";
-import { getPosition, isAcknowledged, type Operation } from "./history.js";
+import {
+  getPosition,
+  isAcknowledged,
+  type Operation,
+  type StartPosition,
+} from "./history.js";
 import {
   RecordingClient,
   type RecordedSubscription,

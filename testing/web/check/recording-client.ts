@@ -4,7 +4,6 @@ import {
   type GemlogClient,
   type Page,
   type RequestOptions,
-  type StartPosition,
 } from "@gemlog/client";
 import type {
   Append,
@@ -14,6 +13,7 @@ import type {
   Operation,
   PageRecord,
   Read,
+  StartPosition,
 } from "./history.js";
 import {
   createClient,

@@ -123,7 +123,8 @@ export class AwarenessSync {
   private handleFailure(error: Error): Promise<void> {
     const { signal, onError } = this.context;
     const denied = hasCode(error, "forbidden", "unauthorized");
-    if (!denied && !signal.aborted) {
+    // The awareness log is deleted whenever it expires.
+    if (!denied && !hasCode(error, "deleted") && !signal.aborted) {
       onError(error);
     }
     return sleep(denied ? DENIAL_DELAY_MILLIS : RETRY_DELAY_MILLIS, signal);
@@ -132,7 +133,9 @@ export class AwarenessSync {
   private stop(): void {
     const { awareness } = this;
     awareness.off("update", this.handleUpdate);
-    this.sendRemoval();
+    if (!hasCode(this.context.signal.reason, "deleted")) {
+      this.sendRemoval();
+    }
     const others = [...awareness.meta.keys()].filter(
       (client) => client !== awareness.clientID,
     );

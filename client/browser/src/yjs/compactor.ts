@@ -73,15 +73,16 @@ export class Compactor {
   }
 
   async compactLog(): Promise<void> {
-    const { client, log, signal } = this.context;
+    const { client, log, binding, signal } = this.context;
+    const options = { ...binding, signal };
     if (this.stored.nextEntryNumber === 1) {
       return;
     }
     // This removes nothing. It fails without the permission to trim, before a snapshot enlarges the log.
-    await client.trim(log, 1, { signal });
+    await client.trim(log, 1, options);
     const firstEntryNumber =
-      (await client.findFirstEntryNumber(log, { signal })) ?? Infinity;
-    // After a deletion, `this.stored` has content that must not return.
+      (await client.findFirstEntryNumber(log, options)) ?? Infinity;
+    // After a trim without a snapshot, `this.stored` has content that must not return.
     const stored =
       firstEntryNumber > (this.stored.baseEntryNumber ?? 0)
         ? await this.readDocument()
@@ -93,11 +94,11 @@ export class Compactor {
     if (formatError) {
       throw formatError; // The snapshot would lack that entry.
     }
-    await client.append(log, stored.encodeSnapshot(), { signal });
-    await client.trim(log, nextEntryNumber, { signal });
+    await client.append(log, stored.encodeSnapshot(), options);
+    await client.trim(log, nextEntryNumber, options);
   }
 
-  /** Returns undefined if another compaction or a deletion overtakes the read. */
+  /** Returns undefined if another compaction overtakes the read. */
   private async readDocument(): Promise<StoredDocument | undefined> {
     const { doc, log, signal, onError } = this.context;
     const stored = new StoredDocument(doc);

@@ -1,13 +1,13 @@
 import * as Y from "yjs";
-import { toError, TrimmedError } from "../errors.js";
+import { hasCode, toError, TrimmedError } from "../errors.js";
 import { addAbortListener, sleep } from "../timing.js";
 import type { Page } from "../types.js";
 import { joinFirstPages } from "./base-snapshot.js";
 import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
-import { DeletionCheck } from "./deletion-check.js";
+
 import { followLog } from "./follow-log.js";
-import { SaveProgress } from "./save-progress.js";
+
 import { StoredDocument } from "./stored-document.js";
 import { applyUpdates, groupUpdates } from "./update-application.js";
 import { UpdateQueue } from "./update-queue.js";
@@ -23,22 +23,16 @@ interface LogRead {
   sender?: UpdateSender;
 }
 
-/** Exchanges updates between a document and its log. After any gap, it reads the whole log again. */
+/** Exchanges updates between a document and its log. After a trim, it reads the whole log again. */
 export class DocumentSync {
-  readonly deletionCheck: DeletionCheck;
   private readonly queue = new UpdateQueue();
-  /** Is unsaved from the start of a read until it reaches the end of the log or fails. */
-  private readonly loadProgress = new SaveProgress();
+
   private read?: LogRead;
   private readError?: Error;
   /** Whether, before the latest updates, the document had deletions of content that it lacked. */
   private hadPendingDeletions = false;
 
   constructor(private readonly context: Context) {
-    this.deletionCheck = new DeletionCheck(context, async () => {
-      await this.loadProgress.waitUntilSaved();
-      await this.read?.sender?.checkBaseEntry();
-    });
     void this.readRepeatedly();
   }
 
@@ -97,12 +91,13 @@ export class DocumentSync {
   private async readRepeatedly(): Promise<void> {
     const { signal, onStateChange } = this.context;
     while (!signal.aborted) {
-      this.loadProgress.recordChange();
       const error = await this.readUntilError();
+      if (hasCode(error, "deleted") && !signal.aborted) {
+        return this.context.onDelete(error);
+      }
       this.readError = error instanceof TrimmedError ? undefined : error;
       onStateChange();
-      if (this.readError || signal.aborted) {
-        this.loadProgress.recordSave(this.loadProgress.version);
+      if (this.readError) {
         await sleep(RETRY_DELAY_MILLIS, signal);
       }
     }
@@ -154,7 +149,11 @@ export class DocumentSync {
   }
 
   private handlePage(read: LogRead, page: Page): void {
-    const { onError, onStateChange } = this.context;
+    const { binding, onError, onStateChange } = this.context;
+    binding.createdAfter = Math.min(
+      binding.createdAfter ?? Infinity,
+      page.createdAfter,
+    );
     for (const updates of groupUpdates(read.stored.applyPage(page, onError))) {
       this.applyUpdates(updates);
       if (read.context.signal.aborted) {
@@ -165,18 +164,11 @@ export class DocumentSync {
       read.compactor.recordEntry(data, this.isLoaded()),
     );
     if (page.upToDate && !read.sender) {
-      if (read.stored.isDeleted() && this.context.doc.store.clients.size > 0) {
-        this.context.onGap();
-      }
-      this.loadProgress.recordSave(this.loadProgress.version);
       read.sender = new UpdateSender(
         read.context,
         read.stored,
         this.queue,
-        (error) => {
-          this.context.onGap();
-          read.controller.abort(error);
-        },
+        (error) => read.controller.abort(error),
       );
     }
     this.readError = undefined;

@@ -4,6 +4,7 @@ import {
   keepClientIdOnInsertion,
   replaceInheritedClientId,
 } from "./client-id.js";
+import type { LogBinding } from "./context.js";
 import {
   deferListenerExceptions,
   disableFormattingCleanup,
@@ -30,9 +31,6 @@ interface ProviderCallbacks {
   inheritUpdates: (queuedUpdates: Uint8Array[], applyState: () => void) => void;
   /** Follows each change of the subdocuments' state. */
   onChange: () => void;
-  checkDeletion: () => void;
-  /** Resolves once the requested checks have ended, and a deleted log has been stored again. */
-  awaitRestoration: () => Promise<void>;
 }
 
 /** The state of a removed subdocument that had unsaved changes, or had descendants with some. */
@@ -76,6 +74,8 @@ export class DocumentTracker {
   private readonly removedDocuments = new Set<RemovedDocument>();
   /** Outlasts its provider. */
   private destination?: Destination;
+  /** By log. They outlast their providers, so that a new one does not store a deleted document again. */
+  private readonly bindings = new Map<string, LogBinding>();
   private transaction?: Y.Transaction;
   private missingProviderError?: Error;
 
@@ -129,6 +129,19 @@ export class DocumentTracker {
     doc.subdocs.forEach((child) => this.trackChild(child));
   }
 
+  /** Returns the binding to `log`, restricted to one with at most `createdAfter`. */
+  bindLog(log: string, createdAfter?: number): LogBinding {
+    const binding = this.bindings.get(log) ?? {};
+    this.bindings.set(log, binding);
+    if (createdAfter !== undefined) {
+      binding.createdAfter = Math.min(
+        binding.createdAfter ?? Infinity,
+        createdAfter,
+      );
+    }
+    return binding;
+  }
+
   addProvider(
     provider: TrackedProvider,
     destination: Destination,
@@ -162,32 +175,6 @@ export class DocumentTracker {
     this.parent?.dirtyChildren.add(this);
     this.parent?.providers.forEach(({ onChange }) => onChange());
     this.parent?.notifyAncestors();
-  }
-
-  /** A reload finds an edit only through the logs of its document's ancestors. */
-  checkAncestorLogs(): void {
-    if (this.parent?.doc.subdocs.has(this.doc)) {
-      this.parent.checkLog();
-      this.parent.checkAncestorLogs();
-    }
-  }
-
-  async awaitAncestorLogs(): Promise<void> {
-    for (const { awaitRestoration } of this.parent?.providers.values() ?? []) {
-      await awaitRestoration();
-    }
-    await this.parent?.awaitAncestorLogs();
-  }
-
-  checkDescendantLogs(): void {
-    for (const child of [...this.doc.subdocs].map(getTracker)) {
-      child.checkLog();
-      child.checkDescendantLogs();
-    }
-  }
-
-  private checkLog(): void {
-    this.providers.forEach(({ checkDeletion }) => checkDeletion());
   }
 
   hasUnsavedSubdocuments(): boolean {
@@ -346,6 +333,10 @@ export class DocumentTracker {
   private applyRetained(retained: RetainedUpdate): void {
     this.hasInheritedChanges = true;
     this.destination ??= retained.destination;
+    if (retained.destination) {
+      const { log, binding } = retained.destination;
+      this.bindLog(log, binding.createdAfter);
+    }
     const applyState = () => Y.applyUpdate(this.doc, retained.update);
     const [callbacks] = this.providers.values();
     if (callbacks) {

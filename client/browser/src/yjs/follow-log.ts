@@ -10,10 +10,10 @@ import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 
 /**
  * Subscribes to `log` until an error or an abort, and returns that reason. It polls a closed log,
- * which may be deleted and written again.
+ * which may be deleted.
  */
 export function followLog(
-  { client, signal }: Context,
+  { client, signal, ...context }: Context,
   log: LogAddress,
   from: StartPosition,
   onPage: (page: Page) => void,
@@ -24,13 +24,13 @@ export function followLog(
     const subscribeFrom = (position: StartPosition) => {
       subscription = client.subscribe(log, {
         from: position,
+        createdAfter:
+          log === context.log ? context.binding.createdAfter : undefined,
         onPage(page) {
           if (page.closed) {
-            timer = setTimeout(
-              subscribeFrom,
-              RETRY_DELAY_MILLIS,
-              page.nextEntryNumber,
-            );
+            timer = setTimeout(subscribeFrom, RETRY_DELAY_MILLIS, {
+              cursor: page.cursor,
+            });
           }
           onPage(page);
         },

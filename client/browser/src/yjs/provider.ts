@@ -2,11 +2,11 @@ import { ObservableV2 } from "lib0/observable";
 import { Awareness } from "y-protocols/awareness";
 import * as Y from "yjs";
 import type { GemlogClient } from "../client.js";
-import { checkInteger, hasCode, RejectedError, toError } from "../errors.js";
+import { checkInteger, RejectedError, toError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import { updateAwarenessClientId } from "./client-id.js";
-import type { Context } from "./context.js";
-import { DeletionCheck } from "./deletion-check.js";
+import type { Context, LogBinding } from "./context.js";
+
 import { DocumentSync } from "./document-sync.js";
 import {
   getTracker,
@@ -31,14 +31,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly compactionThresholdBytes: number;
   private readonly progress = new SaveProgress();
   private readonly tracker: DocumentTracker;
-  /** Is unsaved until the ancestors' logs, through which a reload finds each edit, are known to exist. */
-  private readonly ancestorCheck = new DeletionCheck(
-    {
-      signal: new AbortController().signal,
-      onStateChange: () => this.scheduleEvents(),
-    },
-    () => this.tracker.awaitAncestorLogs(),
-  );
+  private readonly binding: LogBinding;
   /** End the pending calls of `flush`, which may be waiting only for other documents. */
   private readonly flushRejecters = new Set<(error: Error) => void>();
   private readonly removeStatusListener: () => void;
@@ -49,8 +42,6 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private inTransaction = false;
   /** Why the document no longer reports its changes. */
   private transactionError?: Error;
-  /** Resolves once the document has been stored again after the latest gap in its log. */
-  private restoration?: Promise<void>;
   private eventsScheduled = false;
   private destroyed = false;
   private emitted: Pick<
@@ -70,6 +61,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     {
       awareness,
       connect = true,
+      createdAfter,
       compactionThresholdBytes = DEFAULT_COMPACTION_THRESHOLD_BYTES,
     }: ProviderOptions = {},
   ) {
@@ -77,15 +69,19 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (compactionThresholdBytes !== Infinity) {
       checkInteger("compactionThresholdBytes", compactionThresholdBytes, 1);
     }
+    if (createdAfter !== undefined) {
+      checkInteger("createdAfter", createdAfter, 0);
+    }
     this.compactionThresholdBytes = compactionThresholdBytes;
     this.awareness = awareness ?? new Awareness(doc);
     this.ownsAwareness = !awareness;
     const { clientID } = doc;
     this.tracker = getTracker(doc);
+    this.binding = this.tracker.bindLog(log, createdAfter);
     updateAwarenessClientId(this.awareness, clientID);
     this.tracker.addProvider(
       this,
-      { client, log },
+      { client, log, binding: this.binding },
       {
         isConnected: () => this.connection !== undefined,
         hasOwnChanges: () => this.hasOwnChanges(),
@@ -97,16 +93,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
             ? this.connection.sync.inheritUpdates(updates, applyState)
             : applyState(),
         onChange: () => this.scheduleOwnEvents(),
-        checkDeletion: () => this.connection?.sync.deletionCheck.requestCheck(),
-        awaitRestoration: async () => {
-          await this.awaitDeletionCheck();
-          await this.restoration;
-        },
       },
     );
     if (doc.store.clients.size > 0) {
       this.progress.recordChange();
-      this.checkAncestorLogs();
     }
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
@@ -133,6 +123,11 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     return this.connection?.sync.isLoaded() ?? false;
   }
 
+  /** Identifies the log once a page has arrived. Store it with a local copy of the document. */
+  get createdAfter(): number | undefined {
+    return this.binding.createdAfter;
+  }
+
   get saveState(): SaveState {
     if (!this.synced || this.error) {
       return "offline";
@@ -142,13 +137,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Whether closing the page now may lose an edit, also of a subdocument. */
   get hasUnsavedChanges(): boolean {
-    return (
-      this.hasOwnChanges() ||
-      this.connection?.sync.deletionCheck.progress.hasUnsavedChanges() ===
-        true ||
-      this.ancestorCheck.progress.hasUnsavedChanges() ||
-      this.tracker.hasUnsavedSubdocuments()
-    );
+    return this.hasOwnChanges() || this.tracker.hasUnsavedSubdocuments();
   }
 
   /** Why the provider is `offline`. It is undefined while loading, and after `disconnect`. */
@@ -170,17 +159,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     const context: Context = {
       client: this.client,
       log: this.log,
+      binding: this.binding,
       doc: this.doc,
       origin: this,
       progress: this.progress,
       compactionThresholdBytes: this.compactionThresholdBytes,
       signal: controller.signal,
       onStateChange: () => this.scheduleEvents(),
-      onGap: () => {
-        this.progress.recordChange();
-        this.restoration = this.awaitPermittedSave();
-        this.tracker.checkDescendantLogs();
-      },
+      onDelete: (error) => this.stopPermanently(error),
       onError: (error) => queueMicrotask(() => this.emit("error", [error])),
     };
     this.connection = { controller, sync: new DocumentSync(context) };
@@ -194,12 +180,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Stops at once. Unsaved changes stay in the document, and `connect` sends them. */
   disconnect(): void {
-    this.connection?.controller.abort();
+    this.connection?.controller.abort(this.finalError);
     this.connection = undefined;
     this.scheduleEvents();
   }
 
-  /** Resolves once every change so far is durable. It waits out any outage, until `destroy` or the client's `close`. */
+  /** Resolves once every change so far is durable. It waits out any outage, until `destroy`, the client's `close` or a delete of the log. */
   flush(): Promise<void> {
     return new Promise((resolve, reject) => {
       this.flushRejecters.add(reject);
@@ -222,16 +208,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (error) {
       throw error;
     }
-    const { restoration } = this;
+
     await Promise.all([
       this.progress.waitUntilSaved(),
-      this.awaitDeletionCheck(),
-      this.ancestorCheck.progress.waitUntilSaved(),
+
       this.tracker.flushSubdocuments(pass),
     ]);
-    if (this.restoration !== restoration) {
-      await this.flushOnce(pass);
-    }
   }
 
   /** Replaces the entries that the provider has read with a snapshot. The token needs `manage`. */
@@ -264,7 +246,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Reports a failure to the current `error` listeners, or to the console if there are none. */
   private async saveInBackground(): Promise<void> {
-    const { client, log, connection } = this;
+    const { client, log, binding, connection } = this;
     const listeners = [
       ...(this._observers.get("error") ?? []),
     ] as ProviderEvents["error"][];
@@ -272,7 +254,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.doc,
       connection?.sync.listQueuedUpdates() ?? [],
       connection
-        ? { client, log }
+        ? { client, log, binding }
         : (this.finalError ?? new Error("the provider is disconnected")),
       /* local= */ false,
       () => undefined,
@@ -330,36 +312,9 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (!this.connection?.sync.isStored(transaction)) {
       this.progress.recordChange();
       this.connection?.sync.addUpdate(update);
-      this.checkAncestorLogs();
       this.scheduleEvents();
     }
   };
-
-  private checkAncestorLogs(): void {
-    this.tracker.checkAncestorLogs();
-    this.ancestorCheck.requestCheck();
-  }
-
-  private async awaitDeletionCheck(): Promise<void> {
-    await this.connection?.sync.deletionCheck.progress.waitUntilSaved();
-  }
-
-  /** Also resolves if the token may not append, or the provider ends. */
-  private awaitPermittedSave(): Promise<void> {
-    return new Promise((resolve) => {
-      const endWait = () => {
-        this.off("connection-error", handleError);
-        resolve();
-      };
-      const handleError = (error: Error) => {
-        if (hasCode(error, "forbidden")) {
-          endWait();
-        }
-      };
-      this.on("connection-error", handleError);
-      this.progress.waitUntilSaved().then(endWait, endWait);
-    });
-  }
 
   private hasOwnChanges(): boolean {
     return this.inTransaction || this.progress.hasUnsavedChanges();
@@ -379,7 +334,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.flushRejecters.forEach((reject) => reject(error));
     }
     this.progress.rejectWaiters(error);
-    this.ancestorCheck.progress.rejectWaiters(error);
+
     this.tracker.removeProvider(this, this.hasOwnChanges());
     this.disconnect();
   }

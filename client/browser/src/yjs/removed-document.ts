@@ -7,7 +7,7 @@ import { DocumentSync } from "./document-sync.js";
 import { SaveProgress } from "./save-progress.js";
 
 /** Where a document's provider has saved it. */
-export type Destination = Pick<Context, "client" | "log">;
+export type Destination = Pick<Context, "client" | "log" | "binding">;
 
 /**
  * Saves a copy of a subdocument that was removed with unsaved changes. A move to a parent that this
@@ -123,7 +123,7 @@ export class RemovedDocument {
         compactionThresholdBytes: Infinity,
         signal: controller.signal,
         onStateChange: handleChange,
-        onGap: () => this.progress.recordChange(),
+        onDelete: (error) => this.stopSaving(error),
         onError: () => undefined,
       }),
     };

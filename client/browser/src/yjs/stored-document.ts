@@ -83,11 +83,6 @@ export class StoredDocument {
     }
   }
 
-  /** Returns whether the log has had entries, and retained none for this read. */
-  isDeleted(): boolean {
-    return this.firstEntryNumber === undefined && this.nextEntryNumber > 1;
-  }
-
   /** Returns whether the log has everything that `transaction` of another document has inserted. */
   hasInsertions({ beforeState, afterState }: Y.Transaction): boolean {
     return [...afterState].every(

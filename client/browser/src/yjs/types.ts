@@ -7,6 +7,8 @@ export interface ProviderOptions {
   connect?: boolean;
   /** The minimum size of the updates between two snapshots. The default is 128 KiB; `Infinity` keeps every entry. */
   compactionThresholdBytes?: number;
+  /** For a document from local storage, the `createdAfter` of the provider that loaded it. */
+  createdAfter?: number;
 }
 
 export type ConnectionStatus = "connecting" | "connected" | "disconnected";

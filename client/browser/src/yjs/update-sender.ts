@@ -21,12 +21,12 @@ export class UpdateSender {
   private running = false;
   private hasAppended = false;
 
-  /** `onGap` must stop the sender, because `stored` has entries that the log has lost. */
+  /** `onGap` must stop the sender, because the log is deleted, or has lost entries of `stored`. */
   constructor(
     private readonly context: Context,
     private readonly stored: StoredDocument,
     private readonly queue: UpdateQueue,
-    private readonly onGap: (error: TrimmedError) => void,
+    private readonly onGap: (error: Error) => void,
   ) {
     queue.updates = this.compareDocuments();
     void this.sendUpdates();
@@ -98,11 +98,12 @@ export class UpdateSender {
   }
 
   private async sendBatch(queue: QueuedUpdate[]): Promise<void> {
-    const { client, log, progress, signal, onStateChange } = this.context;
+    const { client, log, binding, progress, signal, onStateChange } =
+      this.context;
     const { updates, version } = selectBatch(queue);
     try {
       await Promise.all([
-        client.append(log, encodeEntry(updates), { signal }),
+        client.append(log, encodeEntry(updates), { ...binding, signal }),
         this.checkBaseEntry(),
       ]);
       signal.throwIfAborted();
@@ -112,6 +113,9 @@ export class UpdateSender {
       this.error = undefined;
       onStateChange();
     } catch (error) {
+      if (hasCode(error, "deleted")) {
+        return this.onGap(toError(error));
+      }
       if (
         hasCode(error, "forbidden") &&
         this.stored.hasDocument(this.context.doc)
@@ -126,8 +130,8 @@ export class UpdateSender {
     }
   }
 
-  /** An update is useless without its predecessors, and a subscription at the log's end misses their deletion. */
-  async checkBaseEntry(): Promise<void> {
+  /** An update is useless without its predecessors, and a subscription at the log's end misses their trim. */
+  private async checkBaseEntry(): Promise<void> {
     const { client, log, signal } = this.context;
     if (this.stored.baseEntryNumber === undefined && !this.hasAppended) {
       return;
