@@ -170,9 +170,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   }
 
   private LogState fixRange(LogState firstState) {
-    // A server of version 1 sends all properties.
-    List<String> keys = range.propertyKeys();
-    state = keys == null ? firstState : firstState.selectProperties(keys);
+    state = firstState;
     long endEntryNumber = firstState.lastEntryNumber() + 1;
     long from = nextEntryNumber == FROM_END ? endEntryNumber - remainingEntries : nextEntryNumber;
     nextEntryNumber = Math.max(from, firstState.firstEntryNumber());

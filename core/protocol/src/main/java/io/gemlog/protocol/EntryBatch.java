@@ -38,33 +38,18 @@ public record EntryBatch(int count, byte[] encoded) {
 
   /** Throws {@link IllegalArgumentException} if the batch is malformed or exceeds a limit. */
   public void validate() {
-    validate(Limits.MAX_BATCH_ENTRIES, Limits.MAX_ENTRY_BYTES, Limits.MAX_BATCH_BYTES);
-  }
 
-  private void validate(int maxEntries, int maxEntryBytes, int maxBatchBytes) {
-    Limits.checkLimit("batch entries", count, maxEntries);
+    Limits.checkLimit("batch entries", count, Limits.MAX_BATCH_ENTRIES);
     ByteReader reader = new ByteReader(encoded);
     long payloadBytes = 0;
     for (int index = 0; index < count; index++) {
       int size = reader.readVarInt();
-      Limits.checkLimit("entry bytes", size, maxEntryBytes);
+      Limits.checkLimit("entry bytes", size, Limits.MAX_ENTRY_BYTES);
       reader.skipBytes(size);
       payloadBytes += size;
     }
-    Limits.checkLimit("batch bytes", payloadBytes, maxBatchBytes);
+    Limits.checkLimit("batch bytes", payloadBytes, Limits.MAX_BATCH_BYTES);
     reader.checkEnd();
-  }
-
-  /** Throws {@link IllegalArgumentException} if a valid batch needs feature level 2. */
-  public void checkLevel1Limits() {
-    try {
-      validate(
-          Limits.LEVEL_1_MAX_BATCH_ENTRIES,
-          Limits.LEVEL_1_MAX_ENTRY_BYTES,
-          Limits.LEVEL_1_MAX_BATCH_BYTES);
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(e.getMessage() + " until every node is upgraded", e);
-    }
   }
 
   /** Returns this batch without its first {@code skippedCount} entries. */

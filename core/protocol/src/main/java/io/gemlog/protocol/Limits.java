@@ -13,11 +13,6 @@ public final class Limits {
   public static final int MAX_ENTRY_BYTES = MAX_BATCH_BYTES;
   public static final int MAX_BATCH_ENTRIES = 1 << 20;
 
-  // The limits at feature level 1, at which a shard may get a primary that refuses more.
-  public static final int LEVEL_1_MAX_BATCH_BYTES = 8 << 20;
-  public static final int LEVEL_1_MAX_ENTRY_BYTES = 1 << 20;
-  public static final int LEVEL_1_MAX_BATCH_ENTRIES = 10_000;
-
   /** Limits the property updates of one write, and the expected properties of one condition. */
   public static final int MAX_PROPERTIES_BYTES = 256 << 10;
 

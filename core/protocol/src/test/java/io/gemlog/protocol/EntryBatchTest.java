@@ -25,18 +25,6 @@ final class EntryBatchTest {
 
   @ParameterizedTest
   @CsvSource({
-    "10001, 0, batch entries=10001 exceeds the limit of 10000",
-    "1, 1048577, entry bytes=1048577 exceeds the limit of 1048576",
-    "9, 932068, batch bytes=8388612 exceeds the limit of 8388608"
-  })
-  void level1KeepsTheEarlierLimits(int entryCount, int entryBytes, String expected) {
-    assertThatIllegalArgumentException()
-        .isThrownBy(EntryBatch.of(nCopies(entryCount, new byte[entryBytes]))::checkLevel1Limits)
-        .withMessage(expected + " until every node is upgraded");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
     "1048577, 0, batch entries=1048577 exceeds the limit of 1048576",
     "1, 10485761, entry bytes=10485761 exceeds the limit of 10485760",
     "11, 953251, batch bytes=10485761 exceeds the limit of 10485760"

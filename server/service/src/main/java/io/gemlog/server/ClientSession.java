@@ -134,9 +134,7 @@ final class ClientSession implements ConnectionHandler {
       write.name().validate();
       write.condition().validate();
       write.operation().validate();
-      if (view.getShardCount() > 0 && view.getFeatureLevel() < 2) {
-        write.operation().entries().checkLevel1Limits();
-      }
+
     } catch (IllegalArgumentException e) {
       refuseRequest(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
       return;

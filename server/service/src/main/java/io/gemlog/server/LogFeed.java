@@ -172,8 +172,8 @@ final class LogFeed extends FairTask {
     }
     List<Long> requestIds = new ArrayList<>(1);
     requestIds.add(first.advancePast(entries));
-    int maxCount = first.getSession().getProtocolVersion() < 2 ? 1 : MAX_SHARING_SUBSCRIPTIONS;
-    while (requestIds.size() < Math.min(maxCount, limitIndex - index)) {
+
+    while (requestIds.size() < Math.min(MAX_SHARING_SUBSCRIPTIONS, limitIndex - index)) {
       Subscription next = subscriptions.get(index + requestIds.size());
       if (next == null
           || !next.getSession().equals(first.getSession())

@@ -243,9 +243,7 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
         return result;
       }
       Refusal refusal = shard.getSealedLogs().createRefusal(request.requestId(), request.name());
-      return session.getProtocolVersion() >= 2
-          ? new SealedReadResult(result, refusal.message())
-          : refusal;
+      return new SealedReadResult(result, refusal.message());
     }
 
     @Override

@@ -186,7 +186,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   /** Tells the client that the condition has held so far. */
   private void sendObservation() {
     observationDue = false;
-    if (phase != Phase.ENDED && session.getProtocolVersion() >= 2) {
+    if (phase != Phase.ENDED) {
       sendDelivery(List.of(requestId), List.of(), logs.getLogState(name).lastEntryNumber());
     }
   }

@@ -110,7 +110,7 @@ public record Workload(
       double creatingShare) {
 
     static Appends readFrom(WorkloadFile file) {
-      int maxBytes = Limits.LEVEL_1_MAX_ENTRY_BYTES;
+      int maxBytes = EntrySizes.MAX_BYTES;
       int medianBytes = file.getInt("appends.medianBytes", EntrySizes.MIN_BYTES, maxBytes);
       int largeMinBytes = file.getInt("appends.largeMinBytes", EntrySizes.MIN_BYTES, maxBytes);
       return new Appends(

@@ -33,7 +33,7 @@ public enum RefusalCode {
   /** The subscription's condition is false. The value is the last entry number. Final. */
   CONDITION_FAILED,
 
-  /** A server of the shard has no room for the write. Final; {@link #INVALID} in version 1. */
+  /** A server of the shard has no room for the write. Final. */
   STORAGE_FULL,
   /** The shard lacks the history that the request required. Final. */
   ROLLED_BACK,

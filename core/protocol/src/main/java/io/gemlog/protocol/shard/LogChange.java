@@ -168,8 +168,8 @@ public sealed interface LogChange extends Change {
   }
 
   /**
-   * A trim that does not repeat the properties, from feature level 2. It makes the trimmed entries
-   * obsolete, but not the property updates that came with them.
+   * A trim that does not repeat the properties. It makes the trimmed entries obsolete, but not the
+   * property updates that came with them.
    */
   record Trim(LogName name, long firstEntryNumber, long lastEntryNumber) implements LogChange {
     private static final int TAG = 4;

@@ -43,7 +43,7 @@ record ClusterDiscovery(GemlogClient client, EventLoop loop) {
   }
 
   private boolean tryRun(Exchange exchange, Runnable action) {
-    boolean known = client.getFeatureLevel() > 0;
+    boolean known = client.getBootstrapId() != 0;
     if (known) {
       exchange.getOffsets().setBootstrapId(client.getBootstrapId());
 

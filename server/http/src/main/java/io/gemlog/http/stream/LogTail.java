@@ -8,7 +8,6 @@ import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
-import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.FairTask;
 import java.util.ArrayList;
@@ -34,12 +33,6 @@ final class LogTail extends FairTask implements TailSubscriber {
 
   private static final int MAX_UNPUBLISHED_BYTES = 1 << 20;
 
-  /**
-   * A primary of protocol version 1 does not report the end of the log. The tail then reads it for
-   * a page of this size, which flow control may have cut within a batch.
-   */
-  private static final int LARGE_PAGE_BYTES = 64 << 10;
-
   private final LiveReaders owner;
   private final String log;
   private final WriteCondition condition;
@@ -61,11 +54,6 @@ final class LogTail extends FairTask implements TailSubscriber {
 
   /** The highest entry number that the log is known to have. */
   private long lastEntryNumber;
-
-  /** The last entry number that the primary has reported. */
-  private long reportedEntryNumber;
-
-  private boolean readingState;
 
   private Flow.@Nullable Subscription subscription;
 
@@ -152,7 +140,7 @@ final class LogTail extends FairTask implements TailSubscriber {
 
   @Override
   public void onLastEntryNumber(long entryNumber) {
-    reportedEntryNumber = entryNumber;
+
     lastEntryNumber = Math.max(lastEntryNumber, entryNumber);
   }
 
@@ -164,11 +152,7 @@ final class LogTail extends FairTask implements TailSubscriber {
       unsubscribe(LiveReader::readPage);
       return;
     }
-    if (entry.number() > reportedEntryNumber
-        && unpublishedBytes >= LARGE_PAGE_BYTES
-        && !readingState) {
-      readState();
-    }
+
     requestSteps();
   }
 
@@ -185,30 +169,12 @@ final class LogTail extends FairTask implements TailSubscriber {
     return true;
   }
 
-  private void readState() {
-    readingState = true;
-    var _ =
-        owner
-            .client
-            .getState(log, PropertySummary.KEYS)
-            .whenComplete(
-                (state, failure) -> {
-                  readingState = false;
-                  if (failure == null) {
-                    lastEntryNumber = Math.max(lastEntryNumber, state.lastEntryNumber());
-                  }
-                  requestSteps();
-                });
-  }
-
   @Override
   protected boolean runStep() {
     if (page != null) {
       sendToNextRecipient(page);
     } else if (!unpublished.isEmpty()) {
-      if (readingState) {
-        return false;
-      }
+
       startPage();
     } else if (continuation != null && !readers.isEmpty()) {
       readers.iterator().next().handleTailEnd(continuation);
