@@ -46,11 +46,17 @@ final class MembershipPolicy {
     this.epochStartSequence = epochStartSequence;
   }
 
-  /** A server that keeps failing waits out its backoff, unless the shard is down to one member. */
+  /**
+   * A learner waits for its backoff and the throttle, unless the shard has only one member or lacks
+   * a witness.
+   */
   void onStreamRequested(Peer learner) {
-    if (replica.getConfiguration().members().size() == 1 && replicaSet.mayJoin(learner)) {
+    ShardConfiguration configuration = replica.getConfiguration();
+    long nowNanos = context.loop().getNanoTime();
+    if ((configuration.members().size() == 1 && replicaSet.mayJoin(learner))
+        || (lacksWitness(configuration) && learner.mayRestoreCopy(nowNanos))) {
       replicaSet.addLearner(learner);
-    } else if (learner.isAdmitted(context.loop().getNanoTime())) {
+    } else if (learner.isAdmitted(nowNanos)) {
       waitingLearner = learner;
       startWaitingStream();
     }
@@ -129,16 +135,17 @@ final class MembershipPolicy {
     return false;
   }
 
-  /** Returns whether it has proposed a witness that was unavailable when a member was removed. */
+  private static boolean lacksWitness(ShardConfiguration configuration) {
+    return configuration.getCopyCount() < configuration.targets().size();
+  }
+
+  /**
+   * Returns whether it has proposed a witness that was unavailable when a member was removed. That
+   * waits for neither the throttle nor a learner, since each commit until then lacks a copy.
+   */
   private boolean addWitnesses() {
     ShardConfiguration configuration = replica.getConfiguration();
-    int copyCount = configuration.getCopyCount();
-    WitnessSelector selector = new WitnessSelector(context, configuration);
-    boolean learnerJoining = replicaSet.hasJoiningLearners() || waitingLearner != null;
-    if (copyCount < configuration.targets().size()
-        && selector.hasCandidate()
-        && (selector.isUrgent(copyCount)
-            || (!learnerJoining && context.throttle().tryRepairStep()))) {
+    if (lacksWitness(configuration) && new WitnessSelector(context, configuration).hasCandidate()) {
       replica.proposeMembers(configuration.members(), "a witness has become available");
     }
     return replica.getUndecidedProposal() != null;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the witnesses of the configuration that follows {@code configuration}, among the watched
- * peers. Like {@link Survivors}, it runs while appends wait, and avoids streams and lambdas.
+ * peers. A spare server's readmission backoff only lowers its rank. Like {@link Survivors}, it runs while appends wait, and avoids streams and lambdas.
  */
 record WitnessSelector(ReplicationContext context, ShardConfiguration configuration) {
   /** Each restart of a witness adds a segment to each shard. So many take about 27 MiB of heap. */
@@ -41,14 +41,14 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
           && !context.view().getServer(peer.getMember().serverId()).draining()
           && !peer.getStatus().isAtLeast(PeerStatus.SUSPECTED)) {
         requiredCount = Math.max(requiredCount, configuration.targets().size());
-        availableCount += isReliable(peer) ? 1 : 0;
+        availableCount += isUsable(peer) ? 1 : 0;
       }
     }
     return availableCount - requiredCount;
   }
 
   /** Returns whether {@code copyCount} is so low that any witness is better than none. */
-  boolean isUrgent(int copyCount) {
+  private boolean isUrgent(int copyCount) {
     return copyCount < Math.max(2, context.settings().minReplicas());
   }
 
@@ -99,12 +99,13 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       boolean responsive =
           (peer.getStatus() == PeerStatus.HEALTHY || peer.getStatus() == PeerStatus.SLOW)
               && peer.isConnected();
-      boolean reliable = isReliable(peer);
+      boolean usable = isUsable(peer);
       // A shard that is waiting anyway tries every server that may run before it continues alone.
       boolean lastResort =
           isUrgent(copySet.size()) && (responsive || (stalled && peer.isPossiblyReachable()));
-      long score = computeScore(member, copySet, reliable ? 0 : responsive ? 1 : 2);
-      if ((reliable || lastResort) && score < bestScore) {
+      int healthRank = usable ? (isPreferred(peer) ? 0 : 1) : (responsive ? 2 : 3);
+      long score = computeScore(member, copySet, healthRank);
+      if ((usable || lastResort) && score < bestScore) {
         best = member;
         bestScore = score;
       }
@@ -134,11 +135,14 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
     return incarnations.size() >= limit;
   }
 
-  private boolean isReliable(Peer peer) {
+  private boolean isUsable(Peer peer) {
     return peer.isConnected()
-        && peer.isAdmitted(context.loop().getNanoTime())
-        && !context.detector().getFullDisks().isFull(peer.getMember())
-        && !isDraining(peer.getMember());
+        && peer.mayRestoreCopy(context.loop().getNanoTime())
+        && !context.detector().getFullDisks().isFull(peer.getMember());
+  }
+
+  private boolean isPreferred(Peer peer) {
+    return peer.isAdmitted(context.loop().getNanoTime()) && !isDraining(peer.getMember());
   }
 
   private boolean isDraining(Member member) {

@@ -112,6 +112,7 @@ public final class ClusterSimulation {
 
     LOGGER.debug("Ending the faults");
     faults.stop();
+    simulation.getNetwork().addObserver(new SpareAudit(simulation, cluster));
     simulation.runFor(choices.drawMillis(100, 5_000));
     workload.stop();
 

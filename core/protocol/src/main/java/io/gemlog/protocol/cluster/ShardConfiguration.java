@@ -29,6 +29,9 @@ public record ShardConfiguration(
     List<Witness> witnesses,
     List<List<Member>> formerCopySets,
     @Nullable Fence fence) {
+  /** The number of targets of a shard, if the cluster has that many servers. */
+  public static final int REPLICATION_FACTOR = 3;
+
   /** A forced recovery skips this many versions and epochs, which exceeds those that it loses. */
   public static final long LOST_VERSION_LIMIT = 1 << 16;
 

@@ -17,7 +17,6 @@ import java.util.function.Function;
 
 /** A working copy of every shard's targets, which one round of planning edits. */
 final class Layout {
-  static final int REPLICATION_FACTOR = 3;
 
   private final Map<Integer, Server> servers = new HashMap<>();
   private final List<Server> available = new ArrayList<>();
@@ -40,7 +39,7 @@ final class Layout {
     targets = new ArrayList<>(Collections.nCopies(shardCount, List.of()));
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardConfiguration configuration = view.getShard(shard);
-      List<Server> shardTargets = new ArrayList<>(REPLICATION_FACTOR);
+      List<Server> shardTargets = new ArrayList<>(ShardConfiguration.REPLICATION_FACTOR);
       for (int serverId : configuration.targets()) {
         shardTargets.add(getServer(serverId));
       }
@@ -65,7 +64,7 @@ final class Layout {
   }
 
   boolean hasZonePerReplica() {
-    return zoneCount == REPLICATION_FACTOR;
+    return zoneCount == ShardConfiguration.REPLICATION_FACTOR;
   }
 
   List<Server> getTargets(int shard) {

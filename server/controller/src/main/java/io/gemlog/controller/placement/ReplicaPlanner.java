@@ -35,9 +35,9 @@ final class ReplicaPlanner {
 
   /** Replaces or adds one target of each of {@code shards} that needs it, fewest copies first. */
   void repairShards(List<ShardConfiguration> shards) {
-    for (int memberCount = 1; memberCount <= Layout.REPLICATION_FACTOR; memberCount++) {
+    for (int memberCount = 1; memberCount <= ShardConfiguration.REPLICATION_FACTOR; memberCount++) {
       for (ShardConfiguration shard : shards) {
-        if (Math.min(shard.members().size(), Layout.REPLICATION_FACTOR) == memberCount
+        if (Math.min(shard.members().size(), ShardConfiguration.REPLICATION_FACTOR) == memberCount
             && !restoreReturnedServer(shard)
             && !cancelStalledMove(shard)) {
           repairShard(shard);
@@ -88,7 +88,7 @@ final class ReplicaPlanner {
   private void repairShard(ShardConfiguration shard) {
     List<Server> targets = layout.getTargets(shard.shard());
     int index = findTargetToReplace(shard, targets);
-    Server server = index < Layout.REPLICATION_FACTOR ? chooseServer(shard, index) : null;
+    Server server = index < ShardConfiguration.REPLICATION_FACTOR ? chooseServer(shard, index) : null;
     if (server != null) {
       if (index < targets.size()) {
         replacements.putIfAbsent(shard.shard(), new Replacement(targets.get(index).id, server.id));

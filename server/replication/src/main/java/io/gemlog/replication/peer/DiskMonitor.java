@@ -1,6 +1,7 @@
 package io.gemlog.replication.peer;
 
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.storage.Storage;
 import java.util.Collection;
@@ -92,7 +93,7 @@ final class DiskMonitor {
         shouldLeaveForSpace(ampleCount, notFullCount, responsiveCount)
             ? fullAloneNanos + elapsedNanos
             : 0;
-    updateQuarantine(nowNanos);
+    updateQuarantine(nowNanos, peers);
     if (quarantined || anyDiskSlow || stalledCount > 0) {
       probeDisk(nowNanos);
     }
@@ -110,7 +111,7 @@ final class DiskMonitor {
     };
   }
 
-  private void updateQuarantine(long nowNanos) {
+  private void updateQuarantine(long nowNanos, Collection<Peer> peers) {
     if (stalledAloneNanos >= settings.stallTimeoutNanos()
         || stalledWhileAnyAdvancesNanos >= settings.soleStallTimeoutNanos()
         || slowNanos >= SLOW_TIMEOUT_NANOS
@@ -130,7 +131,20 @@ final class DiskMonitor {
     } else if (quarantined && backoff.isAdmitted(nowNanos)) {
       LOGGER.info("Quarantine ended after sustained healthy probe writes");
       quarantined = false;
+    } else if (quarantined && !isStalled() && slowNanos == 0 && isNeededAsCopy(peers)) {
+      LOGGER.info("Quarantine ended early, since too few other servers are available");
+      quarantined = false;
     }
+  }
+
+  /**
+   * Returns whether other faults have left too few servers for all copies. In a cluster of three
+   * without another fault, a disk that keeps stalling stays out.
+   */
+  private static boolean isNeededAsCopy(Collection<Peer> peers) {
+    long availableCount =
+        peers.stream().filter(peer -> !peer.getStatus().isAtLeast(PeerStatus.SUSPECTED)).count();
+    return availableCount < Math.min(ShardConfiguration.REPLICATION_FACTOR, peers.size());
   }
 
   /** An idle disk has no latency to compare, so it is synced whenever any disk is in doubt. */

@@ -59,6 +59,12 @@ public final class Peer {
   private boolean slow;
   private boolean linksStalled;
 
+  /** Whether the heartbeats alone showed a failure at the last update. */
+  private boolean heartbeatsFailed;
+
+  /** Whether this incarnation was last suspected while most other peers were healthy. */
+  private boolean suspectedAlone;
+
   /** Whether the links were kept for a transfer when the peer failed. */
   private boolean disconnectDeferred;
 
@@ -98,6 +104,15 @@ public final class Peer {
   /** Returns whether the peer is healthy, and has been for long enough after repeated failures. */
   public boolean isAdmitted(long nowNanos) {
     return status == PeerStatus.HEALTHY && backoff.isAdmitted(nowNanos);
+  }
+
+  /**
+   * Returns whether the peer is healthy, and may add a missing copy. Its backoff prevents that only
+   * in a cluster without a spare server, where a process that keeps pausing counts as slow.
+   */
+  public boolean mayRestoreCopy(long nowNanos) {
+    return isAdmitted(nowNanos)
+        || (status == PeerStatus.HEALTHY && (!suspectedAlone || peers.hasSpareServer()));
   }
 
   /**
@@ -292,9 +307,20 @@ public final class Peer {
       // TCP's retransmission backoff would delay the recovery of a link that stays stalled.
       disconnect();
     }
-    heartbeatStatus = linkStalled ? PeerStatus.FAILED : health.getStatus(nowNanos);
+    PeerStatus healthStatus = health.getStatus(nowNanos);
+    if (heartbeatsFailed && healthStatus == PeerStatus.HEALTHY) {
+      // The attempt in progress began during the outage, and may only time out.
+      nextDialNanos = nowNanos;
+    }
+    heartbeatsFailed = healthStatus == PeerStatus.FAILED;
+    boolean wasSuspected = heartbeatStatus.isAtLeast(PeerStatus.SUSPECTED);
+    heartbeatStatus = linkStalled ? PeerStatus.FAILED : healthStatus;
     if (heartbeatStatus.isAtLeast(PeerStatus.SUSPECTED)) {
-      backoff.recordFailing(nowNanos);
+      // An outage that most peers share says nothing about this one.
+      suspectedAlone = wasSuspected ? suspectedAlone : !peers.isLikelyAtFault();
+      if (suspectedAlone) {
+        backoff.recordFailing(nowNanos);
+      }
     }
     if (heartbeatStatus != PeerStatus.FAILED || health.isQuarantined()) {
       respondingNanos = nowNanos;

@@ -3,6 +3,7 @@ package io.gemlog.replication.peer;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Leaving;
@@ -319,10 +320,28 @@ public final class Peers {
     }
   }
 
-  /** Each failed peer adds two, so that the search for a running server widens quickly. */
+  /**
+   * Each failed peer adds two, so that the search for a running server widens quickly. Any other
+   * that cannot be a witness adds one.
+   */
   private boolean lacksSparePeers() {
-    return watchedPeers.size()
-        < Math.min(MIN_WATCHED_PEERS + 2 * countPeers(PeerStatus.FAILED), MAX_SEARCHED_PEERS);
+    int requiredCount = MIN_WATCHED_PEERS;
+    for (Peer peer : watchedPeers) {
+      requiredCount += peer.getStatus() == PeerStatus.FAILED ? 2 : canWitness(peer) ? 0 : 1;
+    }
+    return watchedPeers.size() < Math.min(requiredCount, MAX_SEARCHED_PEERS);
+  }
+
+  /** Silence does not count until the peer has failed, since it may be this server's fault. */
+  private boolean canWitness(Peer peer) {
+    return !peer.isSlow()
+        && !peer.getHealth().isQuarantined()
+        && !peer.getHealth().getSpace(getNanoTime()).isFull()
+        && !views.getView().getServer(peer.getMember().serverId()).draining();
+  }
+
+  boolean hasSpareServer() {
+    return views.getView().getServerCount() > ShardConfiguration.REPLICATION_FACTOR;
   }
 
   /** Returns whether {@code peer} shares no shard with this server, and so may not watch it. */
@@ -402,6 +421,8 @@ public final class Peers {
     }
     if (changed) {
       onStatusChanged();
+    } else if (watchedPeers.size() + 1 < views.getView().getServerCount() && lacksSparePeers()) {
+      watchServers(sharingServerIds);
     }
     deliverHeldMessages();
     PeerLink link = blockedLinks.stream().filter(this::mayFetchView).findFirst().orElse(null);

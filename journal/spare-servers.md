@@ -1,0 +1,41 @@
+# A spare server always means three copies
+
+## Problem
+
+An independent tester (a model) cut the network between six servers for 0.7 s, seven times, and then killed one. All 120 of its shards stayed on two copies for over 16 s, although five servers were healthy. Two lost disks then destroyed 36 of 1,000 acknowledged appends. Each outage had doubled every peer's readmission backoff, and a peer in its backoff could not be a witness. The same tester found that returning spares became witnesses only after 5 to 11 s under load, because the throttle paced those proposals.
+
+Both are one mistake: a mechanism that protects latency was allowed to cost a copy.
+
+## Every backoff, throttle and limit
+
+| Mechanism | Could it cost a copy? | Now |
+|---|---|---|
+| Readmission backoff, for witnesses | Yes, for up to 32 s | It only ranks the candidates. An outage that most peers share no longer raises it. |
+| The same, for learners | Yes, where no witness is possible | Skipped while a copy is missing |
+| `Throttle`, for witnesses | Yes. The catch-up of the returning servers slows the commits, which shrinks the throttle just when it is needed. | Not consulted. It does not pace a learner's stream either while a copy is missing. |
+| No witness while a learner has a stream | Yes, without a bound: a learner's second round waits behind the first rounds of all other shards | Removed |
+| Five watched peers | Yes, if three of them were draining, full, slow or quarantined | Each such peer adds another |
+| The timeout of a connection attempt | Yes: after a partition, a lost SYN held the link down for up to 1 s | The first heartbeat starts a new attempt |
+| `quarantine-time`, 10 s and doubling | Yes: three disks that had stalled once, and one dead server of six | A recovered disk leaves its quarantine when other faults leave fewer than three servers |
+| A draining target | Yes | It ranks last among the healthy peers |
+| `handoff-delay`, `SlowRelapses`, `MoveBackoff`, `max-learners`, `repair-delay`, `transfer-rate` | No. They delay members and primaries, for which witnesses stand in. | Unchanged |
+| The limit on a server's incarnations | Yes, after 409 restarts without a completed catch-up, with 240 shards on six servers | Kept, since it bounds [the heap](HD4-segments-of-a-restarting-witness.md). Another spare is used if there is one, and the learner no longer waits for its backoff. |
+| The verdict "slow", which outlasts the slowness by 15 s | Yes, if the slow server is the only one left | Kept. That is a cluster of three with a slow member. |
+
+## Options for the backoff
+
+| Option | Result |
+|---|---|
+| Use a peer in its backoff only below two copies | The old rule |
+| Count only outages of that peer alone | Fixes the reported schedule, but not spares that have paused in turn |
+| The backoff only ranks | Fixes both. In a cluster of three, a process that pauses for 1 s in every 4 then delayed saves in 20 of 20 rounds, where `FailureDetectionTest` allows 5. It returned as its own witness. |
+| **Both, and the backoff still excludes in a cluster of three, if this incarnation was suspected alone** | Chosen. Such a cluster has no spare server, and a slow member must stop delaying its logs. A restart or a shared outage costs no time there either. |
+
+## Wrong guesses
+
+- Four quarantined servers of six seemed enough to lose a copy. They are not: the others then find most peers late, suspect themselves, and remove nobody. It takes a real failure besides.
+- The first simulated test of the throttle passed on the old code. With simulated disks, a catch-up slows no commit, so the throttle was at its full rate. The test now slows the disks.
+
+## Tests
+
+`PromptWitnessScenarioTest`, `DistantSpareScenarioTest` and `ThirdCopyScenarioTest` failed before. The simulation's invariant `SPARE_COPY` failed in 1 of 200 seeds before.
