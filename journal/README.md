@@ -7,6 +7,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Shards, and how configurations change](shards-and-configurations.md)
 - [Linearizable reads](read-confirmation.md)
 - [Witnesses](witnesses.md)
+- [A spare server always means three copies](spare-servers.md)
 - [Recovery and salvage behind a fence](fenced-recovery.md)
 - [Memory for inherited records](inherited-records.md)
 - [Trusting a disk that returns](returning-disks.md)
