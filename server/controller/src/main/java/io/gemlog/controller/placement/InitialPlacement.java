@@ -29,7 +29,9 @@ final class InitialPlacement {
     for (int shard = 0; shard < shardCount; shard++) {
       layout.setTarget(shard, 0, ring.get(shard * stride % ring.size()));
     }
-    for (int index = 1; index < Math.min(ShardConfiguration.REPLICATION_FACTOR, ring.size()); index++) {
+    for (int index = 1;
+        index < Math.min(ShardConfiguration.REPLICATION_FACTOR, ring.size());
+        index++) {
       for (int shard = 0; shard < shardCount; shard++) {
         List<Server> chosen = layout.getTargets(shard);
         int center = shard * stride;

@@ -88,7 +88,8 @@ final class ReplicaPlanner {
   private void repairShard(ShardConfiguration shard) {
     List<Server> targets = layout.getTargets(shard.shard());
     int index = findTargetToReplace(shard, targets);
-    Server server = index < ShardConfiguration.REPLICATION_FACTOR ? chooseServer(shard, index) : null;
+    Server server =
+        index < ShardConfiguration.REPLICATION_FACTOR ? chooseServer(shard, index) : null;
     if (server != null) {
       if (index < targets.size()) {
         replacements.putIfAbsent(shard.shard(), new Replacement(targets.get(index).id, server.id));
