@@ -15,9 +15,11 @@ import java.util.stream.LongStream;
  *
  * @param branchId the first epoch of the current branch above 32 random bits, or 0 for the first
  * @param ancestors the latest earlier branches, oldest first
+ * @param unnamedBranchId the branch of the cursors that name branch 0: the first, or the last of a
+ *     release before 0.3.0, whose offsets name none
  */
-public record ShardLineage(long branchId, List<Ancestor> ancestors) {
-  public static final ShardLineage INITIAL = new ShardLineage(0, List.of());
+public record ShardLineage(long branchId, List<Ancestor> ancestors, long unnamedBranchId) {
+  public static final ShardLineage INITIAL = new ShardLineage(0, List.of(), 0);
 
   /** An earlier branch, and the last record that the next one inherited from it. */
   public record Ancestor(long branchId, Position tail) {
@@ -36,7 +38,8 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
     next.add(new Ancestor(branchId, tail));
     return new ShardLineage(
         epoch << Integer.SIZE | processId >>> Integer.SIZE,
-        List.copyOf(next.subList(Math.max(0, next.size() - maxAncestors), next.size())));
+        List.copyOf(next.subList(Math.max(0, next.size() - maxAncestors), next.size())),
+        unnamedBranchId);
   }
 
   /** Returns whether the current branch provably has every record through {@code mark}. */
@@ -55,10 +58,11 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
   }
 
   /**
-   * Returns the last sequence that the current branch has inherited from {@code earlierBranchId},
-   * or 0 if that is no ancestor.
+   * Returns the last sequence that the current branch has inherited from the branch of a cursor, or
+   * 0 if that is no ancestor.
    */
-  public long findInheritedSequence(long earlierBranchId) {
+  public long findInheritedSequence(long cursorBranchId) {
+    long earlierBranchId = cursorBranchId == 0 ? unnamedBranchId : cursorBranchId;
     long sequence = Long.MAX_VALUE;
     for (int index = ancestors.size() - 1; index >= 0; index--) {
       sequence = Math.min(sequence, ancestors.get(index).tail().sequence());
@@ -120,9 +124,16 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors) {
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(branchId).writeList(ancestors, Ancestor::writeTo);
+    if (writer.getVersion() >= 3) {
+      writer.writeVarLong(unnamedBranchId);
+    }
   }
 
   static ShardLineage readFrom(ByteReader reader) {
-    return new ShardLineage(reader.readVarLong(), List.copyOf(reader.readList(Ancestor::readFrom)));
+    long branchId = reader.readVarLong();
+    return new ShardLineage(
+        branchId,
+        List.copyOf(reader.readList(Ancestor::readFrom)),
+        reader.getVersion() >= 3 ? reader.readVarLong() : branchId);
   }
 }

@@ -2,6 +2,8 @@ package io.gemlog.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,26 @@ final class ShardLineageTest {
 
     ShardLineage rolledBack = RECOVERED.withBranch(7, -1, new Position(3, 60), MAX_ANCESTORS);
     assertThat(rolledBack.containsMark(new HistoryMark(0, 3, 70))).isFalse();
+  }
+
+  @Test
+  void cursorWithoutABranchIsOfTheLastOneBeforeTheUpgrade() {
+    ShardLineage stored =
+        ShardLineage.readFrom(
+            new ByteReader(ByteWriter.encode(2, RECOVERED::writeTo)).setVersion(2));
+    ShardLineage upgraded = stored.withBranch(7, -1, new Position(6, 90), MAX_ANCESTORS);
+
+    assertThat(upgraded.findInheritedSequence(0)).isEqualTo(90);
+    assertThat(
+            ShardLineage.readFrom(
+                new ByteReader(ByteWriter.encode(3, upgraded::writeTo)).setVersion(3)))
+        .isEqualTo(upgraded);
+    assertThat(
+            RECOVERED
+                .withBranch(7, -1, new Position(6, 90), MAX_ANCESTORS)
+                .findInheritedSequence(0))
+        .isEqualTo(80);
+    assertThat(RECOVERED.findInheritedSequence(upgraded.branchId())).isZero();
   }
 
   @Test
