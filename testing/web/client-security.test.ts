@@ -33,6 +33,18 @@ test("a token's scope applies to each log of a connection", async () => {
   await expect(client.append("foreign/a", "a")).rejects.toMatchObject({
     code: "forbidden",
   });
+  expect(
+    (await client.read("own/a", { since: 0, last: 1 })).entries,
+  ).toHaveLength(1);
+  expect(await client.list("own/")).toEqual(["own/a"]);
+  for (const call of [
+    () => client.read("foreign/a", { since: 0, limit: 0 }),
+    () => client.list("foreign/"),
+    () => client.delete("own/a"),
+    () => client.closeLog("own/a"),
+  ]) {
+    await expect(call()).rejects.toMatchObject({ code: "forbidden" });
+  }
   await expect(client.trim("own/a", 2)).rejects.toMatchObject({
     code: "forbidden",
   });

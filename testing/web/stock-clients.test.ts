@@ -368,9 +368,28 @@ describe("a read of 25,000 messages", () => {
     expect(await captureRequest(false)).toEqual(plainRequest);
   });
 
-  // The stock client then stops after one page, although that lacks Stream-Up-To-Date.
-  test.fails("is complete with live: false", async () => {
+  test("is complete with live: false", async () => {
     const response = await stream.stream({ live: false });
-    expect((await response.json()).length).toBe(values.length);
+    expect(await response.json()).toEqual(values);
+  });
+
+  test("is complete in pages", async () => {
+    const spy = vi.fn(fetch);
+    const response = await openStream({
+      url: stream.url,
+      params: { paged: "true" },
+      live: "long-poll",
+      fetch: spy,
+    });
+    expect(await response.json()).toEqual(values);
+    expect(spy.mock.calls.length).toBeGreaterThan(2);
+  });
+
+  test("ends at the end of a range", async () => {
+    const response = await openStream({
+      url: stream.url,
+      params: { before: "20001" },
+    });
+    expect(await response.json()).toEqual(values.slice(0, 20_001));
   });
 });

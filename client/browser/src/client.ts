@@ -1,12 +1,20 @@
 import type { Append } from "./append-queue.js";
 import { AppendQueues } from "./append-queues.js";
 import { Connector } from "./connector.js";
-import { checkInteger, hasCode, RejectedError, toError } from "./errors.js";
+import {
+  checkInteger,
+  ConflictError,
+  hasCode,
+  RejectedError,
+  toError,
+  type RejectionCode,
+} from "./errors.js";
 import {
   checkCursor,
   formatIdentity,
   parseOffset,
-  createReadRequest,
+  createListRequest,
+  formatPath,
   createTrimRequest,
   encodeEntries,
   formatTarget,
@@ -16,6 +24,9 @@ import {
   type HttpResponse,
 } from "./http-api.js";
 import { LogFollower } from "./log-follower.js";
+import { decodeText } from "./messages.js";
+import { checkOptions } from "./options.js";
+import { createReadRequest } from "./read-request.js";
 import { Operations } from "./operations.js";
 import { Attempts, Requester } from "./requester.js";
 import { StatusTracker } from "./status-tracker.js";
@@ -26,6 +37,7 @@ import type {
   ClientOptions,
   ClientStatus,
   EntryRange,
+  ListOptions,
   LogAddress,
   Page,
   ReadOptions,
@@ -38,6 +50,16 @@ const DEFAULT_MAX_QUEUED_BYTES = 32 << 20;
 const DEFAULT_MAX_QUEUED_REQUESTS = 100_000;
 const MAX_SUBSCRIPTIONS = 1000;
 const PROBE_INTERVAL_MILLIS = 5000;
+const REQUEST_OPTIONS = ["signal", "createdAfter"];
+const READ_OPTIONS = [
+  ...REQUEST_OPTIONS,
+  "from",
+  "before",
+  "since",
+  "until",
+  "last",
+  "limit",
+];
 
 /**
  * A client of one Gemlog cluster. All of its requests and subscriptions share one WebSocket, and
@@ -135,6 +157,7 @@ export class GemlogClient {
     append: Append,
     options?: RequestOptions,
   ): Promise<EntryRange | undefined> {
+    checkOptions("append", options, REQUEST_OPTIONS);
     return this.requests.runOperation(
       (signal) =>
         this.appendQueues
@@ -148,14 +171,21 @@ export class GemlogClient {
     );
   }
 
-  /** Reads one page, which reflects every acknowledged write. An absent log reads as empty. */
+  /** Reads one page, or all that `last` or `limit` selects. It reflects every acknowledged write. An absent log reads as empty. */
   async read(log: LogAddress, options?: ReadOptions): Promise<Page> {
-    const request = createReadRequest(
-      log,
-      options?.from ?? "start",
-      options?.createdAfter,
-    );
+    checkOptions("read", options, READ_OPTIONS);
+    const request = createReadRequest(log, options ?? {});
     return parsePage(await this.sendRead(request, options));
+  }
+
+  /** Returns the names of the logs that start with `prefix`, in the order of their UTF-8 bytes. It is not atomic. */
+  async list(prefix: string, options?: ListOptions): Promise<string[]> {
+    checkOptions("list", options, ["signal", "after", "limit"]);
+    const response = await this.sendRead(
+      createListRequest(prefix, options),
+      options,
+    );
+    return JSON.parse(decodeText(response.body)) as string[];
   }
 
   private sendRead(
@@ -174,6 +204,7 @@ export class GemlogClient {
     log: string,
     options?: RequestOptions,
   ): Promise<number | undefined> {
+    checkOptions("findFirstEntryNumber", options, REQUEST_OPTIONS);
     try {
       const response = await this.sendRead(
         {
@@ -196,6 +227,7 @@ export class GemlogClient {
     log: LogAddress,
     options?: RequestOptions,
   ): Promise<number> {
+    checkOptions("getLastEntryNumber", options, REQUEST_OPTIONS);
     const page = await this.read(log, { ...options, from: "end" });
     return page.nextEntryNumber - 1;
   }
@@ -206,6 +238,7 @@ export class GemlogClient {
     beforeEntryNumber: number,
     options?: RequestOptions,
   ): Promise<void> {
+    checkOptions("trim", options, REQUEST_OPTIONS);
     checkInteger("beforeEntryNumber", beforeEntryNumber, 1);
     // With a number beyond the end, a delayed attempt would remove later entries.
     const nextEntryNumber = (await this.getLastEntryNumber(log, options)) + 1;
@@ -214,6 +247,66 @@ export class GemlogClient {
       Math.min(beforeEntryNumber, nextEntryNumber),
       options?.createdAfter,
     );
+    await this.sendWrite(request, options);
+  }
+
+  /** Removes the log, if it exists. A repeated attempt never removes a later log of that name. It does not wait for incomplete appends. */
+  async delete(log: string, options?: RequestOptions): Promise<void> {
+    checkOptions("delete", options, REQUEST_OPTIONS);
+    await this.changeCurrentLog(log, { method: "DELETE" }, options, [
+      "not-found",
+      "deleted",
+    ]);
+  }
+
+  /** Makes the log refuse all appends, for good. It does not wait for incomplete appends. */
+  async closeLog(log: string, options?: RequestOptions): Promise<void> {
+    checkOptions("closeLog", options, REQUEST_OPTIONS);
+    await this.changeCurrentLog(
+      log,
+      { method: "POST", headers: { "stream-closed": "true" } },
+      options,
+    );
+  }
+
+  /** Restricts a request to the log that has the name now. Before its first entry, only its end tells it from a successor. */
+  private async changeCurrentLog(
+    log: string,
+    { method, headers }: Omit<HttpRequest, "target">,
+    options?: RequestOptions,
+    successCodes: RejectionCode[] = [],
+  ): Promise<void> {
+    for (;;) {
+      const { createdAfter, nextEntryNumber, cursor } = await this.read(log, {
+        ...options,
+        from: "end",
+      });
+      const request = {
+        method,
+        target: formatPath(log),
+        headers: {
+          ...headers,
+          ...formatIdentity(createdAfter),
+          "if-match":
+            nextEntryNumber === createdAfter + 1 ? `"${cursor}"` : undefined,
+        },
+      };
+      try {
+        return await this.sendWrite(request, options, successCodes);
+      } catch (error) {
+        if (!(error instanceof ConflictError)) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  /** Sends a request that is safe to repeat. */
+  private async sendWrite(
+    request: HttpRequest,
+    options?: RequestOptions,
+    successCodes: RejectionCode[] = [],
+  ): Promise<void> {
     const attempts = new Attempts();
     try {
       await this.requests.runOperation(
@@ -226,23 +319,17 @@ export class GemlogClient {
         options?.signal,
       );
     } catch (error) {
-      throw attempts.getOutcome(toError(error));
+      if (!hasCode(error, ...successCodes)) {
+        throw attempts.getOutcome(toError(error));
+      }
     }
   }
 
   /** Follows `log`, which need not exist yet, until `cancel`, an error or the end of a closed log. */
-  subscribe(
-    log: LogAddress,
-    { from = "start", createdAfter, onPage, onError }: SubscribeOptions,
-  ): Subscription {
+  subscribe(log: LogAddress, options: SubscribeOptions): Subscription {
+    const { onError } = options;
     const controller = new AbortController();
-    const follower = new LogFollower(
-      this.requester,
-      log,
-      from,
-      createdAfter,
-      onPage,
-    );
+    const follower = new LogFollower(this.requester, log, options);
     const cancel = () => {
       this.followedLogs.delete(controller.signal);
       controller.abort();
@@ -269,7 +356,7 @@ export class GemlogClient {
         const [signal, log] = followed;
         await this.requester
           .fetchResponse({
-            createRequest: () => createReadRequest(log, "end"),
+            createRequest: () => createReadRequest(log, { from: "end" }),
             signal,
             background: true,
           })

@@ -17,13 +17,13 @@ import type {
   AppendData,
   Entry,
   EntryRange,
+  ListOptions,
   LogAddress,
   Page,
-  StartPosition,
 } from "./types.js";
 
 export interface HttpRequest {
-  method: "GET" | "HEAD" | "POST";
+  method: "DELETE" | "GET" | "HEAD" | "POST";
   target: string;
   headers?: Head;
   body?: Uint8Array;
@@ -55,11 +55,15 @@ function encodeName(parameter: string, name: string): string {
   return encodeURIComponent(name);
 }
 
+export function formatPath(log: string): string {
+  return `/v1/stream/${encodeName("log", log)}`;
+}
+
 /** Returns the path of `address`, and the start of a query. */
 export function formatTarget(address: LogAddress): string {
   return typeof address === "object"
     ? `${formatTarget(address.log)}&awareness=${encodeName("awareness", address.awareness)}`
-    : `/v1/stream/${encodeName("log", address)}?absent=empty`;
+    : `${formatPath(address)}?absent=empty`;
 }
 
 export function checkCursor(cursor: string): string {
@@ -83,29 +87,19 @@ export function formatIdentity(createdAfter: number | undefined): Head {
       };
 }
 
-function formatPosition(from: StartPosition): string {
-  if (typeof from === "object") {
-    return "cursor" in from
-      ? `offset=${checkCursor(from.cursor)}`
-      : `last=${checkInteger("last", from.last, 0)}`;
-  }
-  if (from === "start" || from === "end") {
-    return from === "start" ? "offset=-1" : "offset=now";
-  }
-  return `offset=${checkInteger("from", from, 1) - 1}`;
-}
-
-export function createReadRequest(
-  address: LogAddress,
-  from: StartPosition,
-  createdAfter?: number,
-  live?: "sse",
+export function createListRequest(
+  prefix: string,
+  { after = "", limit }: ListOptions = {},
 ): HttpRequest {
-  const target = `${formatTarget(address)}&format=entries&${formatPosition(from)}`;
+  const formatName = (parameter: string, name: string) =>
+    `${parameter}=${name === "" ? "" : encodeName(parameter, name)}`;
+  const target = `/v1/streams?${formatName("prefix", prefix)}&${formatName("after", after)}`;
   return {
     method: "GET",
-    target: live ? `${target}&live=${live}` : target,
-    headers: formatIdentity(createdAfter),
+    target:
+      limit === undefined
+        ? target
+        : `${target}&limit=${checkInteger("limit", limit, 1)}`,
   };
 }
 
@@ -179,12 +173,17 @@ function parseEntries(json: string): Entry[] {
   }));
 }
 
+export function parseCreatedAfter(headers: Head): number {
+  return Number(headers["gemlog-created-after"] ?? 0);
+}
+
 export function parsePage({ headers, body }: HttpResponse): Page {
   return {
     entries: parseEntries(decodeText(body)),
     nextEntryNumber: parseOffset(headers["stream-next-offset"]) + 1,
     cursor: headers["stream-next-offset"] ?? "",
-    createdAfter: Number(headers["gemlog-created-after"] ?? 0),
+    previousCursor: headers["gemlog-previous-offset"],
+    createdAfter: parseCreatedAfter(headers),
     upToDate: "stream-up-to-date" in headers,
     closed: "stream-closed" in headers,
   };

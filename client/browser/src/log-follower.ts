@@ -1,9 +1,16 @@
 import { hasCode } from "./errors.js";
-import { createReadRequest, parseEvents } from "./http-api.js";
+import { parseEvents } from "./http-api.js";
+import { checkOptions } from "./options.js";
+import { createReadRequest } from "./read-request.js";
 import type { Requester } from "./requester.js";
 import { addAbortListener, sleep } from "./timing.js";
 import type { Connection } from "./connection.js";
-import type { LogAddress, Page, StartPosition } from "./types.js";
+import type {
+  LogAddress,
+  Page,
+  StartPosition,
+  SubscribeOptions,
+} from "./types.js";
 
 /** Limits the rate of live reads that the server ends at once. */
 const MIN_READ_INTERVAL_MILLIS = 50;
@@ -16,17 +23,28 @@ export class LogFollower {
   private upToDate?: boolean;
   private logClosed = false;
   private connection?: Connection;
+  private position: StartPosition;
+  /** Applies until the first entry. */
+  private since?: number;
 
   constructor(
     private readonly requester: Requester,
     private readonly log: LogAddress,
-    private position: StartPosition,
-    private readonly createdAfter: number | undefined,
-    private readonly onPage: (page: Page) => void,
-  ) {}
+    private readonly options: SubscribeOptions,
+  ) {
+    this.position = options.from ?? "start";
+    this.since = options.since;
+  }
 
   /** Resolves after the last page of a closed log. */
   async followLog(signal: AbortSignal): Promise<void> {
+    checkOptions("subscribe", this.options, [
+      "from",
+      "since",
+      "createdAfter",
+      "onPage",
+      "onError",
+    ]);
     addAbortListener(signal, (reason) => this.controller.abort(reason));
     while (!this.logClosed) {
       await Promise.all([
@@ -43,8 +61,11 @@ export class LogFollower {
           this.connection = connection;
           return createReadRequest(
             this.log,
-            this.position,
-            this.createdAfter,
+            {
+              from: this.position,
+              since: this.since,
+              createdAfter: this.options.createdAfter,
+            },
             "sse",
           );
         },
@@ -74,6 +95,7 @@ export class LogFollower {
   private handlePage(page: Page): void {
     const hasEntries = page.entries.length > 0;
     if (hasEntries) {
+      this.since = undefined;
       this.connection?.recordActivity();
     }
     const flagsChanged =
@@ -82,7 +104,7 @@ export class LogFollower {
     this.upToDate = page.upToDate;
     this.logClosed = page.closed;
     if (hasEntries || flagsChanged) {
-      this.onPage(page);
+      this.options.onPage(page);
     }
   }
 }

@@ -29,9 +29,27 @@ export interface RequestOptions {
 export type StartPosition =
   number | "start" | "end" | { last: number } | { cursor: string };
 
+/** Every given bound applies. A time is in Unix milliseconds. */
 export interface ReadOptions extends RequestOptions {
   /** The default is `"start"`. */
   from?: StartPosition;
+  /** Only entries below this number, or up to a page's `cursor` or `previousCursor`. */
+  before?: number | { cursor: string };
+  /** Only entries stamped at or after this time. */
+  since?: number;
+  /** Only entries stamped before this time. */
+  until?: number;
+  /** Only the last so many entries within the other bounds, up to 10,000. It excludes `from`. */
+  last?: number;
+  /** Only the first so many of the selected entries. */
+  limit?: number;
+}
+
+export interface ListOptions extends Pick<RequestOptions, "signal"> {
+  /** Only names that follow this one. */
+  after?: string;
+  /** At most so many names, up to 10,000. The default is all of them. */
+  limit?: number;
 }
 
 export interface EntryRange {
@@ -46,21 +64,26 @@ export interface Entry {
   data: Uint8Array;
 }
 
-/** Consecutive entries: at most 10,000, ending with the one that reaches 1 MiB. */
+/** Consecutive entries. Without `last` or `limit`, at most 10,000, ending with the one that reaches 1 MiB. */
 export interface Page {
   entries: Entry[];
   nextEntryNumber: number;
   /** The position after this page. Unlike a number, it does not continue in a recreated log or a replaced history. */
   cursor: string;
+  /** After a read with `last`, the position before this page, if the log retains earlier entries. */
+  previousCursor?: string;
   /** The last entry number of the deleted log whose name this one reuses, or 0. */
   createdAfter: number;
-  /** Whether the page reaches the end of the log. */
+  /** Whether the page reaches the end of the log, or is empty because the requested range has ended. */
   upToDate: boolean;
   /** Whether the log is closed, and has no entry after this page. */
   closed: boolean;
 }
 
-export interface SubscribeOptions extends Pick<RequestOptions, "createdAfter"> {
+export interface SubscribeOptions extends Pick<
+  ReadOptions,
+  "createdAfter" | "since"
+> {
   /** The default is `"start"`. */
   from?: StartPosition;
   /** Receives each entry once and in order. The first page, and one that changes a flag, may be empty. */

@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 import static io.gemlog.protocol.Checks.checkWellFormed;
+import static io.gemlog.protocol.Limits.checkMinimum;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
@@ -12,6 +13,7 @@ import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Read;
@@ -92,25 +94,33 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
-  public CompletableFuture<LogSlice> read(String log, long fromEntryNumber, int maxEntries) {
-    return rejectIfInvalid(
-        () -> {
-          checkMinimum("fromEntryNumber", fromEntryNumber, 1);
-          return submitRead(log, fromEntryNumber, maxEntries);
-        });
+  public CompletableFuture<LogSlice> read(String log, ReadRange range, int maxEntries) {
+    CompletableFuture<LogSlice> read = rejectIfInvalid(() -> submitRead(log, range, maxEntries));
+    return range.lastCount() == ReadRange.ALL.lastCount()
+        ? read
+        : read.thenApply(slice -> checkComplete(slice, maxEntries));
+  }
+
+  private LogSlice checkComplete(LogSlice slice, int maxEntries) {
+    if (slice.entries().size() < Math.min(maxEntries, slice.range().getEntryCount())) {
+      throw new RejectedException(
+          Reason.INVALID,
+          "the last entryCount=%d entries exceed maxResultBytes=%d"
+              .formatted(slice.range().getEntryCount(), engine.options.maxResultBytes()));
+    }
+    return slice;
   }
 
   @Override
   public CompletableFuture<LogSlice> readLast(String log, int maxEntries) {
-    return rejectIfInvalid(() -> submitRead(log, ReadQuery.FROM_END, maxEntries));
+    return rejectIfInvalid(() -> submitRead(log, ReadRange.ALL.withLast(maxEntries), maxEntries));
   }
 
   @Override
   public CompletableFuture<LogSlice> readWithProperties(
-      String log, long fromEntryNumber, int maxEntries, int maxBytes, List<String> propertyKeys) {
+      String log, ReadRange range, int maxEntries, int maxBytes, List<String> propertyKeys) {
     return rejectIfInvalid(
         () -> {
-          checkMinimum("fromEntryNumber", fromEntryNumber, ReadQuery.FROM_END);
           checkMinimum("maxBytes", maxBytes, 1);
           List<String> keys = List.copyOf(propertyKeys);
           keys.forEach(key -> checkWellFormed("property key", key));
@@ -120,21 +130,19 @@ final class DefaultClient implements BackupClient {
               keys.stream().mapToLong(String::length).sum(),
               Read.MAX_KEY_CHARACTERS);
           return submitRead(
-              log,
-              new ReadQuery.Range(
-                  fromEntryNumber, maxEntries, maxBytes, keys, /* keepsTtl= */ false));
+              log, new ReadQuery.Range(range, maxEntries, maxBytes, keys, /* keepsTtl= */ false));
         });
   }
 
-  private CompletableFuture<LogSlice> submitRead(String log, long fromEntryNumber, int maxEntries) {
+  private CompletableFuture<LogSlice> submitRead(String log, ReadRange range, int maxEntries) {
     int maxBytes = engine.options.maxResultBytes();
     return submitRead(
-        log,
-        new ReadQuery.Range(fromEntryNumber, maxEntries, maxBytes, null, /* keepsTtl= */ false));
+        log, new ReadQuery.Range(range, maxEntries, maxBytes, null, /* keepsTtl= */ false));
   }
 
   private CompletableFuture<LogSlice> submitRead(String log, ReadQuery.Range range) {
     checkMinimum("maxEntries", range.maxEntries(), 0);
+    range.bounds().validate();
     ReadQuery query = new ReadQuery(engine, computeDeadline(), LogName.of(log), range);
     submitRequest(query);
     return query.future;
@@ -242,13 +250,16 @@ final class DefaultClient implements BackupClient {
       String log, long fromEntryNumber, int maxEntries, int maxBytes, boolean includeProperties) {
     return rejectIfInvalid(
         () -> {
-          checkMinimum("fromEntryNumber", fromEntryNumber, 1);
           checkMinimum("maxBytes", maxBytes, 1);
           List<String> keys = includeProperties ? List.of() : null;
           return submitRead(
               log,
               new ReadQuery.Range(
-                  fromEntryNumber, maxEntries, maxBytes, keys, /* keepsTtl= */ true));
+                  ReadRange.ALL.withFrom(fromEntryNumber),
+                  maxEntries,
+                  maxBytes,
+                  keys,
+                  /* keepsTtl= */ true));
         });
   }
 
@@ -304,13 +315,6 @@ final class DefaultClient implements BackupClient {
       return submission.get();
     } catch (IllegalArgumentException invalid) {
       return RejectedException.createInvalidFuture(String.valueOf(invalid.getMessage()));
-    }
-  }
-
-  private static void checkMinimum(String parameter, long value, long minimum) {
-    if (value < minimum) {
-      throw new IllegalArgumentException(
-          parameter + "=" + value + " is below the minimum of " + minimum);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import java.time.Duration;
 import java.util.List;
@@ -136,7 +137,22 @@ public interface GemlogClient extends AutoCloseable {
    * first that is not trimmed if that is higher. Linearizable. The result ends early once it
    * reaches {@link ClientBuilder#maxResultBytes}; see {@link LogSlice#isAtEnd}.
    */
-  CompletableFuture<LogSlice> read(String log, long fromEntryNumber, int maxEntries);
+  default CompletableFuture<LogSlice> read(String log, long fromEntryNumber, int maxEntries) {
+    return read(log, ReadRange.ALL.withFrom(fromEntryNumber), maxEntries);
+  }
+
+  /** Reads all entries of {@code range}, like {@link #read(String, ReadRange, int)}. */
+  default CompletableFuture<LogSlice> read(String log, ReadRange range) {
+    return read(log, range, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Reads the first {@code maxEntries} retained entries of {@code range}. Linearizable. With 0, the
+   * result's {@link LogSlice#range} converts times to entry numbers. At {@link
+   * ClientBuilder#maxResultBytes} the result ends early, or is rejected if the range has a {@link
+   * ReadRange#lastCount}, since paging backwards would skip the rest.
+   */
+  CompletableFuture<LogSlice> read(String log, ReadRange range, int maxEntries);
 
   /** Reads the last {@code maxEntries} entries, in ascending order, like {@link #read}. */
   CompletableFuture<LogSlice> readLast(String log, int maxEntries);
@@ -153,10 +169,22 @@ public interface GemlogClient extends AutoCloseable {
 
   /**
    * Reads with only the properties that {@code propertyKeys} select, or all if empty. There may be
-   * 16 keys, with 1,024 characters in all.
+   * 16 keys, with 1,024 characters in all. If {@code maxEntries} is 0, the result's cursor is the
+   * end of the log.
    */
+  default CompletableFuture<LogSlice> readWithProperties(
+      String log, long fromEntryNumber, int maxEntries, int maxBytes, List<String> propertyKeys) {
+    return readWithProperties(
+        log,
+        ReadRange.ofFromOrLast(maxEntries == 0 ? 0 : fromEntryNumber, maxEntries),
+        maxEntries,
+        maxBytes,
+        propertyKeys);
+  }
+
+  /** Reads the start of {@code range}, with the properties that {@code propertyKeys} select. */
   CompletableFuture<LogSlice> readWithProperties(
-      String log, long fromEntryNumber, int maxEntries, int maxBytes, List<String> propertyKeys);
+      String log, ReadRange range, int maxEntries, int maxBytes, List<String> propertyKeys);
 
   /**
    * Returns a publisher that gives each subscriber the entries from {@code fromEntryNumber} (at

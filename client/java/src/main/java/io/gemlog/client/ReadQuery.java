@@ -1,8 +1,10 @@
 package io.gemlog.client;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
@@ -22,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * one page while the client decodes another. If that query fails, this one goes on by itself.
  */
 final class ReadQuery extends FutureQuery<LogSlice> {
-  /** The {@code fromEntryNumber} that selects the last entries. */
-  static final long FROM_END = 0;
-
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final int MIN_SPLIT_BYTES = 4 << 20;
 
@@ -34,7 +33,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
    * @param propertyKeys null to include no property
    */
   record Range(
-      long fromEntryNumber,
+      ReadRange bounds,
       int maxEntries,
       int maxBytes,
       @Nullable List<String> propertyKeys,
@@ -45,6 +44,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   private final Range range;
   private final List<Entry> entries = new ArrayList<>();
   private @Nullable LogState state;
+  private EntryRange selected = new EntryRange(1, 0);
   private long branchId;
   private long nextEntryNumber;
   private int remainingEntries;
@@ -64,7 +64,6 @@ final class ReadQuery extends FutureQuery<LogSlice> {
     entries.clear();
     state = null;
     secondHalf = null;
-    nextEntryNumber = range.fromEntryNumber();
     remainingEntries = range.maxEntries();
     remainingBytes = range.maxBytes();
   }
@@ -82,13 +81,13 @@ final class ReadQuery extends FutureQuery<LogSlice> {
     int maxEntries =
         secondHalf == null
             ? remainingEntries
-            : (int) (secondHalf.range.fromEntryNumber() - nextEntryNumber);
+            : (int) (secondHalf.range.bounds().fromEntryNumber() - nextEntryNumber);
     int maxBytes = Math.min(remainingBytes, MAX_PAGE_BYTES);
     List<String> keys = state == null ? range.propertyKeys() : null;
     return new Read(
         id,
         name,
-        nextEntryNumber,
+        state == null ? range.bounds() : ReadRange.ALL.withFrom(nextEntryNumber),
         maxEntries,
         maxBytes,
         keys != null,
@@ -105,7 +104,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
       return;
     }
     branchId = page.mark().branchId();
-    LogState readState = state == null ? fixRange(page.state()) : state;
+    LogState readState = state == null ? fixRange(page) : state;
     if (!addEntries(page.entries())) {
       resetProgress();
       requestNextPage();
@@ -117,7 +116,8 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   private void handleSealedPage(SealedReadResult sealed) {
     if (state == null) {
       ReadResult page = sealed.surviving();
-      LogSlice slice = new LogSlice(page.state(), page.entries(), page.mark().branchId());
+      LogSlice slice =
+          new LogSlice(page.state(), page.entries(), page.mark().branchId(), page.range());
       fail(new IncompleteLogException(sealed.message(), slice));
     } else {
       resetProgress();
@@ -128,7 +128,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   private void continueRead(LogState readState) {
     ReadQuery half = secondHalf;
     if (remainingEntries == 0 || remainingBytes <= 0) {
-      complete(new LogSlice(readState, Collections.unmodifiableList(entries), branchId));
+      complete(new LogSlice(readState, Collections.unmodifiableList(entries), branchId, selected));
     } else if (half != null && isAtSecondHalf()) {
       // Deferred, because a failure may be reported while the queue is being traversed.
       half.future.whenCompleteAsync(
@@ -147,7 +147,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   }
 
   private boolean isAtSecondHalf() {
-    return secondHalf != null && nextEntryNumber == secondHalf.range.fromEntryNumber();
+    return secondHalf != null && nextEntryNumber == secondHalf.range.bounds().fromEntryNumber();
   }
 
   /** Estimates the size of the range from the first page, and splits one that fits the result. */
@@ -162,20 +162,20 @@ final class ReadQuery extends FutureQuery<LogSlice> {
         && remainingEntries > 1) {
       int count = remainingEntries / 2;
       long from = nextEntryNumber + remainingEntries - count;
-      Range halfRange = new Range(from, count, remainingBytes / 2, null, range.keepsTtl());
+      Range halfRange =
+          new Range(
+              ReadRange.ALL.withFrom(from), count, remainingBytes / 2, null, range.keepsTtl());
       secondHalf = new ReadQuery(engine, deadlineNanos, name, halfRange);
       secondHalf.splittable = false;
       engine.inbox.submitRequest(secondHalf);
     }
   }
 
-  private LogState fixRange(LogState firstState) {
-    state = firstState;
-    long endEntryNumber = firstState.lastEntryNumber() + 1;
-    long from = nextEntryNumber == FROM_END ? endEntryNumber - remainingEntries : nextEntryNumber;
-    nextEntryNumber = Math.max(from, firstState.firstEntryNumber());
-    remainingEntries =
-        (int) Math.max(0, Math.min(remainingEntries, endEntryNumber - nextEntryNumber));
+  private LogState fixRange(ReadResult firstPage) {
+    state = firstPage.state();
+    selected = firstPage.range();
+    nextEntryNumber = selected.firstEntryNumber();
+    remainingEntries = (int) Math.min(remainingEntries, selected.getEntryCount());
     return state;
   }
 

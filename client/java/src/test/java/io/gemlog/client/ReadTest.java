@@ -81,7 +81,7 @@ class ReadTest {
     cluster.appendEntries("log", createTexts(300));
     cluster.servers.getFirst().script =
         (message, normal) -> {
-          if (message instanceof Read read && read.fromEntryNumber() == 101) {
+          if (message instanceof Read read && read.range().fromEntryNumber() == 101) {
             cluster.store.applyOperation(read.name(), new WriteOperation.Trim(150));
           }
           return normal.get();
@@ -100,7 +100,7 @@ class ReadTest {
   void startsAgainIfATrimOvertakesTheSecondHalf() {
     scriptLongLog(
         read -> {
-          if (read.fromEntryNumber() == 551) {
+          if (read.range().fromEntryNumber() == 551) {
             cluster.store.applyOperation(read.name(), new WriteOperation.Trim(600));
           }
         });
@@ -121,7 +121,7 @@ class ReadTest {
     cluster.servers.getFirst().script =
         (message, normal) -> {
           if (message instanceof Read read) {
-            requestedNumbers.add(read.fromEntryNumber());
+            requestedNumbers.add(read.range().fromEntryNumber());
             beforeRead.accept(read);
           }
           return normal.get();

@@ -3,6 +3,7 @@ package io.gemlog.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
@@ -91,16 +92,14 @@ final class ScriptedStore {
 
   ReadResult executeRead(Read read) {
     LogState state = getState(read.name());
-    long from =
-        read.fromEntryNumber() == 0
-            ? state.lastEntryNumber() + 1 - read.maxEntries()
-            : read.fromEntryNumber();
-    from = Math.max(from, state.firstEntryNumber());
+    EntryRange range =
+        read.range().selectEntries(EntryRange.ofRetained(state), state.lastEntryNumber());
     return new ReadResult(
         read.requestId(),
         read.includeProperties() ? state : state.withoutProperties(),
-        readEntries(read.name(), from, read.maxEntries(), read.maxBytes()),
-        HistoryMark.NONE);
+        readEntries(read.name(), range.firstEntryNumber(), read.maxEntries(), read.maxBytes()),
+        HistoryMark.NONE,
+        range);
   }
 
   List<Entry> readEntries(LogName name, long from, int maxEntries, long maxBytes) {

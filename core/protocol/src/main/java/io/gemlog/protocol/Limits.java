@@ -34,4 +34,12 @@ public final class Limits {
           parameter + "=" + value + " exceeds the limit of " + limit);
     }
   }
+
+  /** Throws {@link IllegalArgumentException} if {@code value} is below {@code minimum}. */
+  public static void checkMinimum(String parameter, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          parameter + "=" + value + " is below the minimum of " + minimum);
+    }
+  }
 }

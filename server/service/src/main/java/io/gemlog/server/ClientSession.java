@@ -162,7 +162,7 @@ final class ClientSession implements ConnectionHandler {
     }
     ShardService shard = findShard(read.requestId(), getShard(read.name()));
     if (shard != null) {
-      new Query.ReadQuery(this, shard, read).submitQuery();
+      new ReadQuery(this, shard, read).submitQuery();
     }
   }
 

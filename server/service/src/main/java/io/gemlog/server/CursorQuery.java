@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -144,7 +145,12 @@ final class CursorQuery extends Query<ClientMessage> {
       onResult(createTrimmedRefusal(requestId, name, entryNumber + 1, state));
     } else if (inherited) {
       onResult(
-          new ReadResult(requestId, state.withoutProperties(), List.of(), shard.getHistoryMark()));
+          new ReadResult(
+              requestId,
+              state.withoutProperties(),
+              List.of(),
+              shard.getHistoryMark(),
+              EntryRange.ofRetained(state)));
     } else if (shard.getSealedLogs().isSealed(name)) {
       onResult(shard.getSealedLogs().createRefusal(requestId, name));
     } else {

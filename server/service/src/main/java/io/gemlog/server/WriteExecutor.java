@@ -53,6 +53,7 @@ final class WriteExecutor {
   private final TtlClock ttlClock;
   private final LogExpiry expiry;
   private final SessionClock sessionClock;
+  private final EntryClock entryClock;
 
   private long nextSessionExpiryNanos;
 
@@ -73,6 +74,7 @@ final class WriteExecutor {
     this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
     this.sessionClock =
         new SessionClock(clock, services.loop.getNanoTime(), pendingSessions.getHorizonMillis());
+    this.entryClock = new EntryClock(clock, storage, pendingSessions);
   }
 
   PendingResponses getResponses() {
@@ -81,6 +83,23 @@ final class WriteExecutor {
 
   /** Returns whether memory holds all that is needed to process {@code write}. */
   boolean isReady(Write write) {
+    boolean needsLastEntry =
+        entryClock.readClock()
+            && write.operation().entries().count() > 0
+            && entryClock.needsLastEntry(write.name(), getPendingState(write.name()));
+    return !needsLastEntry && hasProperties(write);
+  }
+
+  /** Reads from the disk a part of what {@code write}, which is not ready, needs. */
+  void loadState(Write write, ShardStorage.Callback<LogName> callback) {
+    if (hasProperties(write)) {
+      entryClock.loadLastEntry(write.name(), callback);
+    } else {
+      storage.loadProperties(write.name(), callback);
+    }
+  }
+
+  private boolean hasProperties(Write write) {
     return (!write.operation().needsAllProperties()
             && write.condition().expectedProperties().isEmpty())
         || findWriteState(write) != null;
@@ -106,7 +125,10 @@ final class WriteExecutor {
     return pendingState == null ? sealedLogs.getLogState(name) : pendingState;
   }
 
-  /** Responds to a {@code write} that {@link #isReady}, now or when its record commits. */
+  /**
+   * Responds to a {@code write} that {@link #isReady} has just accepted, now or when its record
+   * commits.
+   */
   void processWrite(ClientSession session, Write write) {
     long clientId = session.getClientId();
     long requestId = write.requestId();
@@ -134,7 +156,7 @@ final class WriteExecutor {
 
     Refusal refusal = findRefusal(clientId, write, lastRequestId);
     if (refusal == null) {
-      executeWrite(session, write, services.loop.getClockMillis());
+      executeWrite(session, write);
     } else {
       session.send(refusal);
     }
@@ -223,7 +245,7 @@ final class WriteExecutor {
         : null;
   }
 
-  private void executeWrite(ClientSession session, Write write, long clockMillis) {
+  private void executeWrite(ClientSession session, Write write) {
     long clientId = session.getClientId();
     LogName name = write.name();
     boolean sealed = isSealed(name);
@@ -239,7 +261,9 @@ final class WriteExecutor {
                 .matchesBranch(primary.getConfiguration().recoveries().lineage().branchId())
             && write.operation().isApplicableTo(state)
             && hasPredecessorApplied(clientId, write);
-    Change change = applied ? write.operation().toChange(name, state, clockMillis) : Change.NONE;
+    long timestampMillis = entryClock.getTimestampMillis(name, state);
+    Change change =
+        applied ? write.operation().toChange(name, state, timestampMillis) : Change.NONE;
     if (sealed && applied) {
       change = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
     } else if (change instanceof LogChange.Reset reset && services.view.getFeatureLevel() >= 2) {

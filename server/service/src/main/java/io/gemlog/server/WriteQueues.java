@@ -64,7 +64,7 @@ final class WriteQueues extends FairTask {
     boolean waits =
         (!queuesByClient.isEmpty() && queuesByClient.containsKey(session.getClientId()))
             || findDelay(session.getPendingWriteBytes(), bytes) != null
-            || needsProperties(write);
+            || needsLoad(write);
     String overload = admission.findOverload(session.getPendingWriteBytes(), bytes, waits);
     if (overload != null) {
       session.refuseWrite(write, RefusalCode.OVERLOADED, overload);
@@ -90,7 +90,7 @@ final class WriteQueues extends FairTask {
     return admission.findDelay(current.getResponses(), clientBytes, bytes);
   }
 
-  private boolean needsProperties(Write write) {
+  private boolean needsLoad(Write write) {
     WriteExecutor current = executor.get();
     return current != null && !current.isReady(write);
   }
@@ -164,16 +164,16 @@ final class WriteQueues extends FairTask {
       }
       writes.add(waiting);
       admission.addWaitingBytes(waiting.session(), WriteAdmission.estimateBytes(waiting.write()));
-      if (needsProperties(waiting.write())) {
-        startLoad(waiting.write().name());
+      if (needsLoad(waiting.write())) {
+        startLoad(waiting.write());
       }
     }
 
-    /** Processes the first write or loads its properties, or returns false if it must wait. */
+    /** Processes the first write or loads what it needs, or returns false if it must wait. */
     boolean tryAdvance() {
       WaitingWrite first = writes.getFirst();
-      if (needsProperties(first.write())) {
-        startLoad(first.write().name());
+      if (needsLoad(first.write())) {
+        startLoad(first.write());
         return true;
       }
       readyQueues.add(this);
@@ -191,9 +191,9 @@ final class WriteQueues extends FairTask {
       return findDelay(writes.getFirst().session().getPendingWriteBytes() - bytes, bytes);
     }
 
-    private void startLoad(LogName name) {
-      if (loadingNames.add(name)) {
-        primary.getStorage().loadProperties(name, this);
+    private void startLoad(Write write) {
+      if (loadingNames.add(write.name())) {
+        requireNonNull(executor.get()).loadState(write, this);
       }
     }
 

@@ -6,10 +6,11 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.client.RejectedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
-import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,27 @@ final class ReadCommand extends LogCommand {
   @Option(names = "--last", paramLabel = "N", description = "Skip all but the last N entries.")
   private long lastCount = Long.MAX_VALUE;
 
+  @Option(names = "--before", paramLabel = "N", description = "End before entry number N.")
+  private long beforeEntryNumber = Long.MAX_VALUE;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description =
+          "Start at the first entry stamped at or after TIME: Unix milliseconds, or as in 2027-01-05T09:00Z.")
+  private long sinceMillis = Long.MIN_VALUE;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "End before the first entry stamped at or after TIME.")
+  private long untilMillis = Long.MAX_VALUE;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Print at most N entries.")
+  private long limit = Long.MAX_VALUE;
+
   @Option(
       names = {"-f", "--follow"},
       description = "Then print new entries as they commit, until interrupted.")
@@ -49,37 +71,36 @@ final class ReadCommand extends LogCommand {
 
   @Override
   void run(StandardStreams streams) throws IOException, InterruptedException {
-    long requestedNumber = fromEntryNumber == null ? 1 : fromEntryNumber;
-    checkMinimum("--from", requestedNumber, 1);
-    checkMinimum("--last", lastCount, 0);
+    ReadRange bounds = createBounds();
     try (GemlogClient client =
             clientOptions.createClientBuilder().maxResultBytes(PAGE_BYTES).build();
         EntryPrinter printer = EntryPrinter.create(streams.output(), json)) {
-      LogState state;
+      LogSlice slice;
       try {
-        state = client.getState(log).join();
+        slice = client.read(log, bounds, /* maxEntries= */ 0).join();
       } catch (CompletionException e) {
         if (e.getCause() instanceof IncompleteLogException incomplete) {
-          long lastNumber = incomplete.getSurvivingSlice().state().lastEntryNumber();
-          printSurviving(client, printer, Math.max(requestedNumber, lastNumber - lastCount + 1));
+          printSurviving(client, printer, incomplete.getSurvivingSlice().range());
         }
         throw e;
       }
-      long startNumber = Math.max(requestedNumber, state.lastEntryNumber() - lastCount + 1);
-      if (fromEntryNumber != null && startNumber < state.firstEntryNumber()) {
-        streams.printDiagnostic(describeTrim(startNumber, state.firstEntryNumber()));
+      LogState state = slice.state();
+      EntryRange range = slice.range();
+      long firstRequested =
+          Math.max(bounds.fromEntryNumber(), range.lastEntryNumber() - lastCount + 1);
+      if (fromEntryNumber != null && firstRequested < state.firstEntryNumber()) {
+        streams.printDiagnostic(describeTrim(firstRequested, state.firstEntryNumber()));
       }
-      startNumber = Math.max(startNumber, state.firstEntryNumber());
-      long entryCount = state.lastEntryNumber() - startNumber + 1;
+      long startNumber = Math.max(bounds.fromEntryNumber(), range.firstEntryNumber());
+      long entryCount = Math.min(range.getEntryCount(), limit);
       try (var _ =
           progress.startPrinter(
               streams,
               ProgressOption.OUTPUT_DESCRIPTOR,
               () -> "read " + printedCount + " of " + entryCount + " entries")) {
-        printRange(client, printer, startNumber, state.lastEntryNumber());
-        if (entryCount <= 0
-            && LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS) >= 0) {
-          client.read(log, Long.MAX_VALUE, 1).join(); // getState does not restart the TTL.
+        printRange(client, printer, startNumber, startNumber + entryCount - 1);
+        if (entryCount == 0) {
+          client.read(log, Long.MAX_VALUE, 1).join(); // Only a read of entries restarts the TTL.
         }
       } catch (CompletionException e) {
         // The subscription has no timeout, and continues after the printed entries.
@@ -94,6 +115,18 @@ final class ReadCommand extends LogCommand {
         followLog(client, printer, new LogCursor(startNumber + printedCount.get() - 1, identity));
       }
     }
+  }
+
+  private ReadRange createBounds() {
+    long requestedNumber = fromEntryNumber == null ? 1 : fromEntryNumber;
+    checkMinimum("--from", requestedNumber, 1);
+    checkMinimum("--before", beforeEntryNumber, 1);
+    checkMinimum("--last", lastCount, 0);
+    checkMinimum("--limit", limit, 0);
+    if (follow && Math.min(Math.min(beforeEntryNumber, untilMillis), limit) != Long.MAX_VALUE) {
+      throw createUsageError("--follow excludes --before, --until and --limit");
+    }
+    return new ReadRange(requestedNumber, beforeEntryNumber, sinceMillis, untilMillis, lastCount);
   }
 
   private void printRange(GemlogClient client, EntryPrinter printer, long first, long last)
@@ -116,20 +149,22 @@ final class ReadCommand extends LogCommand {
     }
   }
 
-  private void printSurviving(GemlogClient client, EntryPrinter printer, long first)
+  private void printSurviving(GemlogClient client, EntryPrinter printer, EntryRange range)
       throws IOException {
-    long nextNumber = first;
+    long nextNumber = range.firstEntryNumber();
     List<Entry> entries;
     do {
+      ReadRange rest = ReadRange.ALL.withFrom(nextNumber).withBefore(range.lastEntryNumber() + 1);
+      int maxEntries = (int) Math.min(PAGE_ENTRIES, limit - printedCount.get());
       entries =
-          IncompleteLogException.acceptSurviving(
-                  client.read(log, nextNumber, PAGE_ENTRIES), _ -> {})
+          IncompleteLogException.acceptSurviving(client.read(log, rest, maxEntries), _ -> {})
               .join()
               .entries();
       for (Entry entry : entries) {
         printer.printEntry(entry);
         nextNumber = entry.number() + 1;
       }
+      printedCount.addAndGet(entries.size());
     } while (!entries.isEmpty());
   }
 
@@ -148,7 +183,10 @@ final class ReadCommand extends LogCommand {
     while (true) {
       printer.flush();
       for (Entry entry : queue.takeEntries()) {
-        printer.printEntry(entry);
+        if (printedCount.get() > 0 || entry.timestampMillis() >= sinceMillis) {
+          printer.printEntry(entry);
+          printedCount.incrementAndGet();
+        }
       }
     }
   }

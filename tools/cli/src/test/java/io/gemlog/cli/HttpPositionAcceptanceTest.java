@@ -162,8 +162,8 @@ final class HttpPositionAcceptanceTest {
   void restrictionIsNeverIgnored() {
     api.send("POST", path, "[1,2,3]", JSON);
 
-    assertError(api.send("GET", path + "?limit=1", ""), 400, "parameter=limit");
-    assertError(api.send("GET", path + "?until=2", ""), 400, "parameter=until");
+    assertError(api.send("GET", path + "?count=1", ""), 400, "parameter=count");
+    assertError(api.send("DELETE", path + "?until=2", ""), 400, "parameter=until");
     assertError(api.send("DELETE", path + "?offset=2", ""), 400, "parameter=offset");
     assertError(
         api.send("POST", "/v1/trim/" + log + "?before=3&from=2", ""), 400, "parameter=from");

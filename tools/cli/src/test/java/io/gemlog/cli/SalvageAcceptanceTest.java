@@ -68,7 +68,8 @@ final class SalvageAcceptanceTest {
     assertThat(read.error()).contains("may have lost entries");
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpApi api = new HttpApi(client, members.get(1).getHttpUrl());
-      HttpResponse<String> page = api.send("GET", "/v1/stream/doc", "");
+      HttpApi.assertError(api.send("GET", "/v1/stream/doc", ""), 423, "paged=true");
+      HttpResponse<String> page = api.send("GET", "/v1/stream/doc?paged=true", "");
       assertThat(page.body()).isEqualTo("on three disks");
       assertThat(HttpApi.getHeader(page, "Stream-Up-To-Date")).isEmpty();
       HttpApi.assertError(

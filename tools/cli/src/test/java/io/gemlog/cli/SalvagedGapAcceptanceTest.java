@@ -79,7 +79,7 @@ final class SalvagedGapAcceptanceTest {
   void httpNamesTheOffsetAfterTheGap() throws IOException, InterruptedException {
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpApi api = new HttpApi(client, source.getServer(1).getHttpUrl());
-      HttpResponse<String> firstPage = api.send("GET", "/v1/stream/doc", "");
+      HttpResponse<String> firstPage = api.send("GET", "/v1/stream/doc?paged=true", "");
       assertThat(firstPage.body()).isEqualTo("first");
 
       HttpResponse<String> gap = readNextPage(api, firstPage);
@@ -133,7 +133,9 @@ final class SalvagedGapAcceptanceTest {
   private static HttpResponse<String> readNextPage(HttpApi api, HttpResponse<String> previous)
       throws IOException, InterruptedException {
     return api.send(
-        "GET", "/v1/stream/doc?offset=" + HttpApi.getHeader(previous, "Stream-Next-Offset"), "");
+        "GET",
+        "/v1/stream/doc?paged=true&offset=" + HttpApi.getHeader(previous, "Stream-Next-Offset"),
+        "");
   }
 
   private CommandResult runBackup(LocalCluster cluster, String... arguments) {

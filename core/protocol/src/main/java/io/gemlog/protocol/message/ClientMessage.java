@@ -2,10 +2,12 @@ package io.gemlog.protocol.message;
 
 import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.HistoryMark;
@@ -125,8 +127,8 @@ public sealed interface ClientMessage extends Message {
   /**
    * A linearizable read of a log's state and of up to {@code maxEntries} entries.
    *
-   * @param fromEntryNumber the first entry to return, raised to the first that is not trimmed; or 0
-   *     for the last {@code maxEntries} entries
+   * @param range of which the first entries are returned. Version 2 has only those of {@link
+   *     ReadRange#ofFromOrLast}
    * @param maxBytes the result ends with the entry at which its cost reaches this limit, or the
    *     server's own
    * @param propertyKeys if not empty, the only properties to include. Version 1 includes all
@@ -135,7 +137,7 @@ public sealed interface ClientMessage extends Message {
   record Read(
       long requestId,
       LogName name,
-      long fromEntryNumber,
+      ReadRange range,
       int maxEntries,
       int maxBytes,
       boolean includeProperties,
@@ -155,7 +157,7 @@ public sealed interface ClientMessage extends Message {
       this(
           requestId,
           name,
-          fromEntryNumber,
+          ReadRange.ofFromOrLast(fromEntryNumber, maxEntries),
           maxEntries,
           maxBytes,
           includeProperties,
@@ -167,24 +169,37 @@ public sealed interface ClientMessage extends Message {
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId);
       name.writeTo(writer);
-      writer.writeVarLong(fromEntryNumber).writeVarLong(maxEntries).writeVarLong(maxBytes);
+      boolean selectsLast =
+          writer.getVersion() < 3 && range.equals(ReadRange.ofFromOrLast(0, maxEntries));
+      writer
+          .writeVarLong(selectsLast ? 0 : range.fromEntryNumber())
+          .writeVarLong(maxEntries)
+          .writeVarLong(maxBytes);
       writer.writeBoolean(includeProperties);
       if (writer.getVersion() >= 2) {
         writer.writeList(propertyKeys, (key, output) -> output.writeString(key));
         writer.writeBoolean(keepsTtl);
       }
+      if (writer.getVersion() >= 3) {
+        range.writeOtherBounds(writer);
+      }
     }
 
     static Read readFrom(ByteReader reader) {
+      long requestId = reader.readVarLong();
+      LogName name = LogName.readFrom(reader);
+      long fromEntryNumber = reader.readVarLong();
+      int maxEntries = reader.readVarInt();
+      int maxBytes = reader.readVarInt();
+      boolean includeProperties = reader.readBoolean();
+      List<String> keys = readKeys(reader);
+      boolean keepsTtl = reader.getVersion() >= 2 && reader.readBoolean();
+      ReadRange range =
+          reader.getVersion() >= 3
+              ? ReadRange.readOtherBounds(fromEntryNumber, reader)
+              : ReadRange.ofFromOrLast(fromEntryNumber, maxEntries);
       return new Read(
-          reader.readVarLong(),
-          LogName.readFrom(reader),
-          reader.readVarLong(),
-          reader.readVarInt(),
-          reader.readVarInt(),
-          reader.readBoolean(),
-          readKeys(reader),
-          reader.getVersion() >= 2 && reader.readBoolean());
+          requestId, name, range, maxEntries, maxBytes, includeProperties, keys, keepsTtl);
     }
 
     private static List<String> readKeys(ByteReader reader) {
@@ -209,8 +224,13 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Answers a {@link Read} with consecutive entries, none above the last of {@code state}. */
-  record ReadResult(long requestId, LogState state, List<Entry> entries, HistoryMark mark)
+  /**
+   * Answers a {@link Read} with consecutive entries, none above the last of {@code state}.
+   *
+   * @param range all that the request selects, whatever its limits. Version 2 omits it
+   */
+  record ReadResult(
+      long requestId, LogState state, List<Entry> entries, HistoryMark mark, EntryRange range)
       implements ClientMessage {
 
     @Override
@@ -219,6 +239,9 @@ public sealed interface ClientMessage extends Message {
       (writer.getVersion() >= 3 ? state : state.withoutCreatedAfter()).writeTo(writer);
       EncodedEntries.writeList(entries, writer);
       mark.writeTo(writer);
+      if (writer.getVersion() >= 3) {
+        range.writeTo(writer);
+      }
     }
 
     static ReadResult readFrom(ByteReader reader) {
@@ -226,7 +249,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           LogState.readFrom(reader),
           reader.readList(Entry::readFrom),
-          HistoryMark.readFrom(reader));
+          HistoryMark.readFrom(reader),
+          reader.getVersion() >= 3 ? EntryRange.readFrom(reader) : new EntryRange(1, 0));
     }
   }
 

@@ -14,15 +14,24 @@ final class BodyEncoder implements Iterator<byte[]> {
   /** A part ends at this size. As a multiple of 3, it needs no padding in base64. */
   private static final int PART_BYTES = 24 << 10;
 
+  /** A response of several pages is one array, which only the first opens and the last closes. */
+  record Section(EntryFormat format, boolean first, boolean last) {
+    static Section ofWholeBody(EntryFormat format) {
+      return new Section(format, /* first= */ true, /* last= */ true);
+    }
+  }
+
   private final Page page;
+  private final Section section;
   private final EntryFormat format;
   private int entryIndex;
   private int entryOffset;
   private boolean started;
 
-  BodyEncoder(Page page, EntryFormat format) {
+  BodyEncoder(Page page, Section section) {
     this.page = page;
-    this.format = format;
+    this.section = section;
+    this.format = section.format();
   }
 
   @Override
@@ -34,16 +43,21 @@ final class BodyEncoder implements Iterator<byte[]> {
   public byte[] next() {
     ByteWriter part = new ByteWriter((int) Math.min(page.heapBytes, PART_BYTES));
     if (!started && format != EntryFormat.BYTES) {
-      part.writeByte('[');
+      part.writeByte(section.first() ? '[' : ',');
     }
     started = true;
-    while (hasNext() && part.getSize() < PART_BYTES) {
+    while (hasNext() && (part.getSize() < PART_BYTES || isAtEmptyBytes())) {
       writeSlice(page.entries.get(entryIndex), part);
     }
-    if (!hasNext() && format != EntryFormat.BYTES) {
+    if (!hasNext() && section.last() && format != EntryFormat.BYTES) {
       part.writeByte(']');
     }
     return toArray(part);
+  }
+
+  /** Such entries must not start a part, which would be empty, and end a chunked response. */
+  private boolean isAtEmptyBytes() {
+    return format == EntryFormat.BYTES && page.entries.get(entryIndex).data().length == 0;
   }
 
   /** The Java client can append anything, and an invalid message must not break the whole array. */

@@ -30,7 +30,7 @@ final class EventEncoder implements Iterator<byte[]> {
 
   /** {@code offset} is that of the position after {@code page}. */
   EventEncoder(Page page, EventEncoding encoding, byte[] textCarry, String offset) {
-    this.body = new BodyEncoder(page, encoding.format);
+    this.body = new BodyEncoder(page, BodyEncoder.Section.ofWholeBody(encoding.format));
     this.encoding = encoding;
     this.splitsBase64 = page.dataBytes > MAX_SINGLE_LINE_BYTES;
     this.carry = encoding == EventEncoding.TEXT ? textCarry : SplitText.NO_CARRY;

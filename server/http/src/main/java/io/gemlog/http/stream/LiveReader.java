@@ -138,7 +138,7 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
     if (isSending()) {
       leaveTail();
     } else if (page.endEntryNumber > cursor.getPosition()) {
-      Page unseen = page.skipThrough(cursor.getPosition());
+      Page unseen = cursor.selectUnseen(page);
       cursor.advancePast(unseen);
       exchange.runGuarded(() -> handlePage(unseen));
     }

@@ -38,12 +38,12 @@ final class LongPoll extends LiveReader {
 
   private void respond(Page page) {
     end();
-    ResponseHeaders headers =
-        cursor.createHeaders(page).add(StreamHeaders.CURSOR, getStreamCursor());
+    var response = new ReadResponse(cursor, page);
+    ResponseHeaders headers = response.createHeaders().add(StreamHeaders.CURSOR, getStreamCursor());
     if (page.entries.isEmpty()) {
       exchange.respond(NO_CONTENT, headers);
     } else {
-      cursor.respondWithPage(page, headers);
+      response.respondWithPage(headers);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class Page {
   /** The number of the last entry before the reader's next position. */
   final long endEntryNumber;
 
+  /**
+   * Whether the page ends the log, or is empty because its range is, which ends a client's loop.
+   */
   final boolean upToDate;
 
   /** Whether the log is closed and has no entry after these. */
@@ -41,7 +45,7 @@ final class Page {
   final long heapBytes;
 
   private final Content.Source source;
-  private final Map<EntryFormat, Content> bodies = new EnumMap<>(EntryFormat.class);
+  private final Map<BodyEncoder.Section, Content> bodies = new HashMap<>(2);
   private final Map<EventEncoding, Content> dataEvents = new EnumMap<>(EventEncoding.class);
   private byte[] textCarry = SplitText.NO_CARRY;
   private byte @Nullable [] controlEvent;
@@ -75,14 +79,30 @@ final class Page {
 
   static Page ofSlice(LogSlice slice) {
     LogState state = slice.state();
-    List<Entry> entries = slice.entries();
+    long end = slice.getCursor().entryNumber();
+    boolean endsLog = end == state.lastEntryNumber();
     return new Page(
         ContentType.of(state),
         slice.getIdentity(),
-        entries,
-        entries.isEmpty() ? state.lastEntryNumber() : entries.getLast().number(),
-        slice.isAtEnd(),
-        slice.isAtEnd() && LifecycleProperties.isClosed(state));
+        slice.entries(),
+        end,
+        endsLog || slice.range().getEntryCount() == 0,
+        endsLog && LifecycleProperties.isClosed(state));
+  }
+
+  /**
+   * Returns a page without entries after {@code entryNumber} of the log of this one, whose state is
+   * {@code state}.
+   */
+  Page createEmptyAt(long entryNumber, LogState state) {
+    boolean endsLog = entryNumber == state.lastEntryNumber();
+    return new Page(
+        contentType,
+        identity,
+        List.of(),
+        entryNumber,
+        endsLog,
+        endsLog && LifecycleProperties.isClosed(state));
   }
 
   LogCursor getEndCursor() {
@@ -94,7 +114,11 @@ final class Page {
     return endEntryNumber - entries.size() + 1;
   }
 
-  /** Returns the part after {@code entryNumber}, which is below {@link #endEntryNumber}. */
+  Entry getEntry(long entryNumber) {
+    return entries.get((int) (entryNumber - getFirstEntryNumber()));
+  }
+
+  /** Returns the part after {@code entryNumber}, which is at most {@link #endEntryNumber}. */
   Page skipThrough(long entryNumber) {
     int count = (int) (entryNumber + 1 - getFirstEntryNumber());
     return count == 0
@@ -106,6 +130,19 @@ final class Page {
             endEntryNumber,
             upToDate,
             closed);
+  }
+
+  /** Returns the first {@code maxEntries} entries. */
+  Page limitTo(long maxEntries) {
+    return entries.size() <= maxEntries
+        ? this
+        : new Page(
+            contentType,
+            identity,
+            entries.subList(0, (int) maxEntries),
+            getFirstEntryNumber() + maxEntries - 1,
+            /* upToDate= */ false,
+            /* closed= */ false);
   }
 
   /** Returns this page, which has entries, for a reader that SSE has left with {@code carry}. */
@@ -130,7 +167,12 @@ final class Page {
   }
 
   Content encodeBody(EntryFormat format) {
-    return bodies.computeIfAbsent(format, _ -> createContent(() -> new BodyEncoder(this, format)));
+    return encodeBody(BodyEncoder.Section.ofWholeBody(format));
+  }
+
+  Content encodeBody(BodyEncoder.Section section) {
+    return bodies.computeIfAbsent(
+        section, _ -> createContent(() -> new BodyEncoder(this, section)));
   }
 
   /**

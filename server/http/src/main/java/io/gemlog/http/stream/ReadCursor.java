@@ -2,9 +2,6 @@ package io.gemlog.http.stream;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
-import static io.netty.handler.codec.http.HttpResponseStatus.LOCKED;
-import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
-import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.IncompleteLogException;
@@ -13,12 +10,11 @@ import io.gemlog.client.TrimmedException;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.Offsets;
-import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.gemlog.protocol.ReadRange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,23 +23,19 @@ final class ReadCursor {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_ENTRIES = 10_000;
 
-  /** Part of an ETag. Version 0 returned a message that is not UTF-8 as it was stored. */
-  private static final int JSON_ENCODING_VERSION = 1;
-
   /** Values of {@link #position} that the first read resolves. */
   private static final long START = -1;
 
   private static final long NOW = -2;
-  private static final long LAST_ENTRIES = -3;
 
   final Exchange exchange;
   final String log;
+  final ReadBounds bounds;
   private final GemlogClient client;
   private final GemlogClient bulkClient;
   private final ReadPacer pacer;
   private final boolean entriesFormat;
   private final boolean absentIsEmpty;
-  private final int lastEntryCount;
 
   /** The {@link SplitText} carry in the request's offset, which an event stream has issued. */
   byte[] offsetCarry;
@@ -59,6 +51,12 @@ final class ReadCursor {
 
   /** That of the request's offset, and then of the latest page. */
   private LogIdentity identity;
+
+  /** What still restricts the next read, besides the position. */
+  private ReadRange range;
+
+  private @Nullable LogCursor before;
+  private long firstRetainedNumber = Long.MAX_VALUE;
 
   ReadCursor(
       GemlogClient client,
@@ -76,46 +74,40 @@ final class ReadCursor {
     this.absentIsEmpty =
         exchange.hasParameter("absent", "empty") || YjsRequests.addressesAwareness(exchange);
     String offset = exchange.findParameter("offset");
-    String last = exchange.findParameter("last");
+    this.bounds = ReadBounds.parse(exchange, live);
     String lastEventId = live ? exchange.findHeader(StreamHeaders.LAST_EVENT_ID) : null;
-    if (offset != null && last != null) {
+    if (offset != null && bounds.hasLast()) {
       throw HttpError.ofInvalid("parameters offset and last exclude each other");
     }
-    if (offset == null && last == null && live) {
-      throw HttpError.ofInvalid("a live read needs the parameter offset or last");
+    if (offset == null && !bounds.hasLast() && !bounds.hasSince() && live) {
+      throw HttpError.ofInvalid("a live read needs the parameter offset, last or since");
     }
-    this.lastEntryCount = last == null ? 0 : parseLastEntryCount(last);
+    this.range =
+        lastEventId == null ? bounds.range() : bounds.range().withLast(ReadRange.ALL.lastCount());
+    this.before = bounds.before();
     String start = lastEventId == null ? offset : lastEventId;
     this.offsetCarry = Offsets.parseCarry(start == null ? "" : start);
 
     LogCursor cursor =
         lastEventId == null
-            ? parseStart(offset, last)
+            ? parseStart(offset)
             : exchange.getOffsets().parseOffset("Last-Event-ID", lastEventId);
     this.position = cursor.entryNumber();
     this.followsRawBytes =
         offset != null
             && offsetCarry.length == 0
             && position >= START
-            && (lastEventId == null || position == parseStart(offset, null).entryNumber());
+            && (lastEventId == null || position == parseStart(offset).entryNumber());
     this.identity = StreamHeaders.restrictIdentity(exchange, cursor.identity());
   }
 
-  private LogCursor parseStart(@Nullable String offset, @Nullable String last) {
+  private LogCursor parseStart(@Nullable String offset) {
     return switch (offset) {
-      case null -> new LogCursor(last == null ? START : LAST_ENTRIES, LogIdentity.ANY);
+      case null -> new LogCursor(START, LogIdentity.ANY);
       case "-1" -> new LogCursor(START, LogIdentity.ANY);
       case "now" -> new LogCursor(NOW, LogIdentity.ANY);
       default -> exchange.getOffsets().parseOffset("offset", offset);
     };
-  }
-
-  private static int parseLastEntryCount(String text) {
-    long count = StreamHeaders.parseNumber("last", text);
-    if (count > MAX_PAGE_ENTRIES) {
-      throw HttpError.ofInvalid("last=" + count + " exceeds the limit of " + MAX_PAGE_ENTRIES);
-    }
-    return (int) count;
   }
 
   long getPosition() {
@@ -125,6 +117,16 @@ final class ReadCursor {
   void advancePast(Page page) {
     position = page.endEntryNumber;
     identity = page.identity;
+    if (range.hasOtherBounds()) {
+      range = range.withLast(ReadRange.ALL.lastCount());
+      range = page.entries.isEmpty() ? range : range.withSince(ReadRange.ALL.sinceMillis());
+    }
+  }
+
+  /** Replaces the bounds of further reads with the end that the first one has found. */
+  void endAt(long entryNumber) {
+    range = ReadRange.ALL.withBefore(entryNumber + 1);
+    before = null;
   }
 
   void rewindTo(long entryNumber) {
@@ -140,26 +142,41 @@ final class ReadCursor {
 
   /** Starts a linearizable read at the position. Pass its result to {@link #getPage}. */
   CompletableFuture<ReadPacer.Result> startRead() {
-    return readAtPosition()
-        .thenCompose(
-            result ->
-                needsVerification(result)
-                    ? verifyCursor(client, log, new LogCursor(position, identity))
-                        .thenCompose(
-                            verified -> {
-                              identity = verified.identity();
-                              return startRead();
-                            })
-                    : CompletableFuture.completedFuture(result));
+    // Unlike a read of the state alone, a read beyond the end restarts the TTL.
+    long from = position == NOW ? Long.MAX_VALUE : Math.max(position + 1, 1);
+    return readEntries(range.withFrom(from), (int) Math.min(bounds.limit(), MAX_PAGE_ENTRIES))
+        .thenCompose(this::verifyOffsets);
   }
 
-  /** A position that {@link #getPage} refuses in every branch needs none. */
-  private boolean needsVerification(ReadPacer.Result result) {
+  /** Reads again once an offset of an earlier branch has proved to be valid in the result's. */
+  private CompletableFuture<ReadPacer.Result> verifyOffsets(ReadPacer.Result result) {
+    LogCursor start = new LogCursor(position, identity);
+    if (needsVerification(start, result)) {
+      return verifyCursor(client, log, start)
+          .thenCompose(
+              verified -> {
+                identity = verified.identity();
+                return startRead();
+              });
+    }
+    if (before != null && needsVerification(before, result)) {
+      return verifyCursor(client, log, before)
+          .thenCompose(
+              verified -> {
+                before = verified;
+                return startRead();
+              });
+    }
+    return CompletableFuture.completedFuture(result);
+  }
+
+  /** A position that no branch retains needs none. */
+  private boolean needsVerification(LogCursor cursor, ReadPacer.Result result) {
     LogState state = result.state();
-    return !identity.matchesBranch(result.page().identity.branchId())
+    return !cursor.identity().matchesBranch(result.page().identity.branchId())
         && (state.exists() || absentIsEmpty)
-        && !identity.isDeletedIn(state)
-        && position + 1 >= state.firstEntryNumber();
+        && !cursor.identity().isDeletedIn(state)
+        && cursor.entryNumber() + 1 >= state.firstEntryNumber();
   }
 
   /**
@@ -175,60 +192,24 @@ final class ReadCursor {
                 : verification);
   }
 
-  private CompletableFuture<ReadPacer.Result> readAtPosition() {
-    if (position == LAST_ENTRIES && lastEntryCount > 0) {
-      return readEntries(0, lastEntryCount);
-    }
-    // Unlike a read of the state alone, a read beyond the end restarts the TTL.
-    return readEntries(
-        position < START ? Long.MAX_VALUE : Math.max(position + 1, 1), MAX_PAGE_ENTRIES);
-  }
-
-  private CompletableFuture<ReadPacer.Result> readEntries(long fromEntryNumber, int maxEntries) {
-    var range = new ReadPacer.Range(fromEntryNumber, maxEntries);
+  private CompletableFuture<ReadPacer.Result> readEntries(ReadRange entries, int maxEntries) {
+    var key = new ReadPacer.Range(entries, maxEntries, bounds.paged() && !entries.hasOtherBounds());
     return pacer.submitRead(
-        log, range, exchange::isConnected, bulk -> readRange(bulk ? bulkClient : client, range));
+        log, key, exchange::isConnected, bulk -> readRange(bulk ? bulkClient : client, key));
   }
 
-  private CompletableFuture<LogSlice> readRange(GemlogClient reader, ReadPacer.Range range) {
-    long fromEntryNumber = range.fromEntryNumber();
+  private CompletableFuture<LogSlice> readRange(GemlogClient reader, ReadPacer.Range key) {
     CompletableFuture<LogSlice> read =
         reader.readWithProperties(
-            log, fromEntryNumber, range.maxEntries(), MAX_PAGE_BYTES, PropertySummary.KEYS);
+            log, key.bounds(), key.maxEntries(), MAX_PAGE_BYTES, PropertySummary.KEYS);
     return read.exceptionallyCompose(
         failure ->
             failure instanceof IncompleteLogException sealed
-                    && fromEntryNumber > 0
                     && !sealed.getSurvivingSlice().entries().isEmpty()
-                ? continueSealedLog(sealed.getSurvivingSlice(), fromEntryNumber)
+                ? CompletableFuture.completedFuture(
+                    SealedPages.selectSurviving(
+                        log, sealed, key.acceptsSealedLog(), exchange.getOffsets()))
                 : read);
-  }
-
-  /** Fails at a gap, so that only a reader that asks for the offset after it skips entries. */
-  private CompletableFuture<LogSlice> continueSealedLog(LogSlice slice, long fromEntryNumber) {
-    long expectedNumber = Math.max(fromEntryNumber, slice.state().firstEntryNumber());
-    long survivingNumber = slice.entries().getFirst().number();
-    if (survivingNumber == expectedNumber) {
-      return CompletableFuture.completedFuture(extendEnd(slice));
-    }
-    String nextOffset =
-        exchange.getOffsets().formatOffset(LogCursor.of(survivingNumber - 1, slice.getIdentity()));
-    return CompletableFuture.failedFuture(
-        new HttpError(
-                LOCKED,
-                "sealed",
-                "the sealed log=%s has lost entries %d to %d: later ones survive at offset=%s"
-                    .formatted(log, expectedNumber, survivingNumber - 1, nextOffset))
-            .withHeader(StreamHeaders.NEXT_OFFSET, nextOffset));
-  }
-
-  /** No page of a sealed log is up to date, so its reader goes on to the error. */
-  private static LogSlice extendEnd(LogSlice slice) {
-    LogState state = slice.state();
-    return new LogSlice(
-        state.withEntryRange(state.firstEntryNumber(), state.lastEntryNumber() + 1),
-        slice.entries(),
-        slice.branchId());
   }
 
   CompletableFuture<LogSlice> restartTtl() {
@@ -241,7 +222,10 @@ final class ReadCursor {
 
   CompletableFuture<byte[]> readCarry(long entryNumber) {
     return SplitText.readCarry(
-        number -> readEntries(number, 1).thenApply(result -> result.page().entries), entryNumber);
+        number ->
+            readEntries(ReadRange.ALL.withFrom(number), 1)
+                .thenApply(result -> result.page().entries),
+        entryNumber);
   }
 
   /** Returns the page that continues the position, or throws {@link HttpError}. */
@@ -251,18 +235,13 @@ final class ReadCursor {
       StreamErrors.checkExists(log, state);
     }
     StreamErrors.checkNotDeleted(log, state, identity);
-    if (position == state.createdAfter()) {
-      offsetCarry = SplitText.NO_CARRY; // After a plain entry number, it may be a deleted log's.
+    checkWithinLog("offset", position, result);
+    if (before != null) {
+      StreamErrors.checkNotDeleted(log, state, before.identity());
+      checkWithinLog("before", before.entryNumber(), result);
     }
-    long last = state.lastEntryNumber();
-    if (position > last) {
-      throw new HttpError(
-              BAD_REQUEST,
-              "offset-beyond-end",
-              "offset=%d is beyond lastEntryNumber=%d of log=%s".formatted(position, last, log))
-          .withHeader(
-              StreamHeaders.NEXT_OFFSET,
-              exchange.getOffsets().formatOffset(LogCursor.of(last, result.page().identity)));
+    if (position == state.createdAfter() || position + 1 != result.range().firstEntryNumber()) {
+      offsetCarry = SplitText.NO_CARRY; // It may be a deleted log's, or since has passed it.
     }
     long first = state.firstEntryNumber();
     if (position >= 0 && position + 1 < first) {
@@ -273,50 +252,39 @@ final class ReadCursor {
                   .formatted(position + 1, log, first))
           .withHeader(StreamHeaders.FIRST_ENTRY, first);
     }
-
+    firstRetainedNumber = first;
     return result.page();
   }
 
-  /** Returns the headers that describe the position after {@code page}. */
-  ResponseHeaders createHeaders(Page page) {
-    ResponseHeaders headers = exchange.createHeaders();
-    byte[] carry = page.entries.isEmpty() ? offsetCarry : SplitText.NO_CARRY;
-    StreamHeaders.addPosition(exchange, headers, page.getEndCursor(), carry, page.closed);
-    StreamHeaders.addCreatedAfter(headers, page.identity.maxCreatedAfter());
-    StreamHeaders.addEntryRange(headers, page.getFirstEntryNumber(), page.endEntryNumber);
-    if (page.upToDate) {
-      headers.add(StreamHeaders.UP_TO_DATE, StreamHeaders.TRUE);
+  private void checkWithinLog(String parameter, long entryNumber, ReadPacer.Result result) {
+    long last = result.state().lastEntryNumber();
+    if (entryNumber > last) {
+      throw new HttpError(
+              BAD_REQUEST,
+              "offset-beyond-end",
+              "%s=%d is beyond lastEntryNumber=%d of log=%s"
+                  .formatted(parameter, entryNumber, last, log))
+          .withHeader(
+              StreamHeaders.NEXT_OFFSET,
+              exchange.getOffsets().formatOffset(LogCursor.of(last, result.page().identity)));
     }
-    // In a history navigation, a browser does not revalidate a stored response.
-    return headers.add(HttpHeaderNames.CACHE_CONTROL, "no-store");
   }
 
-  /** Responds with {@code page}. Entry numbers are never reused, so their range identifies it. */
-  void respondWithPage(Page page, ResponseHeaders headers) {
-    String contentType = entriesFormat ? "application/json" : page.contentType.toString();
-    String ending = page.closed ? "closed" : page.upToDate ? "end" : "partial";
-    int encodingVersion = getFormat(page) == EntryFormat.JSON_MESSAGES ? JSON_ENCODING_VERSION : 0;
-    String tag =
-        "\""
-            + page.getFirstEntryNumber()
-            + ":"
-            + exchange.getOffsets().formatOffset(page.getEndCursor())
-            + ":"
-            + ending
-            + ":"
-            + Integer.toHexString(contentType.hashCode() + encodingVersion)
-            + "\"";
-    headers.add(HttpHeaderNames.ETAG, tag);
-    String cachedTags = exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH);
-    if (cachedTags != null && cachedTags.contains(tag)) {
-      exchange.respond(NOT_MODIFIED, headers);
-    } else {
-      boolean joinsCarry =
-          offsetCarry.length > 0 && getFormat(page) == EntryFormat.BYTES && !page.entries.isEmpty();
-      exchange.respond(
-          OK,
-          headers.add(HttpHeaderNames.CONTENT_TYPE, contentType),
-          (joinsCarry ? page.prependCarry(offsetCarry) : page).encodeBody(getFormat(page)));
+  /**
+   * Returns the part of a tail's {@code page}, which ends after the position, that the reader gets.
+   */
+  Page selectUnseen(Page page) {
+    long skippedNumber = position;
+    while (skippedNumber < page.endEntryNumber
+        && range.hasTimeBound()
+        && page.getEntry(skippedNumber + 1).timestampMillis() < range.sinceMillis()) {
+      skippedNumber++;
     }
+    return page.skipThrough(skippedNumber).limitTo(bounds.limit());
+  }
+
+  /** Returns whether the latest read found retained entries before {@code page}. */
+  boolean hasEntriesBefore(Page page) {
+    return page.getFirstEntryNumber() > firstRetainedNumber;
   }
 }

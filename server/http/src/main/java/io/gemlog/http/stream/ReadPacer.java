@@ -3,7 +3,9 @@ package io.gemlog.http.stream;
 import io.gemlog.client.LogSlice;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.PageMemory;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,9 +39,9 @@ final class ReadPacer {
   private static final int MAX_GROUP_SIZE = 128;
 
   /** Reads of one log with the same range have interchangeable requests. */
-  record Range(long fromEntryNumber, int maxEntries) {}
+  record Range(ReadRange bounds, int maxEntries, boolean acceptsSealedLog) {}
 
-  record Result(LogState state, Page page) {}
+  record Result(LogState state, EntryRange range, Page page) {}
 
   @FunctionalInterface
   interface Request {
@@ -194,7 +196,7 @@ final class ReadPacer {
     }
 
     private void handleSlice(Group group, LogSlice slice, long reservedBytes) {
-      Result result = new Result(slice.state(), Page.ofSlice(slice));
+      Result result = new Result(slice.state(), slice.range(), Page.ofSlice(slice));
       long heapBytes = result.page().heapBytes;
       recordResult(1 + heapBytes);
       if (heapBytes <= reservedBytes || memory.hasCapacity(heapBytes)) {

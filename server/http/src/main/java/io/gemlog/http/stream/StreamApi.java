@@ -126,8 +126,20 @@ public final class StreamApi {
           "DELETE removes the whole log; parameter before belongs to POST " + TRIM_PREFIX + log);
     }
     switch (exchange.getMethod().name()) {
-      case "GET", "HEAD" -> RangeParameters.checkSupported(exchange, "offset", "last");
+      case "GET" -> checkReadParameters(exchange);
+      case "HEAD" -> RangeParameters.checkSupported(exchange, "offset", "last");
       default -> RangeParameters.checkSupported(exchange);
+    }
+  }
+
+  private static void checkReadParameters(Exchange exchange) {
+    switch (exchange.findParameter("live")) {
+      case null ->
+          RangeParameters.checkSupported(
+              exchange, "offset", "last", "since", "paged", "limit", "before", "until");
+      case "long-poll" ->
+          RangeParameters.checkSupported(exchange, "offset", "last", "since", "paged", "limit");
+      default -> RangeParameters.checkSupported(exchange, "offset", "last", "since", "paged");
     }
   }
 
@@ -212,13 +224,7 @@ public final class StreamApi {
     String live = exchange.findParameter("live");
     ReadCursor cursor = new ReadCursor(client, bulkClient, readPacer, exchange, log, live != null);
     switch (live) {
-      case null ->
-          exchange.await(
-              cursor.startRead(),
-              result -> {
-                Page page = cursor.getPage(result);
-                cursor.respondWithPage(page, cursor.createHeaders(page));
-              });
+      case null -> new CompleteRead(cursor).start();
       case "long-poll" -> new LongPoll(liveReaders, cursor, longPollTimeoutNanos).start();
       case "sse" -> {
         // The jitter spreads the reconnections of clients that connected together.

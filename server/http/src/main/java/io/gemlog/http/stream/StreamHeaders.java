@@ -27,6 +27,7 @@ final class StreamHeaders {
   static final AsciiString PRODUCER_SEQUENCE = AsciiString.cached("producer-seq");
   static final AsciiString PRODUCER_EXPECTED_SEQUENCE = AsciiString.cached("producer-expected-seq");
   static final AsciiString PRODUCER_RECEIVED_SEQUENCE = AsciiString.cached("producer-received-seq");
+  static final AsciiString PREVIOUS_OFFSET = AsciiString.cached("gemlog-previous-offset");
   static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
   static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
   static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");

@@ -6,6 +6,7 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.http.transport.PageMemory;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -104,7 +105,10 @@ final class ReadPacerTest {
 
   private CompletableFuture<ReadPacer.Result> submitRead(String log, long fromEntryNumber) {
     return pacer.submitRead(
-        log, new ReadPacer.Range(fromEntryNumber, 1), () -> connected, this::startRead);
+        log,
+        new ReadPacer.Range(ReadRange.ALL.withFrom(fromEntryNumber), 1, false),
+        () -> connected,
+        this::startRead);
   }
 
   private CompletableFuture<LogSlice> startRead(boolean bulk) {

@@ -7,6 +7,7 @@ import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
@@ -68,7 +69,8 @@ final class MessageProbes {
         floodServer("erase", (id, _) -> new EraseData(id, 0)),
         floodServer(
             "read", (id, log) -> new Read(id, log, id % 2 * MAX_LONG, MAX_INT, MAX_INT, true)),
-        floodServer("read-keys", (id, log) -> new Read(id, log, 1, 0, 0, true, keys, false)),
+        floodServer(
+            "read-keys", (id, log) -> new Read(id, log, ReadRange.ALL, 0, 0, true, keys, false)),
         floodServer(
             "list", (id, _) -> new ListLogs(id, (int) id % 121, "", null, MAX_INT, true, null)),
         floodServer(
