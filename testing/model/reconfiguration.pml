@@ -1,4 +1,4 @@
-/* Proposals, their validation by the controllers, and the cold recovery of feature level 1. */
+/* Proposals, their validation by the controllers, and a simplified cold recovery. */
 
 /* Whether a proposal on the view of `s` would pass the compare-and-set. */
 #define IS_VIEW_CURRENT(s) (processes[s].view == version && version < CHANGES)

@@ -13,7 +13,7 @@ import {
 import { SendWindow } from "./send-window.js";
 import { raceAbort } from "./timing.js";
 
-/** Identifies the server's cluster. One that is below feature level 2 has no `bootstrapId`. */
+/** Identifies the server's cluster. */
 export interface Hello {
   clusterTag?: string;
   bootstrapId?: string;

@@ -114,7 +114,7 @@ final class ViewCollection {
     }
     ClusterView view = selectLatestView();
     if (!view.getMetadata().hasBootstrapId()) {
-      return "the cluster has not been migrated from release 0.1.0, which needs a majority of its controllers with intact disks: start them, or run the forced recovery with the previous release";
+      return "the cluster has not been migrated from release 0.1.0, which needs its controllers: start them all. One whose disk is lost may start with an empty data directory";
     }
     String running = formatIds(lostServerIds.stream().filter(id -> hasRespondedFromDisk(view, id)));
     if (!running.isEmpty()) {

@@ -6,6 +6,7 @@ import io.gemlog.cluster.NodeId;
 import io.gemlog.http.HttpGateway;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.transport.HttpListener;
+import io.gemlog.replication.control.MigrationGate;
 import io.gemlog.runtime.DnsCache;
 import io.gemlog.runtime.LocalDisk;
 import io.gemlog.runtime.Node;
@@ -21,6 +22,7 @@ import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.SecuritySettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.storage.Storage;
+import io.gemlog.storage.StorageFormat;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.ref.Reference;
@@ -29,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -87,10 +90,14 @@ final class NodeProcess {
         });
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
+    NodeContext nodeContext = new NodeContext(runtime, runtime, disk, settings);
+    if (id.role() == NodeId.Role.SERVER && StorageFormat.needsMigration(disk)) {
+      CountDownLatch gate = new CountDownLatch(1);
+      runtime.execute(() -> MigrationGate.waitForControllers(nodeContext, gate::countDown));
+      gate.await();
+    }
     Node node =
-        startNode(
-            context -> shareClock(factory.start(context), runtime, credentials),
-            new NodeContext(runtime, runtime, disk, settings));
+        startNode(context -> shareClock(factory.start(context), runtime, credentials), nodeContext);
     // Only now is the directory known to belong to this node.
     PrivateFiles.restrictDirectory(settings.get(DATA_DIRECTORY));
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));

@@ -23,9 +23,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The exit status and the output of one {@code gemlog} command. */
-record CommandResult(int exitStatus, byte[] output, String error) {
+public record CommandResult(int exitStatus, byte[] output, String error) {
   /** Runs the command in this JVM, with empty input. */
-  static CommandResult runCommand(String... arguments) {
+  public static CommandResult runCommand(String... arguments) {
     return runCommand(new byte[0], arguments);
   }
 
@@ -84,7 +84,7 @@ record CommandResult(int exitStatus, byte[] output, String error) {
   }
 
   /** Asserts success and returns the output. */
-  String assertSuccess() {
+  public String assertSuccess() {
     assertThat(exitStatus).as("exit status; standard error: %s", error).isZero();
     return new String(output, UTF_8);
   }

@@ -1,5 +1,7 @@
 package io.gemlog.cli;
 
+import static io.gemlog.cli.DirectoryFiles.listFiles;
+import static io.gemlog.cli.DirectoryFiles.readContents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,15 +19,11 @@ import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -151,9 +149,7 @@ class DiskFormatTest {
       Files.delete(node.getLogFile().resolveSibling("pid"));
     }
     Path archive = ARCHIVE_DIRECTORY.resolve(System.getProperty("formatArchive"));
-    try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
-      copyFiles(directory, zip.getPath("/"));
-    }
+    DirectoryFiles.createArchive(directory, archive);
   }
 
   private static void writeLogs(GemlogClient client, String prefix) {
@@ -191,9 +187,7 @@ class DiskFormatTest {
   }
 
   private LocalCluster extractCluster(Path archive) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-      copyFiles(zip.getPath("/"), directory);
-    }
+    DirectoryFiles.extractArchive(archive, directory);
     // The last value of a repeated key applies.
     Files.writeString(
         directory.resolve("cluster.properties"),
@@ -204,28 +198,6 @@ class DiskFormatTest {
 
   private static GemlogClient connect(LocalCluster cluster) throws IOException {
     return cluster.createClientBuilder().timeout(ClusterExtension.TIMEOUT).build();
-  }
-
-  private static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
-    for (Path source : listFiles(sourceDirectory)) {
-      Path target = targetDirectory.resolve(sourceDirectory.relativize(source).toString());
-      Files.createDirectories(target.getParent());
-      Files.copy(source, target);
-    }
-  }
-
-  private static Map<Path, String> readContents(Path root) throws IOException {
-    Map<Path, String> contents = new TreeMap<>();
-    for (Path file : listFiles(root)) {
-      contents.put(file, HexFormat.of().formatHex(Files.readAllBytes(file)));
-    }
-    return contents;
-  }
-
-  private static List<Path> listFiles(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
-    }
   }
 
   private static int computeChecksum(ByteBuffer bytes) {

@@ -4,15 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
-import io.gemlog.runtime.Disk;
-import io.gemlog.runtime.DiskFile;
 import io.gemlog.verification.cluster.ClusterNode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,7 +61,7 @@ final class ArchivedSealScenarioTest {
 
     @Override
     void prepareMachines() {
-      cluster.getNodes().forEach(this::extractDisk);
+      cluster.getNodes().forEach(new DiskArchive("/format-1/" + archive + ".zip")::extractDisk);
     }
 
     void assertSealedUntilLossIsAccepted(int entryCount) {
@@ -83,26 +76,6 @@ final class ArchivedSealScenarioTest {
             assertThat(decode(readSurvivingEntries(LOG))).isEqualTo(entries);
             awaitResult(writer.append("unused", encode("accepted")));
           });
-    }
-
-    private void extractDisk(ClusterNode node) {
-      Disk disk = node.getMachine().startProcess().getDisk();
-      String prefix = node + "/";
-      try (ZipInputStream zip =
-          new ZipInputStream(
-              ArchivedCluster.class.getResourceAsStream("/format-1/" + archive + ".zip"))) {
-        for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
-          if (entry.getName().startsWith(prefix)) {
-            DiskFile file = disk.openFile(entry.getName().substring(prefix.length()));
-            file.write(0, ByteBuffer.wrap(zip.readAllBytes()));
-            file.sync();
-          }
-        }
-        disk.syncDirectory();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      node.getMachine().losePower();
     }
   }
 }
