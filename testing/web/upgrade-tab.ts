@@ -85,7 +85,8 @@ async function startLoad(urls: string[]) {
       violations.push(`delivered=${delivered}`);
 
     const copy = new Y.Doc();
-    await new GemlogProvider(reader, DOCUMENT, copy).flush();
+    const viewer = new GemlogProvider(reader, DOCUMENT, copy);
+    while (!viewer.synced) await sleep();
     if (`${copy.getText()}` !== `${doc.getText()}`) {
       violations.push(`document=${copy.getText()}`);
     }
