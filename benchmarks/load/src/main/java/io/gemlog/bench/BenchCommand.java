@@ -141,6 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
                     options.temporaryDirectory,
                     options.serverCores,
                     options.logDirectory,
+                    options.timeline,
                     options::createLaunchOptions))
             .runScenario(this::printProgress);
     command.commandLine().getOut().println(options.json ? report.toJson() : report.toText());

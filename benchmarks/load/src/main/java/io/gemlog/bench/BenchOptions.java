@@ -105,6 +105,11 @@ final class BenchOptions {
       description = "Keep the nodes' logs of each run of a failure there.")
   @Nullable Path logDirectory;
 
+  @Option(
+      names = "--timeline",
+      description = "Trace the servers of a failure, and report each step of its failover.")
+  boolean timeline;
+
   /** Returns {@code --set} together with the options that stand for a workload key. */
   Map<String, String> getWorkloadOverrides() {
     Map<String, String> values = new LinkedHashMap<>(overrides);

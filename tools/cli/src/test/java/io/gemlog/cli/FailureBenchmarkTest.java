@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailureBenchmarkTest {
@@ -21,6 +22,20 @@ class FailureBenchmarkTest {
     assertThat(worst.required("threeCopiesMillis").asDouble()).isPositive();
     assertThat(worst.required("underReplicatedCount").asLong()).isPositive();
     assertThat(worst.required("failedSaveCount").asLong()).isZero();
+  }
+
+  @Test
+  void timelineHasTheStepsOfATakeoverInOrder() throws IOException {
+    String arguments =
+        "bench failure pause --timeline --json --rate 200 --warmup 0 --duration 5"
+            + " --set logs.count=100 --set generator.clients=2 --set cluster.servers=4"
+            + " --set cluster.controllers=1 --set cluster.shards=8";
+
+    JsonNode worst = runCommand(arguments.split(" ")).parseJson().required("worst");
+
+    assertThat(List.of("Proposed", "Received", "Installed", "Acknowledged", "WriteAnswered"))
+        .map(step -> worst.required("takeover" + step + "FirstMillis").asDouble())
+        .isSorted();
   }
 
   @Test

@@ -9,11 +9,13 @@ import io.gemlog.bench.load.Load;
 import io.gemlog.bench.load.LoadGenerator;
 import io.gemlog.bench.result.HostFacts;
 import io.gemlog.bench.tabs.TabGenerator;
+import io.gemlog.bench.timeline.TracedNetwork;
 import io.gemlog.bench.workload.Partition;
 import io.gemlog.bench.workload.Workload;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,7 @@ public final class FailureBenchmark {
    *
    * @param dataBytes what a server must copy in the scenarios that have bulk data
    * @param logDirectory where to keep the nodes' logs, or null to delete them with the cluster
+   * @param timeline whether the servers write traces, from which the report gains further figures
    */
   public record Options(
       int runCount,
@@ -39,6 +42,7 @@ public final class FailureBenchmark {
       Path temporaryDirectory,
       @Nullable String serverCores,
       @Nullable Path logDirectory,
+      boolean timeline,
       Supplier<LaunchOptions> launchOptions) {}
 
   private final Scenario scenario;
@@ -65,12 +69,21 @@ public final class FailureBenchmark {
               workload.cluster(),
               options.temporaryDirectory(),
               options.serverCores(),
-              options.launchOptions().get().setServerCommand(FaultInjector.SERVER_COMMAND))) {
+              createLaunchOptions())) {
         host = cluster.probeHost();
         results.add(runOnce(requireNonNull(cluster.getLocalCluster()), number));
       }
     }
     return new FailureReport(scenario, requireNonNull(host), results);
+  }
+
+  private LaunchOptions createLaunchOptions() {
+    return options
+        .launchOptions()
+        .get()
+        .setServerCommand(FaultInjector.SERVER_COMMAND)
+        .addJvmOptions(
+            NodeId.Role.SERVER, List.of("-D" + TracedNetwork.PROPERTY + "=" + options.timeline()));
   }
 
   private FailureRun.Result runOnce(LocalCluster cluster, int number)
@@ -95,7 +108,7 @@ public final class FailureBenchmark {
     try (FailureRun run =
         new FailureRun(cluster, workload, load, options.dataBytes(), faultyServerId)) {
       scenario.getScript().injectFaults(run);
-      FailureRun.Result result = run.verifyAnswers();
+      FailureRun.Result result = run.verifyAnswers(options.timeline());
       if (options.logDirectory() != null) {
         Files.write(createLogDirectory(number).resolve("slow-saves.log"), run.describeSlowSaves());
       }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gemlog.bench.result.HostFacts;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +17,7 @@ public final class FailureReport {
   private final HostFacts host;
   private final List<FailureRun.Result> runs;
   private final Map<Figure, Double> worst = new EnumMap<>(Figure.class);
+  private final Map<String, Double> worstTimeline = new LinkedHashMap<>();
 
   FailureReport(Scenario scenario, HostFacts host, List<FailureRun.Result> runs) {
     this.scenario = scenario;
@@ -23,6 +25,7 @@ public final class FailureReport {
     this.runs = runs;
     for (FailureRun.Result run : runs) {
       run.figures().forEach((figure, value) -> worst.merge(figure, value, figure::selectWorse));
+      run.timeline().forEach((name, value) -> worstTimeline.merge(name, value, Math::max));
     }
   }
 
@@ -34,26 +37,30 @@ public final class FailureReport {
     ObjectMapper mapper = new ObjectMapper();
     ObjectNode json = mapper.createObjectNode().put("scenario", scenario.toString());
     json.setAll(mapper.<ObjectNode>valueToTree(host));
-    putFigures(json.putObject("worst"), worst);
+    putFigures(json.putObject("worst"), nameFigures(worst, worstTimeline));
     ArrayNode runArray = json.putArray("runs");
     for (FailureRun.Result run : runs) {
       ObjectNode runObject = runArray.addObject();
-      putFigures(runObject, run.figures());
+      putFigures(runObject, nameFigures(run.figures(), run.timeline()));
       run.findings().forEach(runObject.putArray("findings")::add);
     }
     return json.toString();
   }
 
   public String toText() {
-    StringBuilder text = new StringBuilder("%-26s%9s".formatted(scenario, "worst"));
+    StringBuilder text = new StringBuilder("%-36s%9s".formatted(scenario, "worst"));
     for (int number = 1; number <= runs.size(); number++) {
       text.append("%9s".formatted("run " + number));
     }
-    worst.forEach(
-        (figure, value) -> {
-          text.append("\n%-26s%9s".formatted(figure.getKey(), formatValue(value)));
-          runs.forEach(run -> text.append("%9s".formatted(formatValue(run.figures().get(figure)))));
-        });
+    List<Map<String, Double>> columns =
+        runs.stream().map(run -> nameFigures(run.figures(), run.timeline())).toList();
+    nameFigures(worst, worstTimeline)
+        .forEach(
+            (name, value) -> {
+              text.append("\n%-36s%9s".formatted(name, formatValue(value)));
+              columns.forEach(
+                  column -> text.append("%9s".formatted(formatValue(column.get(name)))));
+            });
     text.append(
         "\n%d cores, sync %s ms on %s, round trip %s ms"
             .formatted(
@@ -65,8 +72,16 @@ public final class FailureReport {
     return text.toString();
   }
 
-  private static void putFigures(ObjectNode target, Map<Figure, Double> figures) {
-    figures.forEach((figure, value) -> target.put(figure.getKey(), Math.rint(value * 100) / 100));
+  private static Map<String, Double> nameFigures(
+      Map<Figure, Double> figures, Map<String, Double> timeline) {
+    Map<String, Double> named = new LinkedHashMap<>();
+    figures.forEach((figure, value) -> named.put(figure.getKey(), value));
+    named.putAll(timeline);
+    return named;
+  }
+
+  private static void putFigures(ObjectNode target, Map<String, Double> figures) {
+    figures.forEach((name, value) -> target.put(name, Math.rint(value * 100) / 100));
   }
 
   private static String formatValue(@Nullable Double value) {

@@ -7,21 +7,26 @@ import io.gemlog.bench.result.Latency;
 import io.gemlog.bench.result.Measurement;
 import io.gemlog.bench.result.Metrics;
 import io.gemlog.bench.result.RunResult;
+import io.gemlog.bench.timeline.Timeline;
 import io.gemlog.bench.workload.Workload;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
+import io.gemlog.protocol.cluster.ClusterView;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -43,8 +48,8 @@ final class FailureRun implements AutoCloseable {
   /** A save that was due this long before a phase may still be waiting when the phase begins. */
   private static final Duration PHASE_OVERLAP = Duration.ofMillis(100);
 
-  /** The figures of a run, and the descriptions of its first wrong answers and errors. */
-  record Result(Map<Figure, Double> figures, List<String> findings) {}
+  /** The figures of a run and its timeline, and its first wrong answers and errors. */
+  record Result(Map<Figure, Double> figures, Map<String, Double> timeline, List<String> findings) {}
 
   final LocalCluster cluster;
   final Workload workload;
@@ -61,6 +66,7 @@ final class FailureRun implements AutoCloseable {
   private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
   private final List<Long> phaseStartNanos = new ArrayList<>();
   private final List<Interval> phases = new ArrayList<>();
+  private ClusterView viewBeforeFault = new ClusterView();
 
   FailureRun(
       LocalCluster cluster, Workload workload, Load generator, long dataBytes, int faultyServerId)
@@ -92,6 +98,7 @@ final class FailureRun implements AutoCloseable {
     monitor.takeReconfigurationCount();
     phaseStartNanos.add(System.nanoTime());
     Thread.sleep(BASELINE_DURATION);
+    viewBeforeFault = monitor.getView();
     beginNextPhase();
   }
 
@@ -164,14 +171,28 @@ final class FailureRun implements AutoCloseable {
   }
 
   /** Ends the run, and reads back everything that the load has written. */
-  Result verifyAnswers() throws InterruptedException {
+  Result verifyAnswers(boolean traced) throws IOException, InterruptedException {
+    long endNanos = phaseStartNanos.size() > 2 ? phaseStartNanos.get(2) : System.nanoTime();
     endLoad();
     RunResult result =
         generator.verify(
             new Measurement(workload.rate(), phases, metrics.collectInterval()), DELIVERY_TIMEOUT);
     figures.merge(Figure.VIOLATIONS, (double) result.violationCount(), Double::sum);
     return new Result(
-        figures, Stream.concat(result.violations().stream(), result.errors().stream()).toList());
+        figures,
+        traced ? computeTimeline(endNanos) : Map.of(),
+        Stream.concat(result.violations().stream(), result.errors().stream()).toList());
+  }
+
+  private Map<String, Double> computeTimeline(long endNanos)
+      throws IOException, InterruptedException {
+    Set<Integer> faultyServerIds = monitor.getFaultyServerIds();
+    Map<Integer, Path> dataDirectories = new HashMap<>();
+    getServers()
+        .forEach(node -> dataDirectories.put(node.getId().number(), node.getDataDirectory()));
+    dataDirectories.keySet().removeAll(faultyServerIds);
+    return Timeline.readTraces(dataDirectories, phaseStartNanos.get(1), endNanos)
+        .computeFigures(viewBeforeFault, faultyServerIds);
   }
 
   /**

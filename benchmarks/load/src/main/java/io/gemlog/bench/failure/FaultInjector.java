@@ -1,5 +1,7 @@
 package io.gemlog.bench.failure;
 
+import io.gemlog.bench.timeline.TracedNetwork;
+import io.gemlog.runtime.Network;
 import io.gemlog.runtime.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,9 +21,13 @@ public final class FaultInjector {
   public static NodeContext wrapContext(NodeContext context, Path dataDirectory)
       throws IOException {
     FaultFile faults = new FaultFile(dataDirectory);
+    Network network =
+        Boolean.getBoolean(TracedNetwork.PROPERTY)
+            ? new TracedNetwork(context, dataDirectory)
+            : context.network();
     return new NodeContext(
         context.loop(),
-        new LossyNetwork(context.network(), faults, new DelayedInput(context.loop(), faults)),
+        new LossyNetwork(network, faults, new DelayedInput(context.loop(), faults)),
         new DelayedDisk(context.disk(), faults),
         context.settings());
   }

@@ -31,7 +31,7 @@ public final class MembershipMonitor implements AutoCloseable {
   private final Map<Integer, Long> removalNanosByServerId = new ConcurrentHashMap<>();
   private final AtomicLong falseRemovalCount = new AtomicLong();
   private final AtomicLong reconfigurationCount = new AtomicLong();
-  private ClusterView view;
+  private volatile ClusterView view;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends only with the executor.
   public MembershipMonitor(AdminClient admin) {
@@ -44,6 +44,14 @@ public final class MembershipMonitor implements AutoCloseable {
   /** Declares that a removal of {@code serverId} is justified from now on. */
   void expectRemoval(int serverId) {
     faultyServerIds.add(serverId);
+  }
+
+  ClusterView getView() {
+    return view;
+  }
+
+  Set<Integer> getFaultyServerIds() {
+    return Set.copyOf(faultyServerIds);
   }
 
   /** Returns how often a shard has lost a member whose removal was not expected. */

@@ -16,6 +16,12 @@ final class ProcessFaults {
 
   private ProcessFaults() {}
 
+  /** Shows what a failure detector would find in a healthy cluster. */
+  static void injectNoFault(FailureRun run) throws InterruptedException {
+    run.beginFault();
+    Thread.sleep(run.workload.duration());
+  }
+
   static void crashServer(FailureRun run) throws IOException, InterruptedException {
     killServer(run);
     restartNodes(run);

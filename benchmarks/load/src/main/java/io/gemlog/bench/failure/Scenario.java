@@ -10,6 +10,7 @@ import java.util.Map;
 /** The failure benchmarks. Each changes some keys of the {@code fleet} workload. */
 @SuppressWarnings("ImmutableEnumChecker") // The scripts are method references.
 enum Scenario {
+  NO_FAULT(ProcessFaults::injectNoFault, withDuration(60)),
   CRASH(ProcessFaults::crashServer, Map.of()),
   STOP(ProcessFaults::stopServer, Map.of()),
   PAUSE(ProcessFaults::pauseServer, Map.of()),
