@@ -36,6 +36,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Failure detection](failure-detection.md)
 - [Eager removal](eager-removal.md)
 - [The timeline of a failover](failover-timeline.md)
+- [The reversible swap](reversible-swap.md)
 - [Failover at peak load](failover-at-peak-load.md)
 - [Planned changes](planned-changes.md)
 - [Overload](overload.md)
