@@ -43,6 +43,7 @@ paths:
         The three producer headers must be given together. With them, a denial gets 401 instead of 403.
       parameters:
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/createdAfter"
         - $ref: "#/components/parameters/streamClosed"
         - $ref: "#/components/parameters/absent"
         - name: format
@@ -95,6 +96,7 @@ paths:
           in: query
           description: The Stream-Cursor of the previous live response.
           schema: { type: string }
+        - $ref: "#/components/parameters/createdAfter"
         - name: If-None-Match
           in: header
           schema: { type: string }
@@ -106,6 +108,7 @@ paths:
         "200":
           description: Consecutive entries, or server-sent events of the types data and control.
           headers: &readHeaders
+            Gemlog-Created-After: { $ref: "#/components/headers/Gemlog-Created-After" }
             Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
             Stream-Closed: { $ref: "#/components/headers/Stream-Closed" }
             Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
@@ -142,10 +145,13 @@ paths:
     head:
       operationId: describeLog
       summary: Get the type, the end, the retained range and the expiry
+      parameters:
+        - $ref: "#/components/parameters/createdAfter"
       responses:
         "200":
           description: The log exists.
           headers:
+            Gemlog-Created-After: { $ref: "#/components/headers/Gemlog-Created-After" }
             Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
             Stream-Closed: { $ref: "#/components/headers/Stream-Closed" }
             Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
@@ -163,6 +169,7 @@ paths:
       summary: Delete a log, whose entry numbers are never reused
       parameters:
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/createdAfter"
       responses:
         "204": { description: The log is deleted. }
         default: { $ref: "#/components/responses/Error" }
@@ -173,6 +180,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/createdAfter"
         - $ref: "#/components/parameters/awareness"
         - name: before
           in: query
@@ -248,6 +256,11 @@ components:
       in: header
       description: The offset or entry number at which the log must end, in double quotes, or an ETag.
       schema: { type: string }
+    createdAfter:
+      name: Gemlog-Created-After
+      in: header
+      description: Restricts the request to the log that reported this value, or 0. After its deletion, the request gets 410.
+      schema: { $ref: "#/components/schemas/Number" }
     streamClosed:
       name: Stream-Closed
       in: header
@@ -262,6 +275,9 @@ components:
     Stream-Closed:
       description: Present if the log is closed.
       schema: { type: boolean }
+    Gemlog-Created-After:
+      description: The last entry number of the deleted log whose name this one reuses, unless that is 0.
+      schema: { $ref: "#/components/schemas/Number" }
     EntryNumber:
       description: An inclusive bound of the entries written, returned or retained, if there are any.
       schema: { $ref: "#/components/schemas/Number" }
@@ -297,7 +313,7 @@ components:
         | 405 | method-not-allowed |
         | 408 | slow-sender |
         | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression |
-        | 410 | trimmed, other-cluster |
+        | 410 | trimmed, deleted, history-changed, other-cluster |
         | 412 | precondition-failed |
         | 413, 414, 431 | too-large |
         | 423 | sealed |

@@ -12,6 +12,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Memory for inherited records](inherited-records.md)
 - [Trusting a disk that returns](returning-disks.md)
 - [Keeping a running client out of another history](replaced-history.md)
+- [The identity of a log in offsets and cursors](log-identity.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The exceptions to P1 and P2](cold-recovery-and-salvage-limits.md)
 - [Repair from partial copies](repair-from-partial-copies.md)
