@@ -39,6 +39,11 @@ inline restart(server) {
   skip
 }
 
+inline reboot(server) {
+  rebooted_in[server] = version;
+  restart(server)
+}
+
 inline remove_guarantor(server) {
   for (i : 1 .. SEQUENCES) {
     guarantors[i] = guarantors[i] & ~SET(server)
@@ -48,7 +53,7 @@ inline remove_guarantor(server) {
 
 inline record_disk_loss(server) {
   remove_guarantor(server);
-  restart(server)
+  reboot(server)
 }
 
 inline empty_disk(server) {
@@ -120,7 +125,13 @@ proctype run_server(byte s) {
 
   :: STEP(CAN_FAIL(s) && crash_count < CRASHES)
       crash_count++;
+      WHEN(!HAS(MARKER_CHAIN)) rebooted_in[s] = 0 END;
+      WHEN(!HAS(BOOT_MARKER)) rebooted_in[s] = version END;
       restart(s) DONE
+  :: STEP(CAN_FAIL(s) && crash_count < CRASHES)
+      crash_count++;
+      has_rebooted = true;
+      reboot(s) DONE
   :: STEP(CAN_FAIL(s) && lost_count < LOST) empty_disk(s) DONE
 #if DAMAGED
   :: STEP(CURRENT.is_fenced && version == CHANGES && damaged_servers == 0 && SEGMENT(s).appointment != 0)

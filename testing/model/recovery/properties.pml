@@ -64,6 +64,12 @@ inline check_state() {
   skip
 }
 
+/* The shard needs an operator's confirmation. */
+inline check_confirmation() {
+  reopening_holds = has_rebooted && lost_count + SIZE(damaged_servers) > 0;
+  assert(reopening_holds)
+}
+
 /* Every holder has responded, and the shard cannot reopen. */
 inline check_real_loss() {
   reopening_holds = has_committed_alone || lost_count + old_count + SIZE(damaged_servers) > 1;

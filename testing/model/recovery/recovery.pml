@@ -20,24 +20,29 @@ inline publish_fence(proposer) {
     && (!HAS(WITNESS_APPOINTMENT) || SEGMENT(s).appointment == CURRENT.named_in[s]) \
     && (!HAS(WITNESS_EPOCH) || SEGMENT(s).epochs[SEGMENT(s).tail] >= SEGMENT(s).stream_epoch))))
 
-hidden byte tail_count, lost_holders, has_every_record, reaches_floor, has_all_responses;
+hidden byte tail_count, lost_holders, complete_holders, has_every_record, tolerates_rollback;
+hidden byte reaches_floor, has_all_responses, has_all_copies, is_plausible;
 
-/* Sets `highest`, `is_proven` and `has_all_responses` from the inventories of `responders`, without the
- * segments of the servers in `omitted`. */
+/* Sets `highest`, `is_proven`, `is_plausible` and `has_all_responses` from the inventories of
+ * `responders`, without the segments of the servers in `omitted`. */
 inline evaluate_inventories(responders, omitted) {
   highest = 0;
   tail_count = 0;
   lost_holders = 0;
+  complete_holders = 0;
   has_all_responses = true;
+  has_all_copies = true;
   is_proven = false;
   for (i : 0 .. SERVERS - 1) {
     limit = (HAS(FORMER_HOLDERS) -> holder_since[i] : CURRENT.named_in[i]);
     lost_holders = lost_holders | (limit <= lost_in[i]) << i;
+    complete_holders = complete_holders | (limit > rebooted_in[i]) << i;
     has_all_responses = has_all_responses && (limit == 0 || CONTAINS(responders, i));
+    has_all_copies = has_all_copies && (CURRENT.named_in[i] <= lost_in[i] || CONTAINS(responders, i));
     WHEN(CONTAINS(responders, i))
       WHEN(BOUNDS_COMMITS(i) && CONTAINS(CURRENT.members | ~omitted, i))
         tail_count++;
-        is_proven = is_proven || IS_RUNNING_IN(CURRENT, i)
+        is_proven = is_proven || CURRENT.named_in[i] > rebooted_in[i]
       END;
       for (j : i * SLOTS .. i * SLOTS + SLOTS - 1) {
         WHEN(IS_USABLE(logs[j]) && (j % SLOTS == 0 || !CONTAINS(omitted, i)))
@@ -47,16 +52,22 @@ inline evaluate_inventories(responders, omitted) {
     END
   }
   has_every_record = omitted == 0 || !HAS(OMISSION_BOUND);
+  tolerates_rollback = has_every_record;
   reaches_floor = true;
   for (i : 1 .. ALL_SERVERS) {
     WHEN(CONTAINS(copy_sets, i))
       reaches_floor = reaches_floor && (SIZE(i) > 1 || !HAS(RAISED_FLOOR) || highest >= raised_floor);
-      has_every_record = has_every_record && (SIZE(i) == 1 || !HAS(SURVIVING_DISK) || (i & ~lost_holders) != 0)
+      has_every_record = has_every_record && (SIZE(i) == 1 || !HAS(SURVIVING_DISK) || (i & ~lost_holders) != 0);
+      tolerates_rollback = tolerates_rollback && (SIZE(i) == 1 || !HAS(SURVIVING_DISK)
+        || SIZE(i & ~lost_holders) > 1 || (i & complete_holders) != 0)
     END
   }
+  is_plausible = (highest / 8 >= seal_epoch && has_all_responses && reaches_floor
+    && (has_every_record || tail_count > 0));
   is_proven = highest / 8 >= seal_epoch && (is_proven
-    || (has_all_responses && reaches_floor && (has_every_record || tail_count > 0))
-    || (SIZE(COPY_SET(CURRENT)) == 1 -> highest >= floor_position : tail_count >= 1 + HAS(TWO_TAILS)))
+    || (is_plausible && (tolerates_rollback || !HAS(LAST_DISK)))
+    || (SIZE(COPY_SET(CURRENT)) == 1 -> highest >= floor_position
+      : (tail_count > 0 && !HAS(TWO_TAILS)) || (tail_count > 1 && (has_all_copies || TIMED_WAIT || !HAS(THIRD_COPY)))))
 }
 
 #define CONTINUES(log, s) (log.appointment != 0 && IS_USABLE(log) && TAIL(log) > TAIL(REPLICA(s)) \
@@ -141,12 +152,12 @@ inline seal_replica(s) {
   REPLICA(s).epochs[REPLICA(s).tail] = seal_epoch
 }
 
-/* Whether every copy of a visible record was rolled back or lost, or two that responded were old. */
+/* Whether two disks were rolled back, and no current member or witness has kept a visible record. */
 inline note_unavoidable_loss(s) {
   for (i : 1 .. SEQUENCES) {
     is_loss_unavoidable = is_loss_unavoidable || (visible_epochs[i] != 0
       && REPLICA(s).epochs[i] != visible_epochs[i]
-      && ((old_count > 0 && guarantors[i] == 0) || (old_count > 1 && !has_all_responses)))
+      && old_count > 1 && ((guarantors[i] & COPY_SET(CURRENT)) == 0 || (TIMED_WAIT && !has_all_copies)))
   }
   skip
 }
@@ -164,7 +175,9 @@ inline recover_shard(s, responders, omitted, new_witnesses) {
     }
     assemble_replica(s, responders, omitted);
     if
-    :: is_proven && TAIL(REPLICA(s)) >= highest ->
+    /* The operator confirms a plausible replica only if no disk was rolled back. */
+    :: (is_proven || (is_plausible && old_count == 0)) && TAIL(REPLICA(s)) >= highest ->
+      WHEN(!is_proven) check_confirmation() END;
       note_unavoidable_loss(s);
       WHEN(!has_all_responses || omitted != 0)
         recovery_epoch = CURRENT.epoch + 1;

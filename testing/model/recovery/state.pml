@@ -12,13 +12,13 @@
 #ifndef RECORDS /* The highest sequence before a seal. */
 #define RECORDS 2
 #endif
-#ifndef CRASHES
+#ifndef CRASHES /* Restarts of a process, or reboots of its machine. */
 #define CRASHES 0
 #endif
 #ifndef LOST /* Disks that return empty. */
 #define LOST 0
 #endif
-#ifndef OLD /* Disks that lose their last writes, undetected. */
+#ifndef OLD /* Disks that lose their last writes in a reboot, undetected. */
 #define OLD 0
 #endif
 #ifndef DAMAGED /* Whether the segments of one server may be unreadable in the last recovery. */
@@ -26,6 +26,9 @@
 #endif
 #ifndef LATE_JOIN /* Whether a join may be decided after its proposer has lost its disk. */
 #define LATE_JOIN 0
+#endif
+#ifndef TIMED_WAIT /* Whether `cold-recovery-wait` is limited. */
+#define TIMED_WAIT 0
 #endif
 #ifndef STALE /* Whether views lag behind the configuration log. */
 #define STALE 0
@@ -56,6 +59,10 @@
 #define CONFIRMED_RELEASE 19
 #define EPOCH_BOUNDARIES 20
 #define BOUNDARY_WAIT 21
+#define THIRD_COPY 31
+#define LAST_DISK 32
+#define MARKER_CHAIN 33
+#define BOOT_MARKER 34
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -99,6 +106,7 @@ byte raised_floor; /* The highest floor for which a sole member waited before a 
 byte holder_since[SERVERS]; /* The version since which a commit may rely on the server, or 0. */
 int copy_sets; /* A bit for each set of members and witnesses since the last full strength. */
 byte restarted_in[SERVERS]; /* The version at the latest restart. */
+byte rebooted_in[SERVERS];  /* The same for a reboot: the boot marker proves all later writes. */
 byte lost_in[SERVERS];      /* The version at the latest detected loss. */
 byte recovery_epoch;        /* With `recovery_tail`, the latest recovery point. */
 byte recovery_tail;
@@ -119,6 +127,7 @@ byte visible_epochs[SEQUENCES + 1];
 byte visible_tail;
 byte guarantors[SEQUENCES + 1]; /* The configuration at the commit, less the disks lost since. */
 bool has_committed_alone;
+bool has_rebooted; /* Whether a machine has rebooted with its disk intact. */
 bool is_loss_unavoidable;
 
 /* Scratch variables, which live within one d_step. */

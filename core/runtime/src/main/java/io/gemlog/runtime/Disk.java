@@ -28,6 +28,9 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
+  /** Returns the marker with the values that the previous process left. A node calls it once. */
+  BootMarker openBootMarker();
+
   /** Returns an executor whose tasks may block. With one thread, they run in submission order. */
   Executor createWorker(String name, int threadCount);
 

@@ -35,6 +35,7 @@ public final class FrameFile {
   private final DeferredTask writeTask;
   private final ByteWriter pending = new ByteWriter(4096);
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private @Nullable WriteListener writeListener;
   private boolean replacing;
   private boolean writing;
   private long updateCount;
@@ -45,6 +46,14 @@ public final class FrameFile {
   private @Nullable DiskFile file;
 
   private record Waiter(long updateCount, Runnable task) {}
+
+  /** Observes the worker's writes, each by the {@link #getFingerprint fingerprint} of its frame. */
+  public interface WriteListener {
+    void beforeWrite(long fingerprint);
+
+    /** Precedes every task that waits for the frame. */
+    void afterSync(long fingerprint);
+  }
 
   /** Creates a file whose failure to write stops the node. */
   public FrameFile(EventLoop loop, Disk disk, String name) {
@@ -95,6 +104,21 @@ public final class FrameFile {
           "checksum mismatch in file=" + name + " at offset=" + offset);
     }
     return frames;
+  }
+
+  /** Returns the offset and the checksum of an unread {@code frame} as one number, never 0. */
+  public static long getFingerprint(ByteReader frame) {
+    return combineFingerprint(
+        frame.getOffset(), computeChecksum(ByteBuffer.wrap(frame.peekRemainingBytes())));
+  }
+
+  private static long combineFingerprint(long payloadOffset, int checksum) {
+    return payloadOffset << Integer.SIZE | Integer.toUnsignedLong(checksum);
+  }
+
+  /** Must precede the first write, which starts after the current task. */
+  public void setWriteListener(WriteListener listener) {
+    writeListener = listener;
   }
 
   /** Adds to the next frame. {@link #replaceContents} must have been called before. */
@@ -187,11 +211,19 @@ public final class FrameFile {
         .putInt(payload.length)
         .putInt(checksum)
         .putInt(computeHeaderChecksum(offset, payload.length, checksum));
+    WriteListener listener = writeListener;
+    long fingerprint = combineFingerprint(offset + HEADER_BYTES, checksum);
+    if (listener != null) {
+      listener.beforeWrite(fingerprint);
+    }
     output.write(offset, frame.put(payload).flip());
     output.sync();
     if (replace) {
       disk.renameFile(temporaryName, name);
       disk.syncDirectory();
+    }
+    if (listener != null) {
+      listener.afterSync(fingerprint);
     }
   }
 

@@ -169,6 +169,11 @@ public final class LocalDisk implements Disk, Closeable {
     return fileStore.getUsableSpace();
   }
 
+  @Override
+  public BootMarker openBootMarker() {
+    return MappedBootMarker.open(MappedBootMarker.SHARED_MEMORY_DIRECTORY, directory);
+  }
+
   /** Each later worker thread starts by passing the name of its worker to {@code initializer}. */
   public void setThreadInitializer(Consumer<String> initializer) {
     threadInitializer = initializer;

@@ -22,8 +22,14 @@ public final class NodeSettings {
           "Addresses of all controllers, separated by commas.",
           Address::parseList);
 
+  public static final Setting<Long> COLD_RECOVERY_WAIT =
+      Setting.ofUnlimitedNanos(
+          "cold-recovery-wait",
+          "Time for which a shard waits for an absent copy after its other servers, or several controllers, have rebooted. With a limit, two disks that have lost synced writes can lose entries.");
+
   public static final List<Setting<?>> ALL =
-      List.of(CLUSTER_ID, ID, ADDRESS, BIND_HOST, CONTROLLERS, MemoryShare.BUDGET);
+      List.of(
+          CLUSTER_ID, ID, ADDRESS, BIND_HOST, CONTROLLERS, COLD_RECOVERY_WAIT, MemoryShare.BUDGET);
 
   private NodeSettings() {}
 

@@ -25,6 +25,8 @@ public record Setting<T>(
     Function<Settings, String> automaticValue) {
   public static final String AUTOMATIC = "auto";
 
+  private static final String UNLIMITED = "unlimited";
+
   private static final Map<String, Long> DURATION_UNITS =
       Map.of(
           "us",
@@ -64,6 +66,15 @@ public record Setting<T>(
   /** Declares a duration such as {@code 400ms}, with a value in nanoseconds. */
   public static Setting<Long> ofNanos(String name, String defaultValue, String description) {
     return new Setting<>(name, defaultValue, description, Setting::parseNanos);
+  }
+
+  /** Declares a duration that is by default {@code unlimited}, which is {@link Long#MAX_VALUE}. */
+  public static Setting<Long> ofUnlimitedNanos(String name, String description) {
+    return new Setting<>(
+        name,
+        UNLIMITED,
+        description,
+        text -> text.equals(UNLIMITED) ? Long.MAX_VALUE : parseNanos(text));
   }
 
   /** Declares a size such as {@code 64MiB}, with a value in bytes. */

@@ -3,7 +3,9 @@ package io.gemlog.controller;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.OperatorRules;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
+import io.gemlog.protocol.cluster.ClusterStatus.DegradedShard;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shards that need an operator. The loop copies its inputs, and a worker runs it. */
@@ -21,6 +24,9 @@ final class BlockedShardSearch {
 
   /** The servers that have not reported for {@code repair-delay}. */
   private final Set<Integer> longAbsentIds;
+
+  /** The servers that have not shown their view since several controllers rebooted. */
+  private final Set<Integer> awaitedViewIds;
 
   /** By shard. */
   private final List<String> incompleteReasons;
@@ -35,24 +41,43 @@ final class BlockedShardSearch {
             .map(ServerInfo::id)
             .filter(liveness::isAbsentForRepairDelay)
             .collect(Collectors.toSet());
+    awaitedViewIds =
+        view.getServers().stream()
+            .map(ServerInfo::id)
+            .filter(serverId -> state.getAwaitedViewIndex(serverId) > 0)
+            .collect(Collectors.toSet());
     incompleteReasons =
         IntStream.range(0, view.getShardCount()).mapToObj(state::getIncompleteReason).toList();
   }
 
   List<BlockedShard> findBlockedShards(ShardCounts counts) {
-    return counts.degraded.stream()
-        .filter(shard -> shard.runningMemberCount() == 0)
-        .map(shard -> findBlockedShard(view.getShard(shard.shard())))
-        .filter(Objects::nonNull)
-        .toList();
+    return counts.degraded.stream().map(this::findBlockedShard).filter(Objects::nonNull).toList();
+  }
+
+  private @Nullable BlockedShard findBlockedShard(DegradedShard degraded) {
+    ShardConfiguration shard = view.getShard(degraded.shard());
+    BlockedShard frozen =
+        describeWait(
+            shard,
+            shard.getCopySet().stream().map(Member::serverId).filter(awaitedViewIds::contains));
+    return frozen != null || degraded.runningMemberCount() > 0
+        ? frozen
+        : findBlockedRecovery(shard);
   }
 
   /** Returns null if {@code shard} has a running member, or its recovery can proceed. */
-  private @Nullable BlockedShard findBlockedShard(ShardConfiguration shard) {
+  private @Nullable BlockedShard findBlockedRecovery(ShardConfiguration shard) {
     String salvageReason =
         OperatorRules.findSalvageReason(view, shard, incompleteReasons.get(shard.shard()));
     if (salvageReason != null) {
       return BlockedShard.ofSalvage(shard.shard(), salvageReason);
+    }
+    if (shard.hasFenceState(Fence.State.UNCONFIRMED)) {
+      return new BlockedShard(
+          shard.shard(),
+          incompleteReasons.get(shard.shard())
+              + ": confirm that it was not restored to an earlier state, or else salvage the shard",
+          "gemlog admin reopen " + shard.shard());
     }
     if (!shard.isFenced() && shard.members().stream().anyMatch(runningMembers::contains)) {
       return null;
@@ -64,15 +89,25 @@ final class BlockedShardSearch {
                     hasDiskOf(member)
                         && runningMembers.contains(view.getServer(member.serverId()).toMember()))
             .count();
+    boolean needsAllHolders =
+        restartedCount < 2 || (shard.fence() != null && !shard.fence().floorExact());
+    return describeWait(
+        shard,
+        needsAllHolders
+            ? shard.getHolders().stream()
+            : shard.getCopySet().stream().filter(this::hasDiskOf).map(Member::serverId));
+  }
+
+  /** Returns null if each of {@code awaitedIds} runs, or is declared lost. */
+  private @Nullable BlockedShard describeWait(
+      ShardConfiguration shard, Stream<Integer> awaitedIds) {
     List<Integer> absent =
-        shard.getHolders().stream()
+        awaitedIds
             .map(serverId -> view.getServer(serverId).toMember())
             .filter(latest -> hasDiskOf(latest) && !runningMembers.contains(latest))
             .map(Member::serverId)
             .toList();
-
-    boolean needsAllHolders = shard.fence() != null && !shard.fence().floorExact();
-    if ((restartedCount > 1 && !needsAllHolders) || absent.isEmpty()) {
+    if (absent.isEmpty()) {
       return null;
     }
     String reason =

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -35,9 +36,9 @@ import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.Settings;
 import java.io.IOException;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ public final class Controller implements Node {
   private final RaftGroup group;
   private final GroupFormation formation;
   private final Executor placementWorker;
-  private final Set<Connection> servers = new LinkedHashSet<>();
+  private final Map<Connection, Integer> serverIdsByConnection = new LinkedHashMap<>();
 
   /** The bootstrap id in the snapshot that the disk held at the start, or 0. */
   private final long storedBootstrapId;
@@ -99,6 +100,7 @@ public final class Controller implements Node {
             log,
             electionTimeoutNanos,
             this::updateRole);
+    group.setBootListener(this::handleNewBoot);
     ConfigurationLog stored = new ConfigurationLog(() -> {});
     try {
       group.restoreSnapshot(stored);
@@ -157,8 +159,21 @@ public final class Controller implements Node {
     publisher.requestPush();
   }
 
+  private void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
+    formation.handleView(serverId, view, diskIncarnation);
+    if (leader != null) {
+      leader.getRebootGuard().handleView(serverId, view);
+    }
+  }
+
+  private void handleNewBoot() {
+    if (leader != null) {
+      leader.getRebootGuard().checkBoots();
+    }
+  }
+
   private void sendToServers(Message message) {
-    servers.forEach(connection -> connection.send(message));
+    serverIdsByConnection.keySet().forEach(connection -> connection.send(message));
   }
 
   /** Starts to lead once an entry of the new term is applied, and with it all committed ones. */
@@ -185,7 +200,14 @@ public final class Controller implements Node {
             CommandQueue commands =
                 new CommandQueue(
                     context.loop(), group, log, () -> serverViewIndex > getView().getIndex());
-            leader = new Leader(context, placementWorker, group, log.getState(), commands);
+            leader =
+                new Leader(
+                    context,
+                    placementWorker,
+                    group,
+                    log.getState(),
+                    commands,
+                    serverIdsByConnection);
             sendToServers(leader.getLeadership());
           });
     }
@@ -244,7 +266,7 @@ public final class Controller implements Node {
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
-          formation.handleView((int) peer.id(), stored.delta(), stored.diskIncarnation());
+          handleView((int) peer.id(), stored.delta(), stored.diskIncarnation());
         }
         case Register register when role == Role.SERVER && isForeignDisk(register) ->
             refusePeer(
@@ -280,7 +302,7 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            formation.handleView((int) peer.id(), update.delta(), ViewCollection.RUNNING);
+            handleView((int) peer.id(), update.delta(), ViewCollection.RUNNING);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);
@@ -325,8 +347,10 @@ public final class Controller implements Node {
       connection.send(createHello(context).withBootstrapId(getBootstrapId()));
 
       if (hello.role() == Role.SERVER) {
-        servers.add(connection);
+        serverIdsByConnection.put(connection, (int) hello.id());
         if (leader != null) {
+          // A server that follows the leader may replace the configurations that the log has lost.
+          leader.getRebootGuard().requestView((int) hello.id(), connection);
           connection.send(leader.getLeadership());
         }
       }
@@ -370,8 +394,8 @@ public final class Controller implements Node {
       }
       publisher.removeFollower(connection);
 
-      if (servers.remove(connection)) {
-        int serverId = (int) requireNonNull(peer).id();
+      Integer serverId = serverIdsByConnection.remove(connection);
+      if (serverId != null) {
         group.getArbiterDirectory().removeConnection(serverId, connection);
         if (leader != null) {
           leader.handleDisconnect(serverId, connection);

@@ -10,6 +10,7 @@ import io.gemlog.controller.state.Command.Migrate;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.controller.state.Command.SetControllers;
 import io.gemlog.controller.state.Command.SetTargets;
+import io.gemlog.controller.state.RebootRules;
 import io.gemlog.controller.state.ServerRules;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
@@ -28,6 +29,7 @@ import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
 import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.RemoveController;
+import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
@@ -59,8 +61,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The work of a controller during one term as leader, once it has applied all committed entries.
@@ -69,7 +69,6 @@ final class Leader {
   /** Keeps clients from filling the queue that the servers' commands need. */
   private static final int MAX_ADMIN_COMMANDS_PER_CONNECTION = 8;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int REHEARSAL_COUNT = 16;
@@ -84,6 +83,7 @@ final class Leader {
   private final Liveness liveness;
   private final RelayedContacts relayedContacts;
   private final RegistrationGuard registrations;
+  private final RebootGuard reboots;
   private final Planner planner;
   private final ArbiterManager arbiters;
   private final StatusReporter statuses;
@@ -101,7 +101,8 @@ final class Leader {
       Executor worker,
       RaftGroup group,
       ClusterState state,
-      CommandQueue commands) {
+      CommandQueue commands,
+      Map<Connection, Integer> serverIdsByConnection) {
     this.loop = context.loop();
     this.worker = worker;
     this.group = group;
@@ -120,11 +121,17 @@ final class Leader {
     statuses = new StatusReporter(loop, worker, state, liveness, group);
     leadership = new Leadership(group.getLeaderTerm());
     placementTask = new DeferredTask(loop, this::placeShards);
+    reboots = new RebootGuard(context, group, state, commands, serverIdsByConnection);
+    reboots.checkBoots();
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
   }
 
   Leadership getLeadership() {
     return leadership;
+  }
+
+  RebootGuard getRebootGuard() {
+    return reboots;
   }
 
   boolean isRolledBack() {
@@ -155,7 +162,7 @@ final class Leader {
             propose.proposals().stream()
                 .filter(
                     proposal ->
-                        isUndecided(proposal) && !isNeedlessFence(propose.proposer(), proposal))
+                        canDecide(proposal) && !isNeedlessFence(propose.proposer(), proposal))
                 .flatMap(proposal -> liveness.filterProposal(propose.proposer(), proposal).stream())
                 .toList();
         if (!undecided.isEmpty()) {
@@ -212,6 +219,7 @@ final class Leader {
               reply -> reply.ifPresent(connection::send));
       case DeclareLost _,
           SetDrainState _,
+          Reopen _,
           Salvage _,
           AcceptLoss _,
           ReserveEntryNumbers _,
@@ -246,9 +254,11 @@ final class Leader {
     }
   }
 
-  private boolean isUndecided(Proposal proposal) {
+  private boolean canDecide(Proposal proposal) {
     ShardConfiguration current = state.findShard(proposal.shard());
-    return current != null && current.version() <= proposal.expectedVersion();
+    return current != null
+        && current.version() <= proposal.expectedVersion()
+        && !RebootRules.isFrozen(state, current);
   }
 
   /** Only a server for which commits wait may fence a shard whose member still reports. */
@@ -271,7 +281,14 @@ final class Leader {
         // Only now, since a server that has a bootstrap id would show that this log is behind.
         commands.submitCommand(new Migrate(ClusterMetadata.ofMigratedCluster(loop.getRandom())));
       }
-      commands.submitCommand(new Request(register));
+      commands.submitCommand(new Request(register), _ -> repeatIfDeferred(register, connection));
+    }
+  }
+
+  /** The rules ignore a registration while its server's view is awaited. */
+  private void repeatIfDeferred(Register register, Connection connection) {
+    if (ServerRules.isAcceptable(state, register)) {
+      reboots.runAfterView(register.serverId(), () -> handleRegister(register, connection));
     }
   }
 
@@ -314,6 +331,7 @@ final class Leader {
       return;
     }
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
+    reboots.runRound();
     routineReports.values().forEach(report -> commands.submitCommand(new Request(report)));
     routineReports.clear();
     publishControllers();

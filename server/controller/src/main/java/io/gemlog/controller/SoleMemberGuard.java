@@ -28,7 +28,7 @@ final class SoleMemberGuard {
   /** Only a new version lets a server whose links have recovered make a better proposal. */
   private static final long REJECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A new version restarts a recovery, which needs {@code cold-recovery-wait}. */
+  /** A new version restarts a recovery, and with it the wait for further servers. */
   private static final long RECOVERY_REJECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** After this long without such a proposal, the next one starts a new delay. */

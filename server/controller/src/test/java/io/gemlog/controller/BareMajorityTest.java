@@ -30,6 +30,15 @@ class BareMajorityTest {
     group.simulation.runFor(Duration.ofSeconds(30));
     group.servers.subList(0, 2).forEach(ScriptedServer::startProcess);
 
+    checkProgressWithout(group, 3);
+  }
+
+  /** The shard waits for its missing members until the group has decided that they are lost. */
+  private static void checkProgressWithout(SimulatedGroup group, int... serverIds) {
+    for (int serverId : serverIds) {
+      assertThat(group.tryDecide(Duration.ofSeconds(5))).isFalse();
+      group.awaitResult(group.admin.declareLost(serverId));
+    }
     group.checkProgress();
   }
 
@@ -87,7 +96,8 @@ class BareMajorityTest {
     SimulatedGroup group = startGroup(3);
     group.getNodeMachines().forEach(SimulatedMachine::losePower);
     group.startMachinesExcept(group.servers.get(1).machine, group.servers.get(2).machine);
-    group.checkProgress();
+
+    checkProgressWithout(group, 2, 3);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -108,6 +107,7 @@ final class InventoryExchange {
         configuration.shard(),
         configuration.version(),
         getCommitBound(),
+        context.storage().getFirstCompleteIncarnation(),
         salvaging || replica.isUsable(),
         replica.getStorage().getCommitPosition(),
         replica.getStorage().getLastPosition(),
@@ -132,9 +132,7 @@ final class InventoryExchange {
     if (named == null || !context.view().getServer(serverId).hasDiskOf(named)) {
       return CommitBound.NONE;
     }
-    DiskState disk = context.recoveredDisk();
-    return named.equals(context.self())
-            || (disk.cleanShutdown() && disk.incarnation() == named.incarnation())
+    return named.incarnation() >= context.storage().getFirstCompleteIncarnation()
         ? CommitBound.CERTAIN
         : CommitBound.PRESUMED;
   }

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovering implements ReplicaRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovering.class);
+
+  /** The first report waits this long for targets that are still starting. */
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -69,7 +73,7 @@ final class Recovering implements ReplicaRole {
         new SegmentFetcher(
             (source, after, callback) -> segmentReader.readPage(source, after, callback));
     this.twoBoundsSinceNanos = context.loop().getNanoTime();
-    this.nextReportNanos = twoBoundsSinceNanos + context.settings().coldRecoveryWaitNanos();
+    this.nextReportNanos = twoBoundsSinceNanos + REPORT_INTERVAL_NANOS;
   }
 
   private void readSegmentPage(
@@ -156,23 +160,29 @@ final class Recovering implements ReplicaRole {
     boolean proven =
         proof.isCertain()
             || proof.isBestPossible()
-            || (proof.hasTwoBounds()
-                && (proof.hasAllCopies()
-                    || waitedNanos >= context.settings().coldRecoveryWaitNanos()));
+            || (proof.hasTwoBounds() && waitedNanos >= context.settings().coldRecoveryWaitNanos())
+            || (proof.isPlausible() && configuration.hasFenceState(Fence.State.CONFIRMED));
     if (!isLatestConfiguration && proof.getRequiredTail().equals(Position.ZERO)) {
       reportIfIncomplete(
           proof, "none of its servers has a replica: it may have moved before the forced recovery");
-    } else if (!proven || !replica.isUsable()) {
+    } else if (!(proven || proof.isPlausible()) || !replica.isUsable()) {
       reportIfIncomplete(proof, "every disk that could have acknowledged some records is lost");
-    } else if (!proof.getRequiredTail().isAfter(storage.getLastPosition())) {
+    } else if (proof.getRequiredTail().isAfter(storage.getLastPosition())) {
+      if (!tryExtendReplica(proof)) {
+        reportIfIncomplete(proof, "no disk has the record after " + storage.getLastPosition());
+      }
+    } else if (proven) {
       boolean leavesNothingOut =
           (isLatestConfiguration && proof.isCertain())
               || (proof.hasAllDisks() && findStalledSource() == null);
       reopenOnceDurable(
           leavesNothingOut ? null : createPoint(storage.getLastPosition(), null),
           "recovery from serverIds=" + proof.inventories().keySet());
-    } else if (!tryExtendReplica(proof)) {
-      reportIfIncomplete(proof, "no disk has the record after " + storage.getLastPosition());
+    } else {
+      reportToOperator(
+          proof,
+          Proposal.Kind.UNCONFIRMED,
+          "only one disk of some records is left, and its machine has rebooted");
     }
   }
 
@@ -227,16 +237,17 @@ final class Recovering implements ReplicaRole {
             .allMatch(peer -> peer == null || peer.getStatus() == PeerStatus.FAILED);
   }
 
-  /** The first report waits for targets that are still starting. */
   private void reportIfIncomplete(CompletenessProof proof, String reason) {
+    reportToOperator(proof, Proposal.Kind.INCOMPLETE, reason);
+  }
+
+  private void reportToOperator(CompletenessProof proof, Proposal.Kind kind, String reason) {
     long nowNanos = context.loop().getNanoTime();
     if (hasAllResponses(proof)
-        && configuration.hasFenceState(Fence.State.RECOVERING)
+        && requireNonNull(configuration.fence()).state().permitsReportOf(kind.getReportedState())
         && nowNanos >= nextReportNanos) {
-      nextReportNanos = nowNanos + context.settings().coldRecoveryWaitNanos();
-      context
-          .proposals()
-          .sendOnce(Proposal.ofFence(configuration, Proposal.Kind.INCOMPLETE, reason));
+      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+      context.proposals().sendOnce(Proposal.ofFence(configuration, kind, reason));
     }
   }
 

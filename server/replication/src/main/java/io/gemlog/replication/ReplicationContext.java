@@ -1,7 +1,6 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.FloorRecorder;
@@ -21,7 +20,6 @@ record ReplicationContext(
     ReplicationSettings settings,
     Member self,
     ClusterView view,
-    DiskState recoveredDisk,
     Storage storage,
     Segments segments,
     SalvageFile salvages,

@@ -4,6 +4,7 @@ import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.runtime.MemoryShare;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.Settings;
 import java.util.List;
@@ -80,12 +81,6 @@ public record ReplicationSettings(
           "3s",
           "Time for which a configuration must be stable before a planned change of primary.");
 
-  public static final Setting<Long> COLD_RECOVERY_WAIT =
-      Setting.ofNanos(
-          "cold-recovery-wait",
-          "2s",
-          "Time for which two restarted servers of a shard wait for the others, in case both have lost synced writes.");
-
   /**
    * A primary of an earlier version answers reads for this long without a confirmation, so a
    * rolling upgrade must keep the value.
@@ -143,7 +138,6 @@ public record ReplicationSettings(
           SOLE_STALL_TIMEOUT,
           QUARANTINE_TIME,
           HANDOFF_DELAY,
-          COLD_RECOVERY_WAIT,
           READ_LEASE,
           DEDUPLICATION_HORIZON,
           MIN_REPLICAS,
@@ -175,7 +169,7 @@ public record ReplicationSettings(
         settings.get(SOLE_STALL_TIMEOUT),
         settings.get(QUARANTINE_TIME),
         settings.get(HANDOFF_DELAY),
-        settings.get(COLD_RECOVERY_WAIT),
+        settings.get(NodeSettings.COLD_RECOVERY_WAIT),
         settings.get(READ_LEASE),
         TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
         settings.get(MIN_REPLICAS),

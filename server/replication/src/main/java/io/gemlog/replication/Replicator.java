@@ -102,7 +102,6 @@ public final class Replicator {
             settings,
             self,
             views.getView(),
-            storage.getRecoveredState(),
             storage,
             segments,
             salvages,

@@ -20,6 +20,7 @@ public final class DiskStorage implements Storage {
   private final Workers workers;
   private final ServerState state;
   private final DiskState recoveredState;
+  private final long firstCompleteIncarnation;
   private final Store store;
   private final StorageMemory memory;
   private final WriteAheadLog wal;
@@ -49,8 +50,10 @@ public final class DiskStorage implements Storage {
     DataDirectory directory =
         new DataDirectory(context.disk(), SpaceMonitor.getMinFreeBytes(settings));
     try {
-      Recovery recovery = Recovery.recoverOrFormat(directory, settings, context.loop().getRandom());
-      return new DiskStorage(context, directory, recovery);
+      WalMarker marker = new WalMarker(context.disk().openBootMarker());
+      Recovery recovery =
+          Recovery.recoverOrFormat(directory, marker, settings, context.loop().getRandom());
+      return new DiskStorage(context, directory, marker, recovery);
     } catch (IOException e) {
       directory.closeFiles();
       throw e;
@@ -61,7 +64,8 @@ public final class DiskStorage implements Storage {
     return Files.exists(directory.resolve(DataDirectory.IDENTITY));
   }
 
-  private DiskStorage(NodeContext context, DataDirectory directory, Recovery recovery)
+  private DiskStorage(
+      NodeContext context, DataDirectory directory, WalMarker marker, Recovery recovery)
       throws IOException {
     Settings settings = context.settings();
     ServerImage image = recovery.checkpoint().image();
@@ -72,6 +76,7 @@ public final class DiskStorage implements Storage {
     state.logMemory.markRecovered();
     memory = memtables.memory;
     recoveredState = image.disk();
+    firstCompleteIncarnation = marker.getFirstCompleteIncarnation();
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
     store = new Store(directory, workers, damage, recovery.checkpoint());
     readFailures = new ReadFailureMonitor(context.loop(), store);
@@ -83,7 +88,7 @@ public final class DiskStorage implements Storage {
     space = new SpaceMonitor(store, memtables, settings);
     WalSegments segments =
         new WalSegments(directory, workers, space, settings, recovery.segments());
-    wal = new WriteAheadLog(context.loop(), workers, segments, image);
+    wal = new WriteAheadLog(context.loop(), workers, segments, marker, image);
     Compactor compactor = new Compactor(store, space, settings);
     Flusher flusher = new Flusher(context, state, memtables, store, segments, compactor);
     groupCommit =
@@ -125,6 +130,11 @@ public final class DiskStorage implements Storage {
   @Override
   public DiskState getRecoveredState() {
     return recoveredState;
+  }
+
+  @Override
+  public long getFirstCompleteIncarnation() {
+    return firstCompleteIncarnation;
   }
 
   @Override

@@ -29,7 +29,8 @@ record Recovery(
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   static Recovery recoverOrFormat(
-      DataDirectory directory, Settings settings, RandomGenerator random) throws IOException {
+      DataDirectory directory, WalMarker marker, Settings settings, RandomGenerator random)
+      throws IOException {
     try {
       Identity identity = Identity.load(directory, settings);
       // A killed process may have left the rename of its last checkpoint unsynced.
@@ -38,7 +39,7 @@ record Recovery(
       if (checkpoint.image().disk().diskId() != identity.diskId()) {
         throw new CorruptFileException("the checkpoint is not of diskId=" + identity.diskId());
       }
-      return recoverFrom(checkpoint, identity, directory, settings, random);
+      return recoverFrom(checkpoint, identity, directory, marker, settings, random);
     } catch (CorruptFileException | MalformedDataException e) {
       Identity identity = Identity.create(settings, random);
       String prefix = DataDirectory.QUARANTINE_PREFIX + Long.toHexString(identity.diskId()) + "-";
@@ -53,6 +54,7 @@ record Recovery(
           new Checkpoint(image, List.of(), List.of(), PropertyRuns.EMPTY),
           identity,
           directory,
+          marker,
           settings,
           random);
     }
@@ -62,6 +64,7 @@ record Recovery(
       Checkpoint previous,
       Identity identity,
       DataDirectory directory,
+      WalMarker marker,
       Settings settings,
       RandomGenerator random)
       throws IOException {
@@ -84,19 +87,22 @@ record Recovery(
         WalReplay.replayBatches(
             segments, previous.image(), state, skipUnreadablePages, flusher::flushIfFull);
 
-    long stopPosition = StopPosition.loadPosition(directory, previous.image().walNonce());
-    if (replay.position() < stopPosition) {
+    long previousNonce = previous.image().walNonce();
+    long syncedPosition =
+        Math.max(
+            StopPosition.loadPosition(directory, previousNonce), marker.getPosition(previousNonce));
+    if (replay.position() < syncedPosition) {
       LOG.error(
-          "The write-ahead log is damaged: it ends at position={}, before stopPosition={}",
+          "The write-ahead log is damaged: it ends at position={}, before syncedPosition={}",
           replay.position(),
-          stopPosition);
+          syncedPosition);
       state.markDamaged();
     }
     List<String> listedNames = SegmentManifest.listSegments(directory);
     List<String> missingNames = new ArrayList<>(listedNames);
     segments.forEach(segment -> missingNames.remove(segment.name()));
-    // After a stop, the position shows whether a missing segment had any batch.
-    if (!missingNames.isEmpty() && stopPosition == 0) {
+    // A known position shows whether a missing segment had any batch.
+    if (!missingNames.isEmpty() && syncedPosition == 0) {
       LOG.error("The write-ahead log may be incomplete: files={} are missing", missingNames);
       state.markDamaged();
     }
@@ -104,7 +110,9 @@ record Recovery(
     // The nonce is never 0, which a segment's initial contents would match.
     long nonce = random.nextLong() | 1;
     Checkpoint checkpoint = flusher.flushMemtable(replay.position(), nonce);
+    marker.prepareLog(previousNonce, nonce);
     checkpoint.save(directory);
+    marker.beginLog(previousNonce, checkpoint.image());
     for (String name : missingNames) {
       SegmentManifest.removeSegment(directory, name);
     }

@@ -51,6 +51,12 @@ public interface Storage {
   /** Returns what recovery found. Everything that it found has been synced. */
   DiskState getRecoveredState();
 
+  /**
+   * Returns the incarnation from which on, by the boot marker or a clean shutdown, the disk
+   * provably has everything that was synced to it. It is at most that of this process.
+   */
+  long getFirstCompleteIncarnation();
+
   /** Writes the incarnation, which also clears the clean-shutdown and damaged marks. */
   void writeIncarnation(long incarnation);
 

@@ -17,6 +17,7 @@ final class WriteAheadLog {
   private final EventLoop loop;
   private final Workers workers;
   private final WalSegments segments;
+  private final WalMarker marker;
   private WalBatch openBatch = new WalBatch();
   private WalBatch submittedBatch = new WalBatch();
   private long submittedPosition;
@@ -25,10 +26,12 @@ final class WriteAheadLog {
   private long syncLatencyNanos;
 
   /** Continues from a durable checkpoint with {@code image}. */
-  WriteAheadLog(EventLoop loop, Workers workers, WalSegments segments, ServerImage image) {
+  WriteAheadLog(
+      EventLoop loop, Workers workers, WalSegments segments, WalMarker marker, ServerImage image) {
     this.loop = loop;
     this.workers = workers;
     this.segments = segments;
+    this.marker = marker;
     nonce = image.walNonce();
     submittedPosition = durablePosition = image.disk().logPosition();
   }
@@ -93,6 +96,7 @@ final class WriteAheadLog {
 
   private void completeBatch(long latencyNanos) {
     durablePosition = submittedPosition;
+    marker.setPosition(durablePosition);
     syncLatencyNanos +=
         (latencyNanos - syncLatencyNanos) / (syncLatencyNanos == 0 ? 1 : LATENCY_SMOOTHING);
     submittedBatch.clear();

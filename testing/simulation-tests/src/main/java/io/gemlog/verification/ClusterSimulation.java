@@ -48,6 +48,7 @@ public final class ClusterSimulation {
   private final Topology topology;
   private final SimulatedCluster cluster;
   private final LossBudget budget;
+  private final ConfirmationAudit confirmations;
   private final CopyLedger ledger;
   private final Workload workload;
   private final Map<Integer, Position> sealsByShard = new HashMap<>();
@@ -59,6 +60,7 @@ public final class ClusterSimulation {
     this.cluster = new SimulatedCluster(simulation, topology);
     this.budget =
         new LossBudget(cluster.getMonitor(), topology.controllerCount(), choices.drawBoolean(0.25));
+    this.confirmations = new ConfirmationAudit(simulation, cluster, budget);
     this.ledger = new CopyLedger(simulation, cluster);
     this.workload = new Workload(simulation, choices, ledger, cluster.getServerAddresses());
   }
@@ -95,6 +97,7 @@ public final class ClusterSimulation {
     LOGGER.trace("{}", topology);
     cluster.start();
     cluster.getMonitor().addListener(this::checkRecoveries);
+
     workload.start();
     MemoryAudit.scheduleChecks(simulation, cluster.getServers(), /* maxRequestBytes= */ 256 << 10);
     new HolderAudit(ledger, budget::isLost)
@@ -104,7 +107,7 @@ public final class ClusterSimulation {
     if (choices.drawBoolean(0.15)) {
       loseControllers(operator);
     } else if (choices.drawBoolean(0.3)) {
-      checkStaggeredPowerCut(faults);
+      checkStaggeredPowerCut(faults, operator);
     }
 
     faults.start();
@@ -146,7 +149,7 @@ public final class ClusterSimulation {
   }
 
   /** Without another fault, a second server is reachable at every acknowledgment. */
-  private void checkStaggeredPowerCut(FaultInjector faults) {
+  private void checkStaggeredPowerCut(FaultInjector faults, Operator operator) {
     simulation.runFor(choices.drawMillis(1_000, 5_000));
     LOGGER.debug("Starting a staggered power cut of a healthy cluster");
     faults.runStaggeredPowerCut();
@@ -157,6 +160,7 @@ public final class ClusterSimulation {
           append.log().getName(),
           append.result());
     }
+    operator.confirmLastDisks();
     CheckedClient client = createClient("reader");
     workload.getLogs().forEach(log -> checkSuccess(client.read(log, 1, Integer.MAX_VALUE), log));
   }
@@ -167,7 +171,9 @@ public final class ClusterSimulation {
 
   private void checkRecoveries() {
     for (ShardConfiguration shard : cluster.getMonitor().getShards()) {
-      if (shard.isFenced() && !shard.hasFenceState(Fence.State.RECOVERING)) {
+      if (shard.hasFenceState(Fence.State.INCOMPLETE)
+          || (shard.hasFenceState(Fence.State.SALVAGING)
+              && !confirmations.hasAskedForConfirmation(shard))) {
         SELF_RECOVERY.check(budget.isStranded(shard.shard()), "%s is not stranded", shard);
       }
       Position seal = shard.recoveries().getSeal();

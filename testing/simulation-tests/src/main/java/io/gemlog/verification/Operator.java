@@ -83,6 +83,36 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     throw CONVERGENCE.createViolation("shards=%s %s", cluster.getUnconvergedShards(), waitReason);
   }
 
+  /** Runs until every shard serves after a power cut, with no command but {@code reopen}. */
+  void confirmLastDisks() {
+    // A power cut closes no connection, so the status shows it only after a delay.
+    simulation.runFor(STOP_DETECTION_TIME);
+    long deadlineNanos = simulation.getNowNanos() + REPAIR_TIMEOUT.toNanos();
+    while (simulation.getNowNanos() < deadlineNanos) {
+      simulation.runFor(POLL_INTERVAL);
+      ClusterStatus status = awaitResult(cluster.getAdmin().getStatus().exceptionally(_ -> null));
+      if (status != null) {
+        if (status.isServing() && areNodesActive(status)) {
+          return;
+        }
+        status.blockedShards().stream()
+            .filter(Operator::awaitsConfirmation)
+            .forEach(this::reopenShard);
+      }
+    }
+  }
+
+  /** The {@link LossBudget} rolls back no last disk, so this confirmation is always true. */
+  private void reopenShard(BlockedShard blocked) {
+    LOGGER.debug(
+        "Confirmed a last disk: {}",
+        awaitResult(cluster.getAdmin().reopen(blocked.shard()).exceptionally(Throwable::toString)));
+  }
+
+  private static boolean awaitsConfirmation(BlockedShard blocked) {
+    return blocked.command().contains("reopen");
+  }
+
   /** Runs the command that the status must name after most controllers have lost their disks. */
   void forceRecovery() {
     String waitReason =
@@ -128,7 +158,9 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
       }
     }
     for (BlockedShard blocked : blockedShards) {
-      if (blocked.command().contains("salvage")) {
+      if (awaitsConfirmation(blocked)) {
+        reopenShard(blocked);
+      } else if (blocked.command().contains("salvage")) {
         LOGGER.debug(
             "Salvaged a shard: {}", awaitResult(cluster.getAdmin().salvage(blocked.shard())));
       } else if (repairTimedOut && !isDamaged(blocked)) {
@@ -150,7 +182,9 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     return blocked.reason().contains("failed its checksum");
   }
 
-  /** The configuration that leads to a salvage is checked when it is published. */
+  /**
+   * The configuration that leads to a salvage or a confirmation is checked when it is published.
+   */
   private void checkAdvice(BlockedShard blocked) {
     boolean salvaged =
         !cluster
@@ -162,6 +196,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
             .isEmpty();
     SELF_RECOVERY.check(
         blocked.command().contains("salvage")
+            || awaitsConfirmation(blocked)
             || (salvaged && blocked.command().contains("accept-loss")),
         "no loss justifies %s",
         blocked);

@@ -1,5 +1,6 @@
 package io.gemlog.simulation;
 
+import io.gemlog.runtime.BootMarker;
 import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
@@ -61,6 +62,11 @@ final class ProcessDisk implements Disk {
   /** A simulated task takes no time of its own. */
   @Override
   public void pauseWorker(long nanos) {}
+
+  @Override
+  public BootMarker openBootMarker() {
+    return disk.getBootMarker();
+  }
 
   @Override
   public Executor createWorker(String name, int threadCount) {

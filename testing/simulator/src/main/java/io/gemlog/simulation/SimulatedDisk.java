@@ -2,6 +2,7 @@ package io.gemlog.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.runtime.BootMarker;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -59,6 +60,7 @@ public final class SimulatedDisk {
   private final Map<String, Long> stallEndsByWorker = new TreeMap<>();
   private Delay latency = Delay.ofMicros(100, 1_000);
   private Consumer<byte[]> syncObserver = _ -> {};
+  private BootMarker bootMarker = BootMarker.createInMemory();
   private long stalledUntilNanos;
   private boolean allReadsFailing;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
@@ -182,7 +184,13 @@ public final class SimulatedDisk {
     restoreSnapshot(new Snapshot());
   }
 
+  /** Returns the machine's marker, which is in no snapshot and ends with a power loss. */
+  BootMarker getBootMarker() {
+    return bootMarker;
+  }
+
   void losePower() {
+    bootMarker = BootMarker.createInMemory();
     BooleanSupplier operationSurvives = drawSurvival();
     for (Consumer<Map<String, SimulatedFile>> operation : unsyncedOperations) {
       if (operationSurvives.getAsBoolean()) {

@@ -24,6 +24,7 @@ public final class SimulatedMachine {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
   private boolean powered = true;
+  private long lastPowerLossNanos = -1;
   private long messageCostNanos;
   private long cpuStallEndNanos;
   private int maxProtocolVersion = PROTOCOL_VERSION;
@@ -112,8 +113,14 @@ public final class SimulatedMachine {
   /** Kills the process silently, and drops or tears unsynced writes. The next start ends this. */
   public void losePower() {
     powered = false;
+    lastPowerLossNanos = simulation.getNowNanos();
     crash();
     disk.losePower();
+  }
+
+  /** Returns the simulated time of the latest power loss, or -1. */
+  public long getLastPowerLossNanos() {
+    return lastPowerLossNanos;
   }
 
   /** Makes each message and datagram that is sent or received occupy the loop for {@code cost}. */

@@ -32,6 +32,7 @@ import picocli.CommandLine.TypeConversionException;
       AdminDecommissionCommand.class,
       AdminEraseCommand.class,
       AdminCommand.DeclareLostCommand.class,
+      AdminShardCommand.ReopenCommand.class,
       AdminShardCommand.SalvageCommand.class,
       AdminShardCommand.AcceptLossCommand.class,
       AdminCommand.RemoveControllerCommand.class,

@@ -120,6 +120,27 @@ abstract class AdminShardCommand extends AdminCommand.ChangeCommand {
   }
 
   @Command(
+      name = "reopen",
+      description =
+          "Reopen a shard from its last disk, which was not restored to an earlier state.")
+  static final class ReopenCommand extends AdminShardCommand {
+    @Override
+    String describeConsequence() {
+      return "reopens from its last disk. If that disk was restored from a snapshot or has lost synced writes, acknowledged entries are lost unnoticed and their numbers are reused: run 'admin salvage' instead. This cannot be undone, so first put back every disk that still exists.";
+    }
+
+    @Override
+    CompletableFuture<String> changeShard(AdminClient admin, int shard) {
+      return admin.reopen(shard);
+    }
+
+    @Override
+    String describeResult(int shardCount) {
+      return "reopened " + shardCount + " shards";
+    }
+  }
+
+  @Command(
       name = "salvage",
       description = "Reopen a shard that has lost disks, with its logs sealed.")
   static final class SalvageCommand extends AdminShardCommand {

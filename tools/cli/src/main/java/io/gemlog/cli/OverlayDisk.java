@@ -1,5 +1,6 @@
 package io.gemlog.cli;
 
+import io.gemlog.runtime.BootMarker;
 import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
@@ -59,6 +60,12 @@ final class OverlayDisk implements Disk {
   @Override
   public long getFreeBytes() throws IOException {
     return temporary.getFreeBytes();
+  }
+
+  /** The marker of the original directory must stay valid for its server. */
+  @Override
+  public BootMarker openBootMarker() {
+    return BootMarker.createInMemory();
   }
 
   @Override

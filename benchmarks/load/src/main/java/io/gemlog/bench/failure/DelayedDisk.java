@@ -1,6 +1,7 @@
 package io.gemlog.bench.failure;
 
 import io.gemlog.bench.failure.FaultFile.Field;
+import io.gemlog.runtime.BootMarker;
 import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
@@ -40,6 +41,11 @@ record DelayedDisk(Disk disk, FaultFile faults) implements Disk {
   @Override
   public long getFreeBytes() throws IOException {
     return disk.getFreeBytes();
+  }
+
+  @Override
+  public BootMarker openBootMarker() {
+    return disk.openBootMarker();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
 import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.RemoveController;
+import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
@@ -223,6 +224,14 @@ public final class AdminClient implements AutoCloseable {
    */
   public CompletableFuture<String> salvage(int shard) {
     return runShardCommand(shard, current -> new Salvage(shard, current.version()));
+  }
+
+  /**
+   * Confirms that the last disk of a shard, whose machine has rebooted, was not restored to an
+   * earlier state. It is refused unless the status advises it.
+   */
+  public CompletableFuture<String> reopen(int shard) {
+    return runShardCommand(shard, current -> new Reopen(shard, current.version()));
   }
 
   /**

@@ -10,22 +10,38 @@ import io.gemlog.protocol.shard.Position;
  * @param floor if the shard has one copy, no commit is above it
  * @param raisedFloor no commit that had one copy is above it
  * @param floorExact false if a recovery of the controllers may have lost a higher floor
+ * @param floorOutdated true if a reboot of the controllers may have, so that a recovery must hear
+ *     the sole member
  */
-public record Fence(State state, Position floor, Position raisedFloor, boolean floorExact) {
-  /** How far the recovery has come. A fence only moves to later states. */
+public record Fence(
+    State state, Position floor, Position raisedFloor, boolean floorExact, boolean floorOutdated) {
+  /** How far the recovery has come. The order is part of the wire format. */
   public enum State {
     /** The shard reopens once a replica provably holds every committed record. */
     RECOVERING,
     /** The same, but every holder has responded, and none could. */
     INCOMPLETE,
-    /** An operator has decided that the shard reopens with its logs sealed. */
-    SALVAGING
+    /** An operator has decided that the shard reopens with its logs sealed. This is final. */
+    SALVAGING,
+    /** Like {@code INCOMPLETE}, but a replica is complete unless one disk was rolled back. */
+    UNCONFIRMED,
+    /** An operator has confirmed that no disk was rolled back. */
+    CONFIRMED;
+
+    /** Returns whether a recovering server may move the fence from this state to {@code next}. */
+    public boolean permitsReportOf(State next) {
+      return this != next && this != SALVAGING && (this != CONFIRMED || next == INCOMPLETE);
+    }
   }
 
   void writeTo(ByteWriter writer) {
-    floor.writeTo(writer.writeEnum(state));
+    boolean unknownToReader = writer.getVersion() < 3 && state.compareTo(State.SALVAGING) > 0;
+    floor.writeTo(writer.writeEnum(unknownToReader ? State.INCOMPLETE : state));
     raisedFloor.writeTo(writer);
     writer.writeBoolean(floorExact);
+    if (writer.getVersion() >= 3) {
+      writer.writeBoolean(floorOutdated);
+    }
   }
 
   static Fence readFrom(ByteReader reader) {
@@ -33,6 +49,7 @@ public record Fence(State state, Position floor, Position raisedFloor, boolean f
         reader.readEnum(State.values()),
         Position.readFrom(reader),
         Position.readFrom(reader),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.getVersion() >= 3 && reader.readBoolean());
   }
 }

@@ -42,7 +42,14 @@ public record Proposal(
     /** No replica of the fenced shard is provably complete. */
     INCOMPLETE,
     /** The proposer has recovered or salvaged the fenced shard, and becomes its only member. */
-    REOPEN
+    REOPEN,
+    /** A replica of the fenced shard is complete, unless one disk was rolled back. */
+    UNCONFIRMED;
+
+    /** Returns the state of the fence that {@code INCOMPLETE} or {@code UNCONFIRMED} asks for. */
+    public Fence.State getReportedState() {
+      return this == UNCONFIRMED ? Fence.State.UNCONFIRMED : Fence.State.INCOMPLETE;
+    }
   }
 
   /** Returns a proposal that names no server. */

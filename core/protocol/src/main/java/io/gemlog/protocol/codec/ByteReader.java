@@ -65,6 +65,10 @@ public final class ByteReader {
     return Arrays.copyOfRange(array, skipBytes(limit - offset), limit);
   }
 
+  public byte[] peekRemainingBytes() {
+    return Arrays.copyOfRange(array, offset, limit);
+  }
+
   /** Verifies that all input has been read. */
   public void checkEnd() {
     if (hasRemaining()) {

@@ -99,6 +99,18 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
+  /** Confirms that no disk of a shard in the state {@code UNCONFIRMED} was rolled back. */
+  record Reopen(int shard, long expectedVersion) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(expectedVersion);
+    }
+
+    static Reopen readFrom(ByteReader reader) {
+      return new Reopen(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
   /** Lets a shard that no replica can prove complete reopen with its logs sealed. */
   record Salvage(int shard, long expectedVersion) implements AdminMessage {
     @Override

@@ -10,14 +10,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Messages between controllers. */
 public sealed interface ControllerMessage extends Message {
-  /** Carries a Raft message, whose encoding is private to the controllers. */
-  record RaftEnvelope(long generation, ControllerId recipient, byte[] payload, LogEnd senderLogEnd)
+  /**
+   * Carries a Raft message, whose encoding is private to the controllers.
+   *
+   * @param senderBootId changes whenever the sender may have started with an old disk
+   */
+  record RaftEnvelope(
+      long generation,
+      ControllerId recipient,
+      byte[] payload,
+      LogEnd senderLogEnd,
+      ControllerId sender,
+      long senderBootId)
       implements ControllerMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       recipient.writeTo(writer.writeVarLong(generation));
       writer.writeBytes(payload);
       senderLogEnd.writeTo(writer);
+      sender.writeTo(writer);
+      writer.writeLong(senderBootId);
     }
 
     static RaftEnvelope readFrom(ByteReader reader) {
@@ -25,7 +37,9 @@ public sealed interface ControllerMessage extends Message {
           reader.readVarLong(),
           ControllerId.readFrom(reader),
           reader.readBytes(),
-          LogEnd.readFrom(reader));
+          LogEnd.readFrom(reader),
+          ControllerId.readFrom(reader),
+          reader.readLong());
     }
   }
 

@@ -102,6 +102,7 @@ public final class MessageCodec {
     registerType(
         152, AdminMessage.CountedForceRecovery.class, AdminMessage.CountedForceRecovery::readFrom);
     registerType(153, AdminMessage.ImportLoss.class, AdminMessage.ImportLoss::readFrom);
+    registerType(154, AdminMessage.Reopen.class, AdminMessage.Reopen::readFrom);
     registerType(134, AdminMessage.AdminResult.class, AdminMessage.AdminResult::readFrom);
     registerType(143, AdminMessage.AcceptLoss.class, AdminMessage.AcceptLoss::readFrom);
     registerType(135, AdminMessage.StatusResult.class, AdminMessage.StatusResult::readFrom);

@@ -212,9 +212,7 @@ public sealed interface PeerMessage extends Message {
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeVarLong(epoch).writeVarLong(streamId);
       commitPosition.writeTo(writer);
-      if (writer.getVersion() >= 2) {
-        writer.writeVarLong(witnessVersion);
-      }
+      writer.writeVarLong(witnessVersion);
     }
 
     static StartStream readFrom(ByteReader reader) {
@@ -223,7 +221,7 @@ public sealed interface PeerMessage extends Message {
           reader.readVarLong(),
           reader.readVarLong(),
           Position.readFrom(reader),
-          reader.getVersion() >= 2 ? reader.readVarLong() : 0);
+          reader.readVarLong());
     }
   }
 
@@ -357,13 +355,15 @@ public sealed interface PeerMessage extends Message {
     NONE,
     /** No commit is above it, unless the disk was rolled back too little to be detected. */
     PRESUMED,
-    /** No commit is above it, since the process kept running or shut down cleanly. */
+    /** No commit is above it, since the disk provably has everything that was synced to it. */
     CERTAIN
   }
 
   /**
    * What the sender holds of a shard that is fenced at {@code version}.
    *
+   * @param firstCompleteIncarnation the sender's disk provably has everything that this and all
+   *     later incarnations have synced to it
    * @param usable false if an earlier recovery has abandoned the history of the replica
    * @param tail the last record of the replica
    */
@@ -371,6 +371,7 @@ public sealed interface PeerMessage extends Message {
       int shard,
       long version,
       CommitBound bound,
+      long firstCompleteIncarnation,
       boolean usable,
       Position commit,
       Position tail,
@@ -378,7 +379,8 @@ public sealed interface PeerMessage extends Message {
       implements ShardMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(shard).writeVarLong(version).writeEnum(bound).writeBoolean(usable);
+      writer.writeVarLong(shard).writeVarLong(version).writeEnum(bound);
+      writer.writeVarLong(firstCompleteIncarnation).writeBoolean(usable);
       commit.writeTo(writer);
       tail.writeTo(writer);
       writer.writeList(segments, SegmentRange::writeTo);
@@ -389,6 +391,7 @@ public sealed interface PeerMessage extends Message {
           reader.readVarInt(),
           reader.readVarLong(),
           reader.readEnum(CommitBound.values()),
+          reader.readVarLong(),
           reader.readBoolean(),
           Position.readFrom(reader),
           Position.readFrom(reader),

@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class LogStore implements RaftStore {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final String FILE_NAME = "raft.log";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Releases 0.1.0 and 0.2.0 wrote this version, which has the same layout. */
+  private static final int OLDEST_FORMAT_VERSION = 1;
 
   private enum RecordType {
     TERM,
@@ -42,6 +45,7 @@ final class LogStore implements RaftStore {
   private final FrameFile file;
   private final EventLoop loop;
   private final String clusterId;
+  private final long bootId;
   private ControllerId self;
   private int term;
   private @Nullable LogImage log;
@@ -59,11 +63,20 @@ final class LogStore implements RaftStore {
       LOG.error("{}; rejoining as {}", e.getMessage(), self);
       context.disk().renameFile(FILE_NAME, FILE_NAME + ".corrupt");
     }
+    long fingerprint = frames.isEmpty() ? 0 : FrameFile.getFingerprint(frames.getLast());
     if (frames.isEmpty()) {
       rewriteFile();
     } else {
       replayFrames(frames);
     }
+    LogMarker marker = new LogMarker(context.disk().openBootMarker());
+    bootId = marker.resumeLog(fingerprint, loop.getRandom());
+    file.setWriteListener(marker);
+  }
+
+  /** Returns the {@link LogMarker boot id}. */
+  long getBootId() {
+    return bootId;
   }
 
   FrameFile getFile() {
@@ -167,7 +180,10 @@ final class LogStore implements RaftStore {
   }
 
   private void readHeader(ByteReader reader) throws IOException {
-    checkHeaderField("formatVersion", reader.readInt(), FORMAT_VERSION);
+    int version = reader.readInt();
+    if (version != OLDEST_FORMAT_VERSION) {
+      checkHeaderField("formatVersion", version, FORMAT_VERSION);
+    }
     checkHeaderField("clusterId", reader.readString(), clusterId);
     ControllerId stored = ControllerId.readFrom(reader);
     checkHeaderField("id", stored.id(), self.id());

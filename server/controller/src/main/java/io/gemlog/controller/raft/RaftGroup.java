@@ -25,7 +25,9 @@ import io.microraft.RaftEndpoint;
 import io.microraft.model.log.RaftGroupMembersView;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -50,12 +52,14 @@ public final class RaftGroup {
   private final long electionTimeoutNanos;
   private final Runnable roleListener;
   private final LogStore store;
+  private final VoterBoots voterBoots;
   private final PeerDirectory peers;
   private final ArbiterDirectory arbiterDirectory = new ArbiterDirectory(this::handleArbiterState);
   private final StallDetector stallDetector = new StallDetector();
   private @Nullable RaftReplica replica;
   private RecoveryRule.@Nullable Adopt pendingAdoption;
   private long lastProgressNanos;
+  private Runnable bootListener = () -> {};
   private String waitReason = "starting";
   private boolean stopped;
 
@@ -79,6 +83,7 @@ public final class RaftGroup {
     this.electionTimeoutNanos = electionTimeoutNanos;
     this.roleListener = roleListener;
     store = new LogStore(context);
+    voterBoots = new VoterBoots(store);
     peers = new PeerDirectory(context, hello, bootstrapId, this::handleProbeResult);
     lastProgressNanos = loop.getNanoTime();
   }
@@ -113,8 +118,32 @@ public final class RaftGroup {
     } else if (message instanceof RaftEnvelope envelope
         && replica != null
         && envelope.recipient().equals(store.getSelf())) {
+      if (getVoters().contains(new Endpoint(envelope.sender()))
+          && voterBoots.recordBoot(envelope.sender().id(), envelope.senderBootId())) {
+        bootListener.run();
+      }
       replica.handleEnvelope(envelope);
     }
+  }
+
+  /**
+   * Returns the boot ids, by controller number, of the voters that have taken part in this term.
+   */
+  public SortedMap<Integer, Long> getVoterBootIds() {
+    return voterBoots.getBootIds();
+  }
+
+  /** {@code listener} runs when those have changed, before the message that shows it is handled. */
+  public void setBootListener(Runnable listener) {
+    bootListener = listener;
+  }
+
+  public int getVoterCount() {
+    return getVoters().size();
+  }
+
+  private Collection<RaftEndpoint> getVoters() {
+    return requireNonNull(store.findLog()).getMembers().getVotingMembers();
   }
 
   /** Returns the state of every controller that is responding, this one first. */

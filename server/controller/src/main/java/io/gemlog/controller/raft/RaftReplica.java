@@ -43,6 +43,7 @@ final class RaftReplica {
   private static final int MAX_ELECTION_BACKOFF_EXPONENT = 6;
 
   private final EventLoop loop;
+  private final LogStore store;
   private final FrameFile file;
   private final LogImage log;
   private final PeerDirectory peers;
@@ -65,6 +66,7 @@ final class RaftReplica {
       Runnable changeListener) {
     log = requireNonNull(store.findLog());
     this.loop = loop;
+    this.store = store;
     this.file = store.getFile();
     this.peers = peers;
     this.state = state;
@@ -237,7 +239,9 @@ final class RaftReplica {
             ByteWriter.encode(writer -> RaftMessageCodec.writeMessage(message, writer));
         ControllerId recipient = Endpoint.toController(target);
         peers.sendMessage(
-            recipient, new RaftEnvelope(generation, recipient, payload, log.getEnd()));
+            recipient,
+            new RaftEnvelope(
+                generation, recipient, payload, log.getEnd(), store.getSelf(), store.getBootId()));
       }
     }
 

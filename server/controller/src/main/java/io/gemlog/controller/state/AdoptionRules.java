@@ -30,7 +30,11 @@ public final class AdoptionRules {
       if (runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact = adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
-        Fence.State fenceState = fence == null ? Fence.State.RECOVERING : fence.state();
+        // A confirmation may date from before a lost recovery.
+        Fence.State fenceState =
+            fence == null || fence.state() == Fence.State.CONFIRMED
+                ? Fence.State.RECOVERING
+                : fence.state();
         state.publishChange(
             adopted.withFenceAfter(
                 ShardConfiguration.LOST_VERSION_LIMIT, details.createFence(fenceState)),

@@ -18,8 +18,11 @@ import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ public final class ClusterState {
   private final ClusterView view;
   private final DetailsTable<ServerDetails> servers;
   private final DetailsTable<ShardDetails> shards;
+
+  /** The latest boot id of each controller, by its number; in a draft, only its own. */
+  private final SortedMap<Integer, Long> bootIds = new TreeMap<>();
 
   /** The latest reconfigurations; in a draft, only its own. */
   private final Deque<Reconfiguration> history = new ArrayDeque<>();
@@ -84,6 +90,20 @@ public final class ClusterState {
 
   public ServerDetails getServerDetails(int serverId) {
     return servers.get(serverId);
+  }
+
+  /** Returns the index after which a server must show its view, or 0: see {@link RebootRules}. */
+  public long getAwaitedViewIndex(int serverId) {
+    ServerDetails details = servers.find(serverId);
+    return details == null ? 0 : details.awaitedViewIndex;
+  }
+
+  public SortedMap<Integer, Long> getBootIds() {
+    return Collections.unmodifiableSortedMap(bootIds);
+  }
+
+  void putBootIds(SortedMap<Integer, Long> newBootIds) {
+    bootIds.putAll(newBootIds);
   }
 
   public List<Reconfiguration> getHistory() {
@@ -222,6 +242,7 @@ public final class ClusterState {
       if (known == null || known.incarnation() != server.incarnation()) {
         details.cleanIncarnation = 0;
       }
+      details.awaitedViewIndex = 0;
       if (server.ready()) {
         details.reportedIncarnation = server.incarnation();
       }
@@ -256,6 +277,7 @@ public final class ClusterState {
     servers.writeChanges(writer);
     shards.writeChanges(writer);
     writer.writeList(history, Reconfiguration::writeTo);
+    writeBootIds(writer);
   }
 
   void applyDecision(ByteReader reader) {
@@ -269,6 +291,7 @@ public final class ClusterState {
     servers.applyChanges(reader);
     shards.applyChanges(reader);
     reader.readList(Reconfiguration::readFrom).forEach(this::addToHistory);
+    readBootIds(reader);
     reader.checkEnd();
   }
 
@@ -281,6 +304,18 @@ public final class ClusterState {
     writer
         .writeList(shards.getRecords(), ShardDetails::writeTo)
         .writeList(history, Reconfiguration::writeTo);
+    writeBootIds(writer);
+  }
+
+  private void writeBootIds(ByteWriter writer) {
+    writer.writeVarLong(bootIds.size());
+    bootIds.forEach((controllerId, bootId) -> writer.writeVarLong(controllerId).writeLong(bootId));
+  }
+
+  private void readBootIds(ByteReader reader) {
+    for (int count = reader.getVersion() >= 3 ? reader.readCount() : 0; count > 0; count--) {
+      bootIds.put(reader.readVarInt(), reader.readLong());
+    }
   }
 
   static ClusterState readFrom(ByteReader reader) {
@@ -295,6 +330,7 @@ public final class ClusterState {
       state.shards.put(shard, ShardDetails.readFrom(reader));
     }
     state.history.addAll(reader.readList(Reconfiguration::readFrom));
+    state.readBootIds(reader);
     return state;
   }
 }

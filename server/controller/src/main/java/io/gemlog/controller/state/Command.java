@@ -2,9 +2,12 @@ package io.gemlog.controller.state;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.Message;
 import java.util.List;
+import java.util.SortedMap;
 
 /** One input of the {@link Rules}. */
 public sealed interface Command {
@@ -25,6 +28,14 @@ public sealed interface Command {
 
   /** Gives a state of release 0.1.0 its bootstrap id. It has no effect on any other. */
   record Migrate(ClusterMetadata metadata) implements Command {}
+
+  /** Records the boot ids, by controller number, that differ from those in the state. */
+  record RecordBoots(SortedMap<Integer, Long> bootIds, boolean mayHaveLostDecisions)
+      implements Command {}
+
+  /** Ends the wait for a server's view, which has these changes after the awaited index. */
+  record ShowView(int serverId, List<ServerInfo> servers, List<ShardConfiguration> shards)
+      implements Command {}
 
   /** Changes nothing. Its commit shows that the leader's state is current. */
   record Barrier() implements Command {}

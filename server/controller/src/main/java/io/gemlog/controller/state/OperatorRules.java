@@ -12,6 +12,7 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.ImportLoss;
+import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
@@ -74,6 +75,7 @@ public final class OperatorRules {
       if (disk != null) {
         details.addAbsentDisk(disk);
       }
+      details.awaitedViewIndex = 0;
       state.publishServer(server.toLost());
     }
     return AdminResult.ofDone("the disk of " + name + " is declared lost");
@@ -95,12 +97,11 @@ public final class OperatorRules {
   static AdminResult salvageShard(ClusterState state, Salvage request, boolean damaged) {
     ShardConfiguration current = state.findShard(request.shard());
     if (current == null || current.version() != request.expectedVersion()) {
-      return AdminResult.ofRefusal(
-          "shard=%d is no longer at version=%d: check its status"
-              .formatted(request.shard(), request.expectedVersion()));
+      return refuseOutdatedRequest(request.shard(), request.expectedVersion());
     }
     boolean hasDamagedSoleMember = damaged && !current.isFenced() && current.members().size() == 1;
     if (!hasDamagedSoleMember
+        && !current.hasFenceState(Fence.State.UNCONFIRMED)
         && findSalvageReason(state.getView(), current, state.getIncompleteReason(current.shard()))
             == null) {
       return AdminResult.ofRefusal(
@@ -114,6 +115,29 @@ public final class OperatorRules {
             state.getShardDetails(current.shard()).createFence(Fence.State.SALVAGING)),
         "an operator asked for a salvage");
     return AdminResult.ofDone("shard=" + current.shard() + " reopens with its logs sealed");
+  }
+
+  static AdminResult reopenShard(ClusterState state, Reopen request) {
+    ShardConfiguration current = state.findShard(request.shard());
+    if (current == null || current.version() != request.expectedVersion()) {
+      return refuseOutdatedRequest(request.shard(), request.expectedVersion());
+    }
+    if (!current.hasFenceState(Fence.State.UNCONFIRMED)) {
+      return AdminResult.ofRefusal(
+          "shard="
+              + current.shard()
+              + " is not waiting for a confirmation of its last disk: check its status");
+    }
+    state.publishChange(
+        current.withFence(
+            state.getShardDetails(current.shard()).createFence(Fence.State.CONFIRMED)),
+        "an operator confirmed that no disk was rolled back");
+    return AdminResult.ofDone("shard=" + current.shard() + " reopens from its surviving disks");
+  }
+
+  private static AdminResult refuseOutdatedRequest(int shard, long expectedVersion) {
+    return AdminResult.ofRefusal(
+        "shard=%d is no longer at version=%d: check its status".formatted(shard, expectedVersion));
   }
 
   static AdminResult reserveEntryNumbers(ClusterState state, ReserveEntryNumbers request) {

@@ -8,6 +8,7 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ImportLoss;
+import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
@@ -39,6 +40,8 @@ final class Rules {
       case Command.SetTargets plan -> setTargets(state, plan.assignments());
       case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
       case Command.Migrate migration -> migrateState(state, migration.metadata());
+      case Command.RecordBoots boots -> RebootRules.recordBoots(state, boots);
+      case Command.ShowView view -> RebootRules.applyView(state, view);
       case Command.Barrier _ -> {}
     }
     return null;
@@ -78,6 +81,7 @@ final class Rules {
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);
       case ReserveEntryNumbers request -> OperatorRules.reserveEntryNumbers(state, request);
       case ImportLoss request -> OperatorRules.importLoss(state, request);
+      case Reopen request -> OperatorRules.reopenShard(state, request);
       case Salvage request -> OperatorRules.salvageShard(state, request, /* damaged= */ false);
       default -> throw new IllegalStateException("unexpected command=" + message);
     };
@@ -91,7 +95,10 @@ final class Rules {
       return;
     }
     for (Command.Assignment assignment : assignments) {
-      state.publishShard(view.getShard(assignment.shard()).withTargets(assignment.targets()));
+      ShardConfiguration current = view.getShard(assignment.shard());
+      if (!RebootRules.isFrozen(state, current)) {
+        state.publishShard(current.withTargets(assignment.targets()));
+      }
     }
   }
 

@@ -27,6 +27,9 @@ public final class ServerDetails {
 
   private final List<AbsentDisk> absentDisks = new ArrayList<>();
 
+  /** The index after which the server must show its view, or 0: see {@link RebootRules}. */
+  long awaitedViewIndex;
+
   boolean quarantined;
   DrainState drainState = DrainState.ACTIVE;
 
@@ -85,6 +88,9 @@ public final class ServerDetails {
     if (writer.getVersion() >= 2) {
       writer.writeList(absentDisks, AbsentDisk::writeTo);
     }
+    if (writer.getVersion() >= 3) {
+      writer.writeVarLong(awaitedViewIndex);
+    }
   }
 
   static ServerDetails readFrom(ByteReader reader) {
@@ -98,6 +104,7 @@ public final class ServerDetails {
     if (reader.getVersion() >= 2) {
       details.absentDisks.addAll(reader.readList(AbsentDisk::readFrom));
     }
+    details.awaitedViewIndex = reader.getVersion() >= 3 ? reader.readVarLong() : 0;
     return details;
   }
 }

@@ -35,7 +35,8 @@ public final class ServerRules {
   }
 
   static void applyRegistration(ClusterState state, Register request) {
-    if (!isAcceptable(state, request)) {
+    // A registered server replaces its stored view.
+    if (!isAcceptable(state, request) || state.getAwaitedViewIndex(request.serverId()) > 0) {
       return;
     }
     int serverId = request.serverId();

@@ -16,11 +16,14 @@ final class ShardDetails {
   /** False if a forced recovery may have lost higher floors. */
   boolean floorExact = true;
 
+  /** True if several controllers have rebooted since the sole member last recorded its floor. */
+  boolean floorOutdated;
+
   /** Why the latest recovery was incomplete, or empty. */
   String incompleteReason = "";
 
   Fence createFence(Fence.State state) {
-    return new Fence(state, floor, raisedFloor, floorExact);
+    return new Fence(state, floor, raisedFloor, floorExact, floorOutdated);
   }
 
   void raiseFloor(Position position) {
@@ -31,7 +34,7 @@ final class ShardDetails {
   void writeTo(ByteWriter writer) {
     floor.writeTo(writer);
     raisedFloor.writeTo(writer);
-    writer.writeBoolean(floorExact).writeString(incompleteReason);
+    writer.writeBoolean(floorExact).writeString(incompleteReason).writeBoolean(floorOutdated);
   }
 
   static ShardDetails readFrom(ByteReader reader) {
@@ -46,6 +49,7 @@ final class ShardDetails {
     }
     details.floorExact = reader.readBoolean();
     details.incompleteReason = reader.readString();
+    details.floorOutdated = reader.getVersion() >= 3 && reader.readBoolean();
     return details;
   }
 }

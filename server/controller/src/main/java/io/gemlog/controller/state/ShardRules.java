@@ -34,6 +34,7 @@ final class ShardRules {
     if (current == null
         || current.version() != proposal.expectedVersion()
         || !state.isCurrent(proposer)
+        || RebootRules.isFrozen(state, current)
         || !mayPropose(state, current, proposer, proposal.kind())) {
       return;
     }
@@ -43,11 +44,13 @@ final class ShardRules {
           state.publishChange(
               current.withFence(details.createFence(Fence.State.RECOVERING)),
               "fenced: " + proposal.reason());
-      case INCOMPLETE -> {
-        LOG.warn("The recovery of shard={} is incomplete: {}", current.shard(), proposal.reason());
+      case INCOMPLETE, UNCONFIRMED -> {
+        LOG.warn(
+            "The recovery of shard={} needs an operator: {}", current.shard(), proposal.reason());
         details.incompleteReason = proposal.reason();
         state.publishChange(
-            current.withFence(details.createFence(Fence.State.INCOMPLETE)), proposal.reason());
+            current.withFence(details.createFence(proposal.kind().getReportedState())),
+            proposal.reason());
       }
       default -> decideMembers(state, current, proposer, proposal);
     }
@@ -61,13 +64,16 @@ final class ShardRules {
       ClusterState state, ShardConfiguration current, Member proposer, Proposal.Kind kind) {
     return switch (kind) {
       case MEMBERS -> !current.isFenced() && current.members().contains(proposer);
+
       case COLD_RECOVERY -> false;
       case FENCE ->
           !current.isFenced()
               && (current.hasCopyOn(proposer.serverId())
                   || current.getCopyCount() == 1
                   || current.members().stream().noneMatch(state::isCurrent));
-      case INCOMPLETE -> current.hasFenceState(Fence.State.RECOVERING);
+      case INCOMPLETE, UNCONFIRMED ->
+          current.fence() != null
+              && current.fence().state().permitsReportOf(kind.getReportedState());
       case REOPEN -> current.isFenced();
     };
   }
@@ -89,6 +95,7 @@ final class ShardRules {
     // A sole member that stays one may have raised its floor since it proposed.
     if (proposal.getCopySet().size() == 1 && (current.isFenced() || current.getCopyCount() > 1)) {
       details.floor = proposal.durablePosition();
+      details.floorOutdated = false;
     }
     state.publishChange(createNextConfiguration(state, current, proposal), proposal.reason());
   }
@@ -242,6 +249,7 @@ final class ShardRules {
         ShardDetails details = state.getShardDetails(floor.shard());
         details.raiseFloor(floor.position());
         details.floorExact |= floor.position().epoch() == floor.epoch();
+        details.floorOutdated &= floor.position().epoch() != floor.epoch();
         raised.add(floor.shard());
       }
     }

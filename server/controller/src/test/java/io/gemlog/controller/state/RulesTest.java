@@ -239,7 +239,8 @@ class RulesTest {
     assertThat(raiseFloor(FIRST, 1, new Position(1, 21))).isEmpty();
     assertThat(getShard().fence())
         .isEqualTo(
-            new Fence(Fence.State.RECOVERING, new Position(1, 20), new Position(1, 20), true));
+            new Fence(
+                Fence.State.RECOVERING, new Position(1, 20), new Position(1, 20), true, false));
   }
 
   @Test

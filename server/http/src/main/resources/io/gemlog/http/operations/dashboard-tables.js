@@ -81,7 +81,7 @@ function formatShards({ shards }) {
 /** @param {Row} group */
 function formatCommand({ command, shards }) {
   return shards.length > 1
-    ? command.replace(/salvage \d+$/, "salvage --all")
+    ? command.replace(/(reopen|salvage) \d+$/, "$1 --all")
     : command;
 }
 

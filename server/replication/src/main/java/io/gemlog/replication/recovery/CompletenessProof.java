@@ -23,15 +23,27 @@ import java.util.stream.Stream;
  * What the {@code inventories} of a fenced shard, by server id, prove about its committed records.
  * A log whose tail is at or above the last commit holds all of them. testing/model/recovery checks
  * these rules.
+ *
+ * @param hasOmittedSegments whether {@code inventories} lack the damaged segments of some server
  */
 public record CompletenessProof(
-    ShardConfiguration configuration, ClusterView view, Map<Integer, Inventory> inventories) {
+    ShardConfiguration configuration,
+    ClusterView view,
+    Map<Integer, Inventory> inventories,
+    boolean hasOmittedSegments) {
+
+  public CompletenessProof(
+      ShardConfiguration configuration, ClusterView view, Map<Integer, Inventory> inventories) {
+    this(configuration, view, inventories, /* hasOmittedSegments= */ false);
+  }
+
   /** Returns whether the highest tail is at or above every commit, whatever was rolled back. */
   public boolean isCertain() {
     Fence fence = requireNonNull(configuration.fence());
     return countBounds(CommitBound.CERTAIN) > 0
         || (configuration.getCopyCount() == 1
             && fence.floorExact()
+            && (!fence.floorOutdated() || hasAllCopies())
             && reachesPosition(fence.floor()));
   }
 
@@ -40,8 +52,21 @@ public record CompletenessProof(
     return countBounds(CommitBound.PRESUMED) >= 2;
   }
 
-  /** Returns whether it is, unless every disk that held some commit was lost or rolled back. */
+  /**
+   * Returns whether it is, unless two disks were rolled back, and no other disk could show that.
+   */
   public boolean isBestPossible() {
+    return (hasTwoBounds() && hasAllCopies())
+        || (isPlausible()
+            && !hasOmittedSegments
+            && configuration.getCopySets().stream().allMatch(this::toleratesRollbackIn));
+  }
+
+  /**
+   * Returns whether it is, unless the last disk that held some commit was rolled back. Only an
+   * operator can rule that out.
+   */
+  public boolean isPlausible() {
     return hasAllHolders()
         && (hasPlausibleBound()
             || configuration.getCopySets().stream().allMatch(this::hasCommitsOf));
@@ -60,11 +85,13 @@ public record CompletenessProof(
                 full.shard(),
                 full.version(),
                 configuration.findMember(serverId) == null ? CommitBound.NONE : full.bound(),
+                full.firstCompleteIncarnation(),
                 full.usable(),
                 full.commit(),
                 full.tail(),
                 List.of()));
-    CompletenessProof reduced = new CompletenessProof(configuration, view, remaining);
+    CompletenessProof reduced =
+        new CompletenessProof(configuration, view, remaining, /* hasOmittedSegments= */ true);
     return reduced.isCertain()
             || reduced.hasTwoBounds()
             || (hasAllHolders() && reduced.hasPlausibleBound())
@@ -89,6 +116,20 @@ public record CompletenessProof(
         : (hasDisk || fence.floorExact()) && reachesPosition(fence.raisedFloor());
   }
 
+  /** Returns whether the commits of {@code copySet} are present although one disk is old. */
+  private boolean toleratesRollbackIn(List<Member> copySet) {
+    List<Member> surviving = copySet.stream().filter(this::hasDiskOf).toList();
+    return hasCommitsOf(copySet)
+        && (surviving.stream().map(Member::serverId).distinct().count() > 1
+            || surviving.stream().anyMatch(this::hasCompleteDiskOf)
+            || (copySet.size() == 1 && requireNonNull(configuration.fence()).floorExact()));
+  }
+
+  private boolean hasCompleteDiskOf(Member member) {
+    Inventory inventory = inventories.get(member.serverId());
+    return inventory != null && member.incarnation() >= inventory.firstCompleteIncarnation();
+  }
+
   /** Returns whether every holder that is not declared lost has responded. */
   public boolean hasAllHolders() {
     return configuration.getHolders().stream()
@@ -105,7 +146,7 @@ public record CompletenessProof(
   }
 
   /** Returns whether every current member and witness that has its disk has responded. */
-  public boolean hasAllCopies() {
+  private boolean hasAllCopies() {
     return configuration.getCopySet().stream().noneMatch(this::isAwaited);
   }
 

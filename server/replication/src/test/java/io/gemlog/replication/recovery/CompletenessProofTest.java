@@ -34,12 +34,13 @@ class CompletenessProofTest {
   private static final Position FLOOR = new Position(1, 20);
 
   private final Map<Integer, Inventory> inventories = new HashMap<>();
+  private final Set<Integer> rebootedIds = new HashSet<>(Set.of(1, 2, 3, 4));
   private final Set<Integer> replacedDisks = new HashSet<>();
   private final List<List<Member>> formerCopySets = new ArrayList<>(List.of(listMembers(1, 2, 3)));
   private List<Member> members = listMembers(1, 2, 3);
   private List<Member> witnesses = List.of();
   private RecoveryHistory recoveries = RecoveryHistory.EMPTY;
-  private Fence fence = new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true);
+  private Fence fence = new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true, false);
 
   @Test
   void uncleanRestartNeedsASecondTrustedTail() {
@@ -71,11 +72,33 @@ class CompletenessProofTest {
   }
 
   @Test
-  void lastDiskOfThreeSuffices() {
+  void lastDiskOfThreeNeedsAConfirmationAfterAReboot() {
     addReplacedDisk(1);
     addReplacedDisk(2);
     assertThat(isProven()).isFalse();
+    assertThat(needsConfirmation()).isFalse();
+
     addInventory(3, CommitBound.PRESUMED, 10);
+    assertThat(needsConfirmation()).isTrue();
+  }
+
+  @Test
+  void twoRebootedMembersWaitForTheThird() {
+    addInventory(1, CommitBound.PRESUMED, 10);
+    addInventory(2, CommitBound.PRESUMED, 10);
+    assertThat(isProven()).isFalse();
+    assertThat(needsConfirmation()).isFalse();
+
+    replacedDisks.add(3);
+    assertThat(isProven()).isTrue();
+  }
+
+  @Test
+  void everyCopyOfTheCurrentSetSufficesWithoutARemovedMember() {
+    members = listMembers(1, 2);
+    addInventory(1, CommitBound.PRESUMED, 10);
+    addInventory(2, CommitBound.PRESUMED, 10);
+
     assertThat(isProven()).isTrue();
   }
 
@@ -86,7 +109,7 @@ class CompletenessProofTest {
     addInventory(2, CommitBound.PRESUMED, 8);
     assertThat(isProven()).isFalse();
     addInventory(3, CommitBound.NONE, 10);
-    assertThat(isProven()).isTrue();
+    assertThat(needsConfirmation()).isTrue();
     assertThat(createProof().getRequiredTail()).isEqualTo(new Position(1, 10));
   }
 
@@ -110,7 +133,9 @@ class CompletenessProofTest {
   void removedMemberReplacesALostSoleMember(
       long sequence, long raisedSequence, boolean floorExact, boolean proven) {
     members = listMembers(1);
-    fence = new Fence(Fence.State.RECOVERING, FLOOR, new Position(1, raisedSequence), floorExact);
+    fence =
+        new Fence(
+            Fence.State.RECOVERING, FLOOR, new Position(1, raisedSequence), floorExact, false);
     addReplacedDisk(1);
     addInventory(2, CommitBound.NONE, sequence);
     addInventory(3, CommitBound.NONE, 10);
@@ -118,27 +143,33 @@ class CompletenessProofTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "3, true"})
-  void witnessWithoutRecordsNeedsADiskOfEveryCopySet(int secondLostServerId, boolean proven) {
+  @CsvSource({"2, false, false", "3, false, true", "2, true, false", "3, true, true"})
+  void witnessWithoutRecordsNeedsADiskOfEveryCopySet(
+      int secondLostServerId, boolean rebooted, boolean plausible) {
+    rebootedIds.removeIf(_ -> !rebooted);
     formerCopySets.add(listMembers(1, 2));
     members = listMembers(1);
     witnesses = listMembers(4);
     List.of(2, 3, 4).forEach(serverId -> addInventory(serverId, CommitBound.NONE, 10));
     addReplacedDisk(1);
     addReplacedDisk(secondLostServerId);
-    assertThat(isProven()).isEqualTo(proven);
+
+    assertThat(isProven()).isEqualTo(plausible && !rebooted);
+    assertThat(needsConfirmation()).isEqualTo(plausible && rebooted);
   }
 
   @ParameterizedTest
   @CsvSource({"19, false", "20, true"})
-  void soleMemberWithAnInexactFloorNeedsNoDiskOfAFormerCopySet(long sequence, boolean proven) {
+  void soleMemberWithAnInexactFloorNeedsNoDiskOfAFormerCopySet(long sequence, boolean plausible) {
     formerCopySets.add(listMembers(1));
     members = listMembers(3);
-    fence = new Fence(Fence.State.RECOVERING, FLOOR, Position.ZERO, /* floorExact= */ false);
+    fence = new Fence(Fence.State.RECOVERING, FLOOR, Position.ZERO, /* floorExact= */ false, false);
     addReplacedDisk(1);
     addReplacedDisk(2);
     addInventory(3, CommitBound.PRESUMED, sequence);
-    assertThat(isProven()).isEqualTo(proven);
+
+    assertThat(isProven()).isFalse();
+    assertThat(needsConfirmation()).isEqualTo(plausible);
   }
 
   @ParameterizedTest
@@ -168,6 +199,7 @@ class CompletenessProofTest {
             0,
             9,
             CommitBound.PRESUMED,
+            2,
             true,
             Position.ZERO,
             Position.ZERO,
@@ -179,7 +211,15 @@ class CompletenessProofTest {
   private void addInventory(int serverId, CommitBound bound, long sequence) {
     inventories.put(
         serverId,
-        new Inventory(0, 9, bound, true, Position.ZERO, new Position(1, sequence), List.of()));
+        new Inventory(
+            0,
+            9,
+            bound,
+            rebootedIds.contains(serverId) ? 2 : 1,
+            true,
+            Position.ZERO,
+            new Position(1, sequence),
+            List.of()));
   }
 
   private void addReplacedDisk(int serverId) {
@@ -189,7 +229,11 @@ class CompletenessProofTest {
 
   private boolean isProven() {
     CompletenessProof proof = createProof();
-    return proof.isCertain() || proof.hasTwoBounds() || proof.isBestPossible();
+    return proof.isCertain() || proof.isBestPossible();
+  }
+
+  private boolean needsConfirmation() {
+    return !isProven() && createProof().isPlausible();
   }
 
   private CompletenessProof createProof() {

@@ -6,6 +6,7 @@ import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.simulation.SimulatedDisk.SyncFailure;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.fault.LossBudget.Loss;
 import java.time.Duration;
@@ -110,8 +111,30 @@ final class DiskFaults {
     }
   }
 
+  /** The boot marker detects such a rollback of a server, so it counts like an empty disk. */
+  void rollBackWithoutReboot(ClusterNode faultyNode) {
+    if (!faultyNode.isServer() || !faultyNode.getMachine().isRunning()) {
+      return;
+    }
+    Snapshot snapshot = faultyNode.getDisk().takeSnapshot();
+    SimulatedProcess process = faultyNode.getMachine().getProcess();
+    context.scheduleFault(
+        context.choices.drawMillis(1, 2_000),
+        () -> {
+          if (process.isRunning() && budget.tryAcquire(faultyNode, Loss.EMPTY_DISK)) {
+            LOGGER.debug("Rolling back the disk of {} without a reboot", faultyNode);
+            processes.crashProcess(faultyNode);
+            restoreFiles(faultyNode, snapshot, /* keepsArbiter= */ true);
+          }
+        });
+  }
+
   private void restoreSnapshot(ClusterNode node, Snapshot snapshot, boolean keepsArbiter) {
     processes.losePower(node);
+    restoreFiles(node, snapshot, keepsArbiter);
+  }
+
+  private static void restoreFiles(ClusterNode node, Snapshot snapshot, boolean keepsArbiter) {
     SimulatedDisk disk = node.getDisk();
     disk.restoreSnapshot(
         keepsArbiter ? snapshot.withFileFrom(disk.takeSnapshot(), Arbiter.FILE_NAME) : snapshot);

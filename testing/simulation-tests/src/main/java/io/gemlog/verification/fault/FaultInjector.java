@@ -107,6 +107,7 @@ public final class FaultInjector {
       addFault("empty disk", 3, disks::wipeDisk);
       addFault("empty disks in a group", 1, disks::wipeDuringOutage);
       addFault("old disk", 3, disks::rollBack);
+      addFault("old disk without a reboot", 1, disks::rollBackWithoutReboot);
       addFault("old disks in a group", 2, disks::rollBackGroup);
       addFault("staggered power cut", 1, _ -> staggeredCut.inject());
       addFault("bit flip", 2, disks::flipBit);

@@ -35,6 +35,8 @@ class BareMajorityScenarioTest extends ClusterScenario {
     ClusterNode arbiter = findArbiter();
     powerOffCluster();
     restartClusterExcept(leader, arbiter);
+    runFor(ofSeconds(5));
+    awaitResult(cluster.getAdmin().declareLost(arbiter.getId()));
     appendToEveryLog();
   }
 

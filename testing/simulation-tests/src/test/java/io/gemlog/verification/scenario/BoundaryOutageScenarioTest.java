@@ -91,8 +91,12 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
       withExceptions = CompletionException.class)
   void refusedPrimaryServesIfTheControllersFailAfterTheBarrier() {
     var limitingProposals = selectLimitingProposals().drop();
-    refuseConnectionsToPrimary();
-    waitUntil(limitingProposals::wasSent);
+    // The primary may reconnect before the barrier is decided.
+    for (int attempt = 0; attempt < 20 && !limitingProposals.wasSent(); attempt++) {
+      refuseConnectionsToPrimary();
+      simulation.tryRunUntil(limitingProposals::wasSent, ofSeconds(1));
+    }
+    assertThat(limitingProposals.wasSent()).isTrue();
     cluster.getControllers().forEach(this::powerOff);
     network.healAllLinks();
 

@@ -16,6 +16,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedMachine;
@@ -139,6 +140,21 @@ abstract class ClusterScenario {
       }
       node.setDowntime(Duration.ofDays(1));
       node.getMachine().losePower();
+    }
+  }
+
+  /** Kills the processes of {@code nodes} at one instant. They stay down until {@link #restart}. */
+  final void crash(ClusterNode... nodes) {
+    for (ClusterNode node : nodes) {
+      node.setDowntime(Duration.ofDays(1));
+      node.getMachine().crash();
+    }
+  }
+
+  /** From their next start, the nodes trust two rebooted disks after 2 s. */
+  final void limitColdRecoveryWait() {
+    for (ClusterNode node : cluster.getNodes()) {
+      node.setSettings(node.getSettings().with(NodeSettings.COLD_RECOVERY_WAIT, "2s"));
     }
   }
 

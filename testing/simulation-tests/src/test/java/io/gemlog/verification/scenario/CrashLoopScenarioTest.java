@@ -38,6 +38,7 @@ final class CrashLoopScenarioTest extends ShardScenario {
 
   /** Commits "b" after one recovery, and nothing after the further ones. */
   private void appendAndRunCrashLoop() {
+    limitColdRecoveryWait();
     powerOff(backup2);
     crashAndRecover();
     append("b");

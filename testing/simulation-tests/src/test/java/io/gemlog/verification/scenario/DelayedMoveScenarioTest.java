@@ -31,7 +31,8 @@ final class DelayedMoveScenarioTest extends ShardScenario {
     backup2.getDisk().restoreSnapshot(oldDisk);
     resumeViews.run();
     runFor(ofSeconds(1));
-    recoverCluster();
+
+    recoverFromLastDisk();
 
     assertEntries("a", "b");
   }

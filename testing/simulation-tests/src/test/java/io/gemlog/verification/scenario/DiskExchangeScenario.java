@@ -37,10 +37,11 @@ abstract class DiskExchangeScenario extends ShardScenario {
     return removed;
   }
 
-  /** Restarts {@code nodes} with {@code disks}, and returns those that they had. */
+  /** Reboots {@code nodes} with {@code disks}, and returns those that they had. */
   final List<Snapshot> restartOnDisks(List<ClusterNode> nodes, List<Snapshot> disks) {
     List<Snapshot> removed = stopAndCopyDisks(nodes);
     for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getMachine().losePower();
       nodes.get(index).getDisk().restoreSnapshot(disks.get(index));
     }
     startNodes(nodes);

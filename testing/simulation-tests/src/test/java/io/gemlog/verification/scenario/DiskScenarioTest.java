@@ -95,6 +95,7 @@ final class DiskScenarioTest extends ShardScenario {
     waitForMembers(primary, backup2, backup1);
     powerOff(backup1);
     wipe(primary, backup2);
+    recoverFromLastDisk();
 
     assertEveryReplicaHolds("a", "n");
   }

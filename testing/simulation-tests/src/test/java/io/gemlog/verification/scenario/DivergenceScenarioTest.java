@@ -29,6 +29,7 @@ final class DivergenceScenarioTest extends ShardScenario {
     powerOff(backup1);
     wipe(primary, backup2);
     restart(primary, backup1, backup2);
+    reopenAsAdvised();
 
     assertEntries("a", "n");
     assertThat(getMembers()).startsWith(backup1);
@@ -116,6 +117,7 @@ final class DivergenceScenarioTest extends ShardScenario {
   /** BookKeeper BP-46: recovery believes a member that has lost the end of its journal. */
   @Test
   void recoveryDoesNotRelyOnRolledBackMember() {
+    limitColdRecoveryWait();
     Snapshot oldDisk = backup1.getDisk().takeSnapshot();
     append("n");
     powerOff(primary, backup1, backup2);

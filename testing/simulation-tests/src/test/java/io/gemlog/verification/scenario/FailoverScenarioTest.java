@@ -59,7 +59,14 @@ final class FailoverScenarioTest extends ClusterScenario {
             .map(ShardConfiguration::shard)
             .toList();
     primary.getMachine().getProcess().pause();
-    runFor(ofMillis(600));
+    // The failure timeout and a decision, and then the longest wait for the preferred successor.
+    simulation.runUntil(
+        () ->
+            cluster.getMonitor().getShards().stream()
+                .anyMatch(each -> each.epoch() > shard.epoch()),
+        ofMillis(410));
+    runFor(ofMillis(225));
+
     assertThat(orphanedShards)
         .extracting(
             number -> cluster.getMonitor().getView().getShard(number).getPrimary().serverId())

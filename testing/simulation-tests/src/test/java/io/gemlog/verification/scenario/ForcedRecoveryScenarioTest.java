@@ -124,6 +124,7 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     restart(controllers);
 
     awaitResult(cluster.getAdmin().forceRecovery());
+    reopenAsAdvised();
 
     append("c");
     assertEveryReplicaHolds("a", "b", "c");
@@ -187,6 +188,7 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     primary.getDisk().restoreSnapshot(intactDisk);
     restart(primary);
     awaitResult(cluster.getAdmin().forceRecovery());
+    reopenAsAdvised();
     assertEntries("a", "b");
   }
 
@@ -225,6 +227,7 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     restart(cluster.getNodes().toArray(ClusterNode[]::new));
 
     awaitResult(cluster.getAdmin().forceRecovery());
+    reopenAsAdvised();
 
     assertEveryReplicaHolds("a", "b");
   }
@@ -234,6 +237,7 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
     ClusterNode[] informed = appendWithoutBackup2AndLoseControllers("b");
     awaitResult(
         cluster.getAdmin().forceRecovery(Stream.of(informed).map(ClusterNode::getId).toList()));
+    reopenAsAdvised();
     replaceRefusedClient();
     append("c");
 

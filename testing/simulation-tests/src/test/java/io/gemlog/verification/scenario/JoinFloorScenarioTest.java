@@ -29,7 +29,7 @@ final class JoinFloorScenarioTest extends ShardScenario {
     wipe(primary, backup2);
     powerOff(backup1);
 
-    recoverCluster();
+    recoverFromLastDisk();
 
     assertEntryNumber(uncommitted, 4);
     assertEntries("a", "b", "c", "d");

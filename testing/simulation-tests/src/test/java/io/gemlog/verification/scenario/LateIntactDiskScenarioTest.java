@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Two members are rolled back unnoticed, and the third returns after {@code cold-recovery-wait}.
+ * Two members are rolled back unnoticed, and the third returns after a limited {@code
+ * cold-recovery-wait}.
  */
 final class LateIntactDiskScenarioTest extends ShardScenario {
+  LateIntactDiskScenarioTest() {
+    super(/* serverCount= */ 3, SERVER_SETTINGS.with(NodeSettings.COLD_RECOVERY_WAIT, "2s"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 500})
   void intactMemberKeepsItsEntriesAndTheStatusReportsTheLoss(int idleMillis) {

@@ -99,7 +99,7 @@ final class LifecycleScenarioTest extends ShardScenario {
 
     assertTtlOutlastsOutage(
         () -> {
-          powerOff(controllers);
+          crash(controllers);
           powerOff(backup2);
         },
         () -> restart(controllers));

@@ -1,48 +1,85 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every controller returns to a disk from before the primary continued alone with entry "b". */
 final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
-  @BeforeEach
-  void rollBackControllers() {
-    List<ClusterNode> controllers = cluster.getControllers();
-    List<Snapshot> oldDisks =
-        controllers.stream().map(node -> node.getDisk().takeSnapshot()).toList();
-    powerOff(backup1, backup2);
-    append("b");
-    runFor(ofSeconds(5));
-    powerOff(primary);
-    network.removeObserver(cluster.getMonitor());
-    restartOnDisks(controllers, oldDisks);
-  }
+  private final List<ClusterNode> controllers = cluster.getControllers();
+  private final List<ClusterNode> backups = List.of(backup1, backup2);
 
   @Test
   void restartedServerRevealsTheRollback() {
+    rollBackControllers(() -> powerOff(backup1, backup2));
     startNodes(cluster.getServers());
+
     assertThatThrownBy(() -> awaitResult(cluster.getAdmin().getStatus()))
         .hasMessageContaining("force-recovery");
-
     awaitResult(cluster.getAdmin().forceRecovery());
+    reopenAsAdvised();
+    assertEntries("a", "b");
+  }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWaitsForTheOnlyInformedServerAndAdoptsItsConfiguration(boolean cleanShutdown) {
+    rollBackControllers(
+        cleanShutdown ? () -> stopAndCopyDisks(backups) : () -> powerOff(backup1, backup2));
+    // These starts take the index of the log beyond that of the primary's view.
+    for (int startCount = 0; startCount < 5; startCount++) {
+      startNodes(backups);
+      stopAndCopyDisks(backups);
+    }
+    startNodes(backups);
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin declare-lost " + primary);
+
+    startNodes(List.of(primary));
+    assertThat(wasLogged("Adopting version=")).isTrue();
+    reopenAsAdvised();
     assertEntries("a", "b");
   }
 
   @Test
-  void lateServerKeepsItsEntries() {
-    startNodes(List.of(backup1, backup2));
-    awaitResult(createCaller(cluster.getServerAddresses()).client().append(LOG, encode("c")));
+  void runningBackupsDoNotRemoveTheOnlyInformedServer() {
+    rollBackControllers(() -> backups.forEach(backup -> backup.getMachine().getProcess().pause()));
+    backups.forEach(backup -> backup.getMachine().getProcess().resume());
 
+    assertUnavailable();
+  }
+
+  @Test
+  void laterCrashesOfTheControllersDoNotEndTheWait() {
+    rollBackControllers(() -> stopAndCopyDisks(backups));
+    controllers.forEach(this::crash);
+    startNodes(controllers);
+    startNodes(backups);
+
+    assertUnavailable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatWasNotAwaitedKeepsItsEntries(boolean declaredLost) {
+    if (!declaredLost) {
+      limitColdRecoveryWait();
+    }
+    rollBackControllers(() -> powerOff(backup1, backup2));
+    startNodes(backups);
+    if (declaredLost) {
+      declareLost(primary);
+    }
+    awaitResult(createCaller(cluster.getServerAddresses()).client().append(LOG, encode("c")));
     startNodes(List.of(primary));
 
     assertThat(readDisk(primary)).containsExactly("a", "b");
@@ -50,19 +87,40 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No running node knows the later decisions, so this equals a power cut",
-      withExceptions = AssertionError.class)
-  void entryNumberIsNotReusedWhileTheOnlyInformedServerIsDown() {
-    startNodes(List.of(backup1, backup2));
-    GemlogClient writer = createCaller(cluster.getServerAddresses()).client();
+  void outdatedFloorDoesNotLetARemovedMemberReplaceTheSoleOne() {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    runFor(ofSeconds(1));
+    rollBackControllers(() -> {});
+    var inventories = messages.select(Inventory.class).from(primary).drop();
+    startNodes(cluster.getServers());
+    inventories.stopDropping();
 
-    boolean reused =
-        awaitResult(
-            writer
-                .append(LOG, encode("c"))
-                .handle((result, failure) -> failure == null && result.lastEntryNumber() == 2));
+    assertEntries("a", "b");
+  }
 
-    assertThat(reused).isFalse();
+  @Test
+  void rebootsOfOneControllerAtATimeAwaitNoServer() {
+    for (ClusterNode controller : controllers) {
+      powerOff(controller);
+      if (controller.equals(controllers.getLast())) {
+        powerOff(primary);
+      }
+      startNodes(List.of(controller));
+    }
+    runFor(ofMinutes(1));
+
+    assertEntryNumber(client.append(LOG, encode("b")), 2);
+  }
+
+  private void rollBackControllers(Runnable stopBackups) {
+    List<Snapshot> oldDisks =
+        controllers.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    stopBackups.run();
+    append("b");
+    runFor(ofSeconds(5));
+    powerOff(primary);
+    network.removeObserver(cluster.getMonitor());
+    restartOnDisks(controllers, oldDisks);
   }
 }

@@ -22,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   PartialRollbackScenarioTest() {
     super(/* serverCount= */ 3, SERVER_SETTINGS.with(ReplicationSettings.HANDOFF_DELAY, "1s"));
+    limitColdRecoveryWait();
   }
 
   @Test

@@ -86,6 +86,7 @@ final class ReadinessScenarioTest extends ShardScenario {
 
   @Test
   void witnessStaysReadyWhileTheLastServerCatchesUp() {
+    limitColdRecoveryWait();
     powerOff(primary, backup1, backup2, spare);
     restart(primary, backup1, spare);
     runFor(ofSeconds(10));

@@ -74,8 +74,8 @@ final class RecoveryScenarioTest extends ShardScenario {
     wipe(primary);
     powerOff(backup1);
     reports.stopDropping();
-
     restart(primary, backup1, backup2);
+    reopenAsAdvised();
 
     append("o");
     assertEveryReplicaHolds("a", "n", "o");
@@ -164,8 +164,8 @@ final class RecoveryScenarioTest extends ShardScenario {
     removeBackup2();
     appendLargeEntries(40);
     powerOff(spare);
-
     wipe(primary, backup1);
+    recoverFromLastDisk();
 
     assertEveryReplicaHolds(entries.toArray(String[]::new));
   }
@@ -235,6 +235,7 @@ final class RecoveryScenarioTest extends ShardScenario {
       awaitResult(cluster.getAdmin().declareLost(backup.getId()));
     }
     restart(primary);
+    reopenAsAdvised();
     replaceRefusedClient();
     List.of("n", "o", "p").forEach(this::append);
 

@@ -102,6 +102,7 @@ final class RegistrationScenarioTest extends ShardScenario {
         .filter(machine -> machine.getProcess().equals(duplicate))
         .forEach(SimulatedMachine::crash);
     restart(primary);
+    reopenAsAdvised();
 
     append("b");
     assertEntries("a", "b");

@@ -39,6 +39,7 @@ final class ReturningDiskScenarioTest extends DiskExchangeScenario {
     List<ClusterNode> backups = List.of(backup1, backup2);
     var intactDisks = restartOnEmptyDisks(backups);
     restart(primary);
+    reopenAsAdvised();
     replaceRefusedClient();
     append("c");
 
@@ -70,11 +71,12 @@ final class ReturningDiskScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  void oneReturningDiskSuffices() {
+  void oneReturningDiskSufficesWithAConfirmation() {
     powerOff(primary, backup1, backup2);
     var intactDisks = restartOnEmptyDisks(servers);
 
     restartOnDisks(servers.subList(0, 1), intactDisks);
+    reopenAsAdvised();
 
     append("b");
     assertEveryReplicaHolds("a", "b");

@@ -3,16 +3,11 @@ package io.gemlog.verification.scenario;
 import static java.time.Duration.ofSeconds;
 
 import io.gemlog.protocol.message.ControlMessage.Report;
-import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import org.junit.jupiter.api.Test;
 
 /** Two members lose synced writes that the controllers have not yet heard of. */
 final class RollbackScenarioTest extends ShardScenario {
-  RollbackScenarioTest() {
-    super(/* serverCount= */ 3, SERVER_SETTINGS.with(ReplicationSettings.COLD_RECOVERY_WAIT, "1h"));
-  }
-
   @Test
   void intactMemberThatRestartsLastRecoversTheShard() {
     restartTwoMembersWithout("n");

@@ -45,6 +45,7 @@ final class SilentHolderScenarioTest extends ShardScenario {
     runFor(ofSeconds(20));
 
     assertThat(getConfiguration().hasFenceState(Fence.State.RECOVERING)).isTrue();
+    recoverFromLastDisk();
     assertEveryReplicaHolds("a", "b");
   }
 

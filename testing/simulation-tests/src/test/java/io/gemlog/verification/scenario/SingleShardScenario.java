@@ -98,6 +98,22 @@ abstract class SingleShardScenario extends ClusterScenario {
     awaitResult(cluster.getAdmin().declareLost(server.getId()));
   }
 
+  /** Ends every fault, confirms the last disk, and waits for full strength. */
+  final void recoverFromLastDisk() {
+    messages.stopDropping();
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+    reopenAsAdvised();
+    recoverCluster();
+  }
+
+  final void reopenAsAdvised() {
+    waitUntil(
+        () ->
+            getBlockedShards().stream()
+                .anyMatch(blocked -> blocked.command().equals("gemlog admin reopen 0")));
+    awaitResult(cluster.getAdmin().reopen(0));
+  }
+
   final void salvageAsAdvised() {
     runFor(ofSeconds(1));
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
@@ -156,9 +172,15 @@ abstract class SingleShardScenario extends ClusterScenario {
       if (blockedShards.isEmpty()) {
         break;
       }
-      boolean salvage =
-          blockedShards.stream().anyMatch(blocked -> blocked.command().contains("salvage"));
-      awaitResult(salvage ? cluster.getAdmin().salvage(0) : cluster.getAdmin().acceptLoss(0));
+      String commands = blockedShards.stream().map(BlockedShard::command).toList().toString();
+      if (commands.contains("salvage")) {
+        awaitResult(cluster.getAdmin().salvage(0));
+      } else {
+        awaitResult(
+            commands.contains("reopen")
+                ? cluster.getAdmin().reopen(0)
+                : cluster.getAdmin().acceptLoss(0));
+      }
       runFor(ofSeconds(8));
     }
     assertThat(getBlockedShards()).isEmpty();

@@ -1,17 +1,21 @@
 package io.gemlog.verification.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
+import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Some servers lose power under load, and a little later all machines do. No operator acts. */
+/** Some servers lose power under load, and a little later all machines do. */
 @ParameterizedClass(name = "min-replicas={0}")
 @ValueSource(ints = {1, 2})
 final class StaggeredPowerCutScenarioTest extends LoadedScenario {
@@ -26,6 +30,8 @@ final class StaggeredPowerCutScenarioTest extends LoadedScenario {
     powerOffCluster();
     wipe(cluster.getServer(1));
 
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+    confirmLastDisks();
     recoverCluster();
 
     assertEveryLogIsWhole();
@@ -41,6 +47,8 @@ final class StaggeredPowerCutScenarioTest extends LoadedScenario {
     powerOffCluster();
     cluster.getServer(1).getDisk().restoreSnapshot(oldDisk);
 
+    restart(cluster.getNodes().toArray(ClusterNode[]::new));
+    confirmLastDisks();
     recoverCluster();
 
     assertEveryLogIsWhole();
@@ -48,7 +56,7 @@ final class StaggeredPowerCutScenarioTest extends LoadedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
-  void shardsResumeWhileOneOfTheLastServersStaysDown(int absentServerId) {
+  void shardsResumeOnceAServerThatStaysDownIsDeclaredLost(int absentServerId) {
     powerOff(cluster.getServer(1));
     runFor(ofMillis(1_500));
     powerOffCluster();
@@ -56,8 +64,27 @@ final class StaggeredPowerCutScenarioTest extends LoadedScenario {
     cluster.getNodes().stream()
         .filter(node -> !node.equals(cluster.getServer(absentServerId)))
         .forEach(this::restart);
+    runFor(ofMinutes(2));
+    assertThat(getBlockedShards())
+        .isNotEmpty()
+        .extracting(BlockedShard::command)
+        .containsOnly("gemlog admin declare-lost " + cluster.getServer(absentServerId));
+    awaitResult(cluster.getAdmin().declareLost(absentServerId));
 
     assertEveryLogIsWhole();
+  }
+
+  /** Runs {@code reopen} for each blocked shard. The status must advise no other command. */
+  private void confirmLastDisks() {
+    runFor(ofSeconds(10));
+    for (BlockedShard blocked : getBlockedShards()) {
+      assertThat(blocked.command()).isEqualTo("gemlog admin reopen " + blocked.shard());
+      awaitResult(cluster.getAdmin().reopen(blocked.shard()));
+    }
+  }
+
+  private List<BlockedShard> getBlockedShards() {
+    return awaitResult(cluster.getAdmin().getStatus()).blockedShards();
   }
 
   private void continueWithServers(int firstId, int secondId) {

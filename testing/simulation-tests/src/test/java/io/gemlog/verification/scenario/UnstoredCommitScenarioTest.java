@@ -66,6 +66,7 @@ final class UnstoredCommitScenarioTest extends ShardScenario {
 
   @Test
   void diskDropsItsUncommittedRecordAfterARecoveryWithAProof() {
+    limitColdRecoveryWait();
     storeUncommitted(List.of("unknown"), backup1, backup2);
     powerOff(primary, backup1, backup2);
     messages.stopDropping();

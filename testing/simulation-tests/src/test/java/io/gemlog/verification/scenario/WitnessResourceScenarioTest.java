@@ -62,7 +62,7 @@ final class WitnessResourceScenarioTest extends ShardScenario {
 
     powerOff(spare);
     wipe(primary, backup1);
-    recoverCluster();
+    recoverFromLastDisk();
 
     Entry last = awaitResult(client.readLast(LOG, 1)).entries().getFirst();
     assertThat(last.number()).isEqualTo(batch.size() + 2);

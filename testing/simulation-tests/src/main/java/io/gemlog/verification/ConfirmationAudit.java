@@ -1,0 +1,65 @@
+package io.gemlog.verification;
+
+import static io.gemlog.verification.history.Invariant.SELF_RECOVERY;
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.SimulatedCluster;
+import io.gemlog.verification.fault.LossBudget;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks that a shard asks for {@code admin reopen} only if one of its disks has rebooted, and
+ * another one or its floor is lost. It runs whenever the view has advanced.
+ */
+final class ConfirmationAudit {
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final LossBudget budget;
+  private final Map<Member, Long> registrationNanos = new HashMap<>();
+
+  private final Map<Integer, Long> unconfirmedEpochsByShard = new HashMap<>();
+
+  ConfirmationAudit(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
+    this.simulation = simulation;
+    this.cluster = cluster;
+    this.budget = budget;
+    cluster.getMonitor().addListener(this::checkShards);
+  }
+
+  private void checkShards() {
+    cluster
+        .getMonitor()
+        .getView()
+        .getServers()
+        .forEach(
+            server -> registrationNanos.putIfAbsent(server.toMember(), simulation.getNowNanos()));
+    for (ShardConfiguration shard : cluster.getMonitor().getShards()) {
+      if (shard.hasFenceState(Fence.State.UNCONFIRMED)) {
+        unconfirmedEpochsByShard.put(shard.shard(), shard.epoch());
+        List<Member> copies = shard.getCopySets().stream().flatMap(List::stream).toList();
+        SELF_RECOVERY.check(
+            copies.stream().anyMatch(this::hasRebooted)
+                && (copies.stream().anyMatch(budget::isLost)
+                    || !requireNonNull(shard.fence()).floorExact()),
+            "%s needs no confirmation",
+            shard);
+      }
+    }
+  }
+
+  /** Returns whether this fence has asked for a confirmation, which a salvage may replace. */
+  boolean hasAskedForConfirmation(ShardConfiguration shard) {
+    return unconfirmedEpochsByShard.getOrDefault(shard.shard(), 0L) == shard.epoch();
+  }
+
+  private boolean hasRebooted(Member member) {
+    return cluster.getServer(member.serverId()).getMachine().getLastPowerLossNanos()
+        >= registrationNanos.getOrDefault(member, 0L);
+  }
+}
