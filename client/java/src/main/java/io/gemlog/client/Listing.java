@@ -115,14 +115,11 @@ final class Listing<T> {
     }
   }
 
-  /**
-   * Pages through one shard. After a failure or a cancellation, it ends at its next answer. A
-   * server of protocol version 1 answers in hash order, so it has a cursor for each order.
-   */
+  /** Pages through one shard. After a failure or a cancellation, it ends at its next answer. */
   final class ShardQuery extends Query {
     private final int shard;
-    private @Nullable LogName lastSortedName;
-    private @Nullable LogName lastUnsortedName;
+    private @Nullable LogName lastName;
+
     private int receivedCount;
 
     private ShardQuery(long deadlineNanos, int shard) {
@@ -131,7 +128,7 @@ final class Listing<T> {
     }
 
     private boolean mayAddNames() {
-      return lastSortedName == null || names.admitsName(lastSortedName);
+      return lastName == null || names.admitsName(lastName);
     }
 
     @Override
@@ -147,10 +144,10 @@ final class Listing<T> {
           id,
           shard,
           prefix,
-          lastUnsortedName,
+          /* afterName= */ null,
           (int) Math.min(maxNames, MAX_QUERY_NAMES),
           /* includeDeleted= */ false,
-          lastSortedName == null ? afterName : lastSortedName.toString());
+          lastName == null ? afterName : lastName.toString());
     }
 
     @Override
@@ -166,11 +163,7 @@ final class Listing<T> {
     private void addPage(ListResult page) {
       for (LogName name : page.names()) {
         names.addName(name);
-        if (page.sorted()) {
-          lastSortedName = name;
-        } else {
-          lastUnsortedName = name;
-        }
+        lastName = name;
       }
       if (requiresAllNames && names.hasOmittedNames()) {
         abort(

@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
@@ -19,6 +20,8 @@ import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.shard.LogChange;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,18 +120,20 @@ final class ScriptedStore {
   }
 
   ListResult executeList(ListLogs list) {
-    var candidates = list.afterName() == null ? states : states.tailMap(list.afterName(), false);
+    byte[] after = requireNonNull(list.sortedAfter()).getBytes(UTF_8);
     List<LogName> names =
-        candidates.keySet().stream()
+        states.keySet().stream()
             .filter(name -> name.getShard(shardCount) == list.shard() && getState(name).exists())
             .filter(name -> name.toString().startsWith(list.prefix()))
+            .filter(name -> Arrays.compareUnsigned(name.getBytes(), after) > 0)
+            .sorted(Comparator.comparing(LogName::getBytes, Arrays::compareUnsigned))
             .limit(MAX_PAGE_NAMES)
             .toList();
     return new ListResult(
         list.requestId(),
         names,
         names.size() < MAX_PAGE_NAMES,
-        /* sorted= */ false,
+        /* sorted= */ true,
         /* sealed= */ false);
   }
 }

@@ -80,9 +80,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
   }
 
   private @Nullable Member findCandidate(List<Member> copySet, List<Member> removed) {
-    if (context.view().getFeatureLevel() < 2) {
-      return null;
-    }
+
     boolean stalled = !removed.isEmpty() || configuration.isFenced();
     Member best = null;
     long bestScore = Long.MAX_VALUE;

@@ -214,8 +214,7 @@ public final class Peers {
 
   /** Returns whether {@code peer} has been failed for some seconds, and not for its disk. */
   public boolean isUnreachable(Peer peer) {
-    return peer.getUnreachableNanos(getNanoTime()) >= UNREACHABLE_TIMEOUT_NANOS
-        && getFeatureLevel() >= 2;
+    return peer.getUnreachableNanos(getNanoTime()) >= UNREACHABLE_TIMEOUT_NANOS;
   }
 
   /**
@@ -500,10 +499,6 @@ public final class Peers {
 
   boolean hasResponsiveLeader() {
     return controllers.hasResponsiveLeader();
-  }
-
-  int getFeatureLevel() {
-    return views.getView().getFeatureLevel();
   }
 
   long getNanoTime() {
