@@ -79,14 +79,14 @@ proctype run_server(byte s) {
   byte servers, witnesses, omitted;
   do
   :: STEP(processes[s].view < version) advance_view(s, processes[s].view + 1) DONE
-  /* The first record of an epoch is its start, and the only one until that commits and the epoch is
-   * recorded. */
+  /* The first record of an epoch is its start, and the only one until that commits. */
   :: STEP(IS_PRIMARY(s) && REPLICA(s).tail < (VIEW(s).epoch > seal_epoch && seal_epoch != 0 -> SEQUENCES : RECORDS)
-        && ((IS_SERVING(s) && !AWAITS_BOUNDARY(s)) || REPLICA(s).epochs[REPLICA(s).tail] != VIEW(s).epoch))
+        && (IS_SERVING(s) || REPLICA(s).epochs[REPLICA(s).tail] != VIEW(s).epoch))
       REPLICA(s).tail++;
       REPLICA(s).epochs[REPLICA(s).tail] = VIEW(s).epoch DONE
 #if SALVAGE
-  :: STEP(IS_PRIMARY(s) && VIEW(s).epoch > 1) record_epoch(s) DONE
+  :: STEP(IS_PRIMARY(s) && (IS_SERVING(s) || !HAS(BOUNDARY_COMMIT)) && VIEW(s).epoch > 1 && seal_epoch == 0)
+      record_boundary(s) DONE
 #endif
   :: STEP(IS_PRIMARY(s) && REPLICA(s).commit < REPLICA(s).tail) try_commit(s) DONE
   :: STEP(!VIEW(s).is_fenced && ((SIZE(VIEW(s).members) == COPIES && holder_since[s] == 0) || IS_MEMBER(s)

@@ -42,7 +42,7 @@ inline check_state() {
     for (i : 1 .. SEQUENCES) {
       /* A seal may lack a record of which every copy is lost. */
       WHEN(visible_epochs[i] != 0 && (guarantors[i] != 0 || visible_epochs[i] > seal_epoch))
-        check_retained(LEADER.epochs[i] == visible_epochs[i], i)
+        check_retained(LEADER.epochs[i] % UNCONFIRMED == visible_epochs[i], i)
       END;
       for (j : 0 .. SERVERS - 1) {
         p2_holds = (!CONTAINS(CURRENT.members, j) || !IS_RUNNING_IN(CURRENT, j)

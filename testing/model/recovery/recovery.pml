@@ -91,39 +91,44 @@ inline assemble_replica(s, responders, omitted) {
   skip
 }
 
-inline record_epoch(p) {
-  WHEN(SALVAGE && seal_epoch == 0 && VIEW(p).epoch == CURRENT.epoch && recorded_epoch < CURRENT.epoch)
-    recorded_epoch = CURRENT.epoch;
-    for (i : 1 .. RECORDS) {
-      inherited_epochs[i] = (REPLICA(p).epochs[i] < recorded_epoch -> REPLICA(p).epochs[i] : 0)
-    }
-  END
+inline record_boundary(p) {
+  for (i : 0 .. REPLICA(p).tail) {
+    WHEN(REPLICA(p).epochs[i] < VIEW(p).epoch) boundaries[VIEW(p).epoch] = REPLICA(p).epochs[i] * 8 + i END
+  }
+  skip
 }
 
-/* The boundaries apply unless a later epoch has a surviving record. If the last primary is recorded, no
- * salvaged record differs from a visible one. Otherwise it may differ from the empty start of an epoch, but
- * only of one without a visible write. */
-inline omit_replaced_records(s) {
-  highest = 0;
+hidden byte is_confirmed, is_replaced, salvaged_epochs[RECORDS + 1];
+
+inline compare_with_commit(position, record_epoch, sequence, tail_epoch) {
+  is_confirmed = (is_confirmed
+    || ((position) % 8 >= sequence && ((position) / 8 == record_epoch || (position) / 8 == tail_epoch)));
+  is_replaced = is_replaced || ((position) / 8 > record_epoch && (position) % 8 <= sequence)
+}
+
+/* Decides the record of `s` at `sequence`, which is from a log that ends in `tail_epoch`. A record that
+ * stays in its log never differs from a visible one. */
+inline classify_record(s, sequence, tail_epoch) {
+  found = REPLICA(s).epochs[sequence];
+  is_confirmed = tail_epoch == CURRENT.epoch - 1;
+  is_replaced = false;
   for (j : 0 .. SERVERS * SLOTS - 1) {
-    highest = MAX(highest, TAIL(logs[j]))
+    compare_with_commit(COMMIT_EPOCH(logs[j]) * 8 + logs[j].commit, found, sequence, tail_epoch);
+    compare_with_commit(logs[j].epochs[logs[j].start] * 8 + logs[j].start, found, sequence, tail_epoch)
   }
-  for (i : REPLICA(s).commit + 1 .. RECORDS) {
-    WHEN(highest / 8 <= MAX(1, recorded_epoch))
-      limit = REPLICA(s).epochs[i];
-      WHEN(HAS(EPOCH_BOUNDARIES) && limit < recorded_epoch && limit != inherited_epochs[i])
-        REPLICA(s).epochs[i] = 0
-      END;
-      p2_holds = (REPLICA(s).epochs[i] == 0 || visible_epochs[i] == 0 || limit == visible_epochs[i]
-        || (recorded_epoch < CURRENT.epoch - 1
-          && visible_epochs[i - 1] != visible_epochs[i] && visible_epochs[i + 1] != visible_epochs[i]));
-      assert(p2_holds)
+  for (j : 2 .. LAST_VERSION) {
+    WHEN(boundaries[j] != 0)
+      compare_with_commit(boundaries[j], found, sequence, tail_epoch);
+      compare_with_commit(j * 8 + boundaries[j] % 8 + 1, found, sequence, tail_epoch)
     END
   }
-  for (i : 1 .. RECORDS) {
-    inherited_epochs[i] = 0
-  }
-  recorded_epoch = 0
+  if
+  :: found != 0 && (is_confirmed || (!is_replaced && !HAS(UNCONFIRMED_APART))) ->
+    p2_holds = visible_epochs[sequence] == 0 || visible_epochs[sequence] == found;
+    assert(p2_holds)
+  :: else ->
+    salvaged_epochs[sequence] = (found == 0 || is_replaced || !HAS(UNCONFIRMED_KEPT) -> 0 : found + UNCONFIRMED)
+  fi
 }
 
 /* At each sequence, takes the record of the segment with the highest tail that holds one. */
@@ -143,8 +148,15 @@ inline seal_replica(s) {
         REPLICA(s).epochs[i] = logs[j].epochs[i]
       END
     }
+    salvaged_epochs[i] = REPLICA(s).epochs[i];
+    classify_record(s, i, limit / 8)
   }
-  omit_replaced_records(s);
+  for (i : REPLICA(s).commit + 1 .. RECORDS) {
+    REPLICA(s).epochs[i] = salvaged_epochs[i]
+  }
+  for (i : 2 .. LAST_VERSION) {
+    boundaries[i] = 0
+  }
   seal_epoch = CURRENT.epoch;
   recovery_epoch = 0;
   REPLICA(s).tail = (HAS(NUMBER_GAP) -> RECORDS : count) + 1;

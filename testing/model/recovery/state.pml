@@ -57,12 +57,13 @@
 #define OMISSION_DAMAGE 17
 #define OMISSION_BOUND 18
 #define CONFIRMED_RELEASE 19
-#define EPOCH_BOUNDARIES 20
-#define BOUNDARY_WAIT 21
+#define UNCONFIRMED_APART 20
+#define BOUNDARY_COMMIT 21
 #define THIRD_COPY 31
 #define LAST_DISK 32
 #define MARKER_CHAIN 33
 #define BOOT_MARKER 34
+#define UNCONFIRMED_KEPT 22
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -82,6 +83,9 @@ typedef Configuration {
   byte named_in[SERVERS]; /* The version that made the server a member or witness, or 0. */
   bool is_fenced
 }
+
+/* Added to the epoch of a record that a salvage stores apart from its log. */
+#define UNCONFIRMED 16
 
 /* A replica or a segment: the epoch at each sequence from `start` through `tail`. */
 typedef Log {
@@ -111,8 +115,7 @@ byte lost_in[SERVERS];      /* The version at the latest detected loss. */
 byte recovery_epoch;        /* With `recovery_tail`, the latest recovery point. */
 byte recovery_tail;
 byte seal_epoch;
-byte recorded_epoch; /* With the log that its primary inherited, the epoch boundaries. */
-byte inherited_epochs[RECORDS + 1];
+byte boundaries[LAST_VERSION + 1]; /* By epoch: the position of its inherited tail, or 0. */
 
 Log logs[SERVERS * SLOTS];
 Process processes[SERVERS];
@@ -152,8 +155,6 @@ hidden byte i, j, k, limit, count, found, highest, is_proven;
 #define IS_MEMBER(s) (!VIEW(s).is_fenced && CONTAINS(VIEW(s).members, s) && IS_RUNNING_IN(VIEW(s), s))
 #define IS_PRIMARY(s) (IS_MEMBER(s) && VIEW(s).primary == (s))
 #define IS_SERVING(s) (IS_PRIMARY(s) && REPLICA(s).epochs[REPLICA(s).commit] == VIEW(s).epoch)
-#define AWAITS_BOUNDARY(s) (SALVAGE && HAS(BOUNDARY_WAIT) && seal_epoch == 0 \
-  && VIEW(s).epoch > MAX(1, recorded_epoch))
 
 /* `if` without an alternative. */
 #define WHEN(condition) if :: else :: (condition) ->

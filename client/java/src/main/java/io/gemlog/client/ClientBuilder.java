@@ -27,7 +27,6 @@ public final class ClientBuilder {
   private int maxSubscriptions = 250_000;
   private int subscriptionBufferBytes = 256 << 10;
   private boolean chainConditionalWrites = true;
-  private boolean forgetOldHistory;
 
   ClientBuilder(List<Address> bootstrapAddresses) {
     checkArgument(!bootstrapAddresses.isEmpty(), "bootstrapAddresses is empty");
@@ -117,16 +116,6 @@ public final class ClientBuilder {
     return this;
   }
 
-  /**
-   * Sets whether the client continues like a new one on a shard that has had too many recoveries
-   * during a disconnection to rule out a rollback. The default is false, which fails the requests.
-   * True suits a proxy, which has no entry numbers of its own and cannot be recreated by its users.
-   */
-  public ClientBuilder forgetOldHistory(boolean forgetOldHistory) {
-    this.forgetOldHistory = forgetOldHistory;
-    return this;
-  }
-
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
     return buildWithThread(toOptions(/* shedsLoad= */ true));
@@ -170,7 +159,6 @@ public final class ClientBuilder {
         maxSubscriptions,
         subscriptionBufferBytes,
         chainConditionalWrites,
-        forgetOldHistory,
         shedsLoad);
   }
 

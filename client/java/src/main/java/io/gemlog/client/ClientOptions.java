@@ -18,5 +18,4 @@ record ClientOptions(
     int maxSubscriptions,
     int subscriptionBufferBytes,
     boolean chainConditionalWrites,
-    boolean forgetOldHistory,
     boolean shedsLoad) {}

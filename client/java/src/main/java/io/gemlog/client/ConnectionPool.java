@@ -24,7 +24,6 @@ final class ConnectionPool {
   final @Nullable ClientTls tls;
   final ServerConnection.Listener listener;
   final ClusterView view;
-  final boolean forgetOldHistory;
   final AtomicInteger sheddingCount = new AtomicInteger();
   final MutableInteger queuedRequestCount = new MutableInteger();
 
@@ -49,7 +48,6 @@ final class ConnectionPool {
     this.listener = listener;
     this.view = view;
     this.tls = options.tls();
-    this.forgetOldHistory = options.forgetOldHistory();
     this.tokens = new TokenSource(options.tokenSupplier());
     this.clusterId = options.clusterId();
     long queryCount = (long) options.maxPendingRequests() + options.maxSubscriptions();

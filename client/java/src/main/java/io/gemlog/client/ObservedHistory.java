@@ -44,20 +44,12 @@ final class ObservedHistory {
     }
   }
 
-  /** Moves the mark to the current branch, since {@code lineage} forgets old ones. */
-  void followLineage(ShardLineage lineage, boolean forgetOldHistory) {
+  /** Moves the mark to the current branch, so that no server needs the whole lineage. */
+  void followLineage(ShardLineage lineage) {
     if (lineage.containsMark(mark)) {
       mark = new HistoryMark(lineage.branchId(), mark.epoch(), mark.sequence());
-    } else if (forgetOldHistory && isOlderThanAncestors(lineage)) {
-      mark = HistoryMark.NONE;
     } else {
       verifiedSocket = null;
     }
-  }
-
-  /** A branch's id starts with its first epoch. */
-  private boolean isOlderThanAncestors(ShardLineage lineage) {
-    return !lineage.ancestors().isEmpty()
-        && mark.branchId() < lineage.ancestors().get(0).branchId();
   }
 }

@@ -110,7 +110,7 @@ final class Router {
       // The client may be following the view of that server, which has probably failed.
       route.getPrimary().sendPing();
     }
-    route.history.followLineage(configuration.recoveries().lineage(), pool.forgetOldHistory);
+    route.history.followLineage(configuration.recoveries().lineage());
     route.updatePrimary(primary, configuration.epoch());
     route.leaveBackupIf(
         backup ->

@@ -2,6 +2,7 @@ package io.gemlog.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.controller.raft.MessageFragments;
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.protocol.Address;
@@ -237,6 +238,7 @@ public final class Controller implements Node {
   /** An accepted connection. What it may send depends on the role in its {@link Hello}. */
   private final class Session implements ConnectionHandler {
     private final Connection connection;
+    private final MessageFragments fragments = new MessageFragments();
     private @Nullable Hello peer;
     private @Nullable ConnectionRelay relay;
 
@@ -259,8 +261,11 @@ public final class Controller implements Node {
       }
       Role role = peer.role();
       switch (message) {
-        case ControllerMessage raft when role == Role.CONTROLLER ->
+        case ControllerMessage part when role == Role.CONTROLLER -> {
+          if (fragments.assembleMessage(part) instanceof ControllerMessage raft) {
             group.handleMessage(raft, connection);
+          }
+        }
         case StoredView stored when role == Role.SERVER -> {
           long bootstrapId = stored.delta().metadata().bootstrapId();
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {

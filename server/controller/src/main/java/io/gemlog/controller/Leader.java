@@ -35,9 +35,11 @@ import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.FetchRecoveries;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
+import io.gemlog.protocol.message.ControlMessage.RecoveriesResult;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
@@ -171,6 +173,14 @@ final class Leader {
       }
       case ShardAlerts alerts -> liveness.recordAlerts(alerts);
       case SlowPeers report -> liveness.recordSlowPeers(report);
+      case FetchRecoveries fetch -> {
+        ShardConfiguration current = state.findShard(fetch.shard());
+        if (current != null) {
+          connection.send(
+              new RecoveriesResult(
+                  current.shard(), current.recoveries(), state.getWholeHistory(current.shard())));
+        }
+      }
       case RaiseFloors request -> submitRequest(request, connection);
       default -> {}
     }

@@ -107,7 +107,6 @@ public final class HttpGateway {
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
         .chainConditionalWrites(false)
-        .forgetOldHistory(true)
         .maxResultBytes(MAX_LISTING_BYTES)
         .build(runtime, runtime);
   }

@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -9,6 +10,7 @@ import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.peer.FullDisks;
@@ -55,6 +57,7 @@ public final class Primary implements ReplicaRole {
   private final Replica replica;
   private final ShardStorage storage;
   private final long epoch;
+  private final Position inheritedTail;
   private final long epochStartSequence;
   private final long soleWritesAllowedNanos;
   private final ReplicaSet replicaSet;
@@ -90,6 +93,7 @@ public final class Primary implements ReplicaRole {
         afterRecovery ? context.loop().getNanoTime() + REJOIN_WAIT_NANOS : 0;
 
     this.epochStartSequence = beginEpoch();
+    this.inheritedTail = storage.getPosition(epochStartSequence - 1);
     this.reportedSequence = epochStartSequence;
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
@@ -103,14 +107,10 @@ public final class Primary implements ReplicaRole {
   private long beginEpoch() {
     RecoveryHistory recoveries = replica.getConfiguration().recoveries();
     if (recoveries.getSeal().isAfter(storage.getCommitPosition())) {
-      // At feature level 1, a salvage leaves this step to the primary.
+      // A salvage of version 0.1.0 left this step to the primary.
       SalvageMerge.completeSeal(storage, recoveries.getSeal());
     }
-    // Servers of version 1 take any record after a seal for a second salvage.
-    if (!recoveries.isSealed() || context.view().getFeatureLevel() >= 2) {
-      storage.appendRecord(
-          new ShardRecord(epoch, storage.getLastSequence() + 1, null, Change.NONE));
-    }
+    storage.appendRecord(new ShardRecord(epoch, storage.getLastSequence() + 1, null, Change.NONE));
     return storage.getLastSequence();
   }
 
@@ -138,7 +138,7 @@ public final class Primary implements ReplicaRole {
 
   /** Returns whether the takeover has steps left, for which writes should wait at this server. */
   public boolean isTakingOver() {
-    return state == State.STARTING || (state == State.SERVING && replica.isRecordingEpoch());
+    return state == State.STARTING;
   }
 
   private void changeState(State next) {
@@ -191,10 +191,6 @@ public final class Primary implements ReplicaRole {
       return "shard=%d has copyCount=%d, and commits nothing until min-replicas=%d have caught up"
           .formatted(replica.getShard(), replica.getCopyCount(), context.settings().minReplicas());
     }
-    if (replica.isRecordingEpoch()) {
-      return "shard=%d is waiting for the controllers to record epoch=%d"
-          .formatted(replica.getShard(), epoch);
-    }
     return replica.getCopyCount() == 1 && context.loop().getNanoTime() < soleWritesAllowedNanos
         ? "shard=" + replica.getShard() + " is waiting for restarted replicas"
         : null;
@@ -215,7 +211,6 @@ public final class Primary implements ReplicaRole {
     return stalledTickCount * ReplicationSettings.TICK_NANOS >= STALL_NANOS
         || reads.getWaitNanos() >= STALL_NANOS
         || !replica.hasMinReplicas()
-        || (replica.isRecordingEpoch() && nowNanos - replica.getInstalledNanos() >= STALL_NANOS)
         || (replica.getCopyCount() == 1 && !context.controllers().hasResponsiveLeader());
   }
 
@@ -287,8 +282,18 @@ public final class Primary implements ReplicaRole {
     if (state != State.SERVING) {
       undecidedLogs = Set.of();
       changeState(State.SERVING);
+      recordBoundary();
     }
     listener.onCommitsFinished();
+  }
+
+  /**
+   * Members need no boundary, since the epoch's first commit has removed their replaced records.
+   */
+  private void recordBoundary() {
+    if (!getConfiguration().formerCopySets().isEmpty()) {
+      context.floors().recordBoundary(new EpochBoundary(replica.getShard(), epoch, inheritedTail));
+    }
   }
 
   private void recordCommitLatency() {

@@ -15,7 +15,6 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.Position;
-import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.ShardStorage;
@@ -45,7 +44,7 @@ final class Replica {
   private final ShardStorage storage;
   private final DamageRepair damageRepair;
   private final WitnessDuty witnessDuty;
-  private final EpochRecorder epochRecorder;
+  private final HistoryResolver historyResolver;
   private final SoleMemberDryRun dryRun;
   private ShardConfiguration configuration;
   private @Nullable ShardConfiguration predecessor;
@@ -63,10 +62,6 @@ final class Replica {
 
   private long installedNanos;
   private long nextFenceNanos;
-  private final Runnable barrierCallback = this::onBarrierDecided;
-
-  /** True only during {@link #onBarrierDecided}. */
-  private boolean barrierDecided;
 
   /** The replica has no role until {@link #installConfiguration} is called. */
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
@@ -79,7 +74,7 @@ final class Replica {
     this.sealCheck = new SealCheck(context, this);
     this.witnessDuty = new WitnessDuty(context, this);
     this.dryRun = new SoleMemberDryRun(context, this);
-    this.epochRecorder = new EpochRecorder(context.self(), this);
+    this.historyResolver = new HistoryResolver(context, storage);
     this.damageRepair = new DamageRepair(context, this);
   }
 
@@ -122,9 +117,9 @@ final class Replica {
     return copyCount >= context.settings().minReplicas();
   }
 
-  /** Returns whether this primary must record what it inherited before it accepts writes. */
-  boolean isRecordingEpoch() {
-    return epochRecorder.isBlockingWrites();
+  /** Returns whether the shard's data on this server must wait for the whole recovery history. */
+  boolean isFetchingHistory() {
+    return historyResolver.isFetching();
   }
 
   SealCheck getSealCheck() {
@@ -280,7 +275,7 @@ final class Replica {
     if (next.hasFenceState(Fence.State.SALVAGING) && isAwaited(next, previous.version() > 0)) {
       context.salvages().recordSalvage(getShard(), next.epoch(), context.self());
     }
-    configuration = next;
+    configuration = historyResolver.resolveHistory(next);
     checkCommitIsInherited();
     predecessor = next.version() == previous.version() + 1 ? previous : null;
 
@@ -294,7 +289,6 @@ final class Replica {
       sealCheck = new SealCheck(context, this);
     }
     witnessDuty.onReconfigured();
-    epochRecorder.onReconfigured(next.epoch() != previous.epoch());
     ReplicaRole.Type nextType = selectRoleType();
     if (nextType == roleType && next.epoch() == previous.epoch() && !next.isFenced()) {
       role.onReconfigured();
@@ -323,12 +317,13 @@ final class Replica {
     Member self = context.self();
     Member member = configuration.findMember(self.serverId());
     if (configuration.isFenced()) {
-      return configuration.involvesServer(self.serverId())
+      return configuration.involvesServer(self.serverId()) && !isFetchingHistory()
           ? ReplicaRole.Type.RECOVERING
           : ReplicaRole.Type.RETIRED;
     }
     if (member == null) {
-      boolean learning = configuration.targets().contains(self.serverId()) && isUsable();
+      boolean learning =
+          configuration.targets().contains(self.serverId()) && isUsable() && !isFetchingHistory();
       return learning ? ReplicaRole.Type.LEARNER : ReplicaRole.Type.RETIRED;
     }
     if (!member.equals(self)) {
@@ -368,22 +363,7 @@ final class Replica {
     members.removeAll(failed);
     members.remove(context.self());
     members.addFirst(context.self());
-    proposeChange(Proposal.Kind.MEMBERS, members, failed, findTakeoverStart(), reason);
-  }
-
-  /**
-   * Returns what this backup inherits if the primary has restarted or refuses connections, so that
-   * one decision records it too. A silent primary may resume, and then needs further
-   * acknowledgments.
-   */
-  private @Nullable RecoveryPoint findTakeoverStart() {
-    Peer primary = context.peers().findPeer(configuration.getPrimary());
-    return roleType == ReplicaRole.Type.BACKUP
-            && (primary == null
-                || (primary.isStopped() && context.controllers().hasResponsiveLeader()))
-        ? new RecoveryPoint(
-            configuration.epoch() + 1, storage.getLastPosition(), null, /* accepted= */ true)
-        : null;
+    proposeChange(Proposal.Kind.MEMBERS, members, failed, null, reason);
   }
 
   /** Prepares a removal and discards it, so that a real one runs linked and compiled code. */
@@ -402,16 +382,6 @@ final class Replica {
     ByteWriter.encode(
         SessionMessage.PROTOCOL_VERSION,
         new ControlMessage.Propose(context.self(), List.of(proposal))::writeTo);
-  }
-
-  /** Proposes to record what this primary inherited, and keeps the members. */
-  void proposeEpochStart(RecoveryPoint start) {
-    proposeChange(
-        Proposal.Kind.MEMBERS,
-        configuration.members(),
-        List.of(),
-        start,
-        "the new primary records its first position");
   }
 
   /** Proposes to end the fence, with this server as the only member. */
@@ -442,15 +412,6 @@ final class Replica {
         new WitnessSelector(context, configuration).selectWitnesses(members, removed);
     boolean alone = members.size() + witnesses.size() == 1;
     Proposal proposal = createProposal(kind, members, witnesses, recovery, reason);
-    boolean recordsTakeover = recovery != null && roleType == ReplicaRole.Type.BACKUP;
-    if (recordsTakeover
-        && !alone
-        && !barrierDecided
-        && context.peers().findPeer(configuration.getPrimary()) != null) {
-      // A firewall also refuses connections, so the controllers must first show that they decide.
-      context.floors().requestBarrier(barrierCallback);
-      return;
-    }
     // Going alone caps acknowledgments until the controllers answer, even if the others return.
     if (!alone || (context.controllers().hasResponsiveLeader() && dryRun.tryComplete(proposal))) {
       LOGGER.debug(
@@ -462,20 +423,9 @@ final class Replica {
       undecidedProposal = proposal;
       if (alone) {
         proposedFloor = proposal.durablePosition();
-      } else if (recordsTakeover) {
-        // A salvage omits the records after the tail that this takeover records.
-        proposedFloor = storage.getLastPosition();
       }
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
       context.proposals().sendUntilDecided(proposal);
-    }
-  }
-
-  private void onBarrierDecided() {
-    if (roleType == ReplicaRole.Type.BACKUP) {
-      barrierDecided = true;
-      role.evaluateMembership();
-      barrierDecided = false;
     }
   }
 
@@ -499,7 +449,6 @@ final class Replica {
 
   /** Proposes whatever change is due. It runs after every event that could require one. */
   void evaluateMembership() {
-    epochRecorder.proposeIfPending();
     role.evaluateMembership();
     if (!isRunningMember() && needsFence() && context.loop().getNanoTime() >= nextFenceNanos) {
       nextFenceNanos = context.loop().getNanoTime() + FENCE_INTERVAL_NANOS;
@@ -524,7 +473,20 @@ final class Replica {
             < FIRST_VIEW_NANOS_PER_COPY * view.getShardCount() * view.getServerCount();
   }
 
+  private void adoptWholeHistory() {
+    configuration = historyResolver.resolveHistory(context.view().getShard(getShard()));
+    if (!isFetchingHistory()) {
+      checkCommitIsInherited();
+      if (!isRunningMember()) {
+        transitionToRole(selectRoleType());
+      }
+    }
+  }
+
   void onTick(long nowNanos) {
+    if (isFetchingHistory()) {
+      adoptWholeHistory();
+    }
     role.onTick(nowNanos);
     evaluateMembership();
     damageRepair.onTick(nowNanos);

@@ -16,7 +16,7 @@ record Retention(ReplicationContext context, Replica replica) {
    * up.
    */
   @Nullable Position findLostCommit() {
-    if (replica.getConfiguration().recoveries().points().isEmpty()) {
+    if (replica.getConfiguration().recoveries().points().isEmpty() || replica.isFetchingHistory()) {
       return null;
     }
     ShardStorage storage = replica.getStorage();
@@ -49,7 +49,11 @@ record Retention(ReplicationContext context, Replica replica) {
     return ((replica.isRunningMember() && !mayRepairFromSegments())
             || (!configuration.getHolders().contains(context.self().serverId())
                 && isAtFullStrength()))
-        && findLostCommit() == null;
+        && hasNoLostCommit();
+  }
+
+  private boolean hasNoLostCommit() {
+    return !replica.isFetchingHistory() && findLostCommit() == null;
   }
 
   /** Until a second member has joined, a corrupt block may have its only other copy there. */
@@ -65,7 +69,7 @@ record Retention(ReplicationContext context, Replica replica) {
   boolean isReplicaRedundant() {
     return !replica.getConfiguration().involvesServer(context.self().serverId())
         && isAtFullStrength()
-        && findLostCommit() == null;
+        && hasNoLostCommit();
   }
 
   private boolean isAtFullStrength() {
@@ -84,7 +88,7 @@ record Retention(ReplicationContext context, Replica replica) {
         || configuration.isFenced()
         || !configuration.getLearners().contains(serverId)
         || context.peers().getStatus(configuration.getPrimary()) != PeerStatus.HEALTHY
-        || findLostCommit() != null) {
+        || !hasNoLostCommit()) {
       return false;
     }
     // One running learner at a time, so that a sole member is not left as the only copy.

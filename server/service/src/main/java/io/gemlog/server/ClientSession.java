@@ -9,7 +9,6 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Metric;
-import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
@@ -33,6 +32,7 @@ import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.replication.Backup;
 import io.gemlog.replication.Replicator;
+import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import java.util.List;
@@ -111,7 +111,11 @@ final class ClientSession implements ConnectionHandler {
       return true;
     }
     HistoryMark mark = requirement.mark();
-    ShardLineage lineage = view.getShard(shard).recoveries().lineage();
+    ShardLineage lineage = server.shards().recoveryArchive.findLineage(shard, mark.branchId());
+    if (lineage == null) {
+      refuseRequest(requestId, RefusalCode.UNAVAILABLE, RecoveryArchiveClient.FETCHING_MESSAGE);
+      return false;
+    }
     if (lineage.containsMark(mark)) {
       return true;
     }
@@ -121,9 +125,8 @@ final class ClientSession implements ConnectionHandler {
       refuseRequest(
           requestId,
           RefusalCode.ROLLED_BACK,
-          "the cluster was rolled back, or has recovered over %d times without this client: shard=%d may lack %s, which this client has seen; create a new client"
-              .formatted(
-                  RecoveryHistory.getMaxLength(view.getShardCount()), shard, mark.getPosition()));
+          "the cluster was rolled back, or its controllers have lost the recovery history: shard=%d may lack %s, which this client has seen; create a new client"
+              .formatted(shard, mark.getPosition()));
     }
     return false;
   }

@@ -4,6 +4,7 @@ import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -12,6 +13,7 @@ import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
 import java.util.function.Consumer;
@@ -65,7 +67,16 @@ final class CursorQuery extends Query<ClientMessage> {
         || cursor.entryNumber() > state.lastEntryNumber()) {
       finishSearch(false);
     } else {
-      searchChanges(shard.getLineage().findInheritedSequence(cursor.identity().branchId()));
+      searchBranch(cursor.identity().branchId());
+    }
+  }
+
+  private void searchBranch(long branchId) {
+    ShardLineage lineage = shard.findLineage(branchId);
+    if (lineage == null) {
+      onUnavailable(RecoveryArchiveClient.FETCHING_MESSAGE);
+    } else {
+      searchChanges(lineage.findInheritedSequence(branchId));
     }
   }
 

@@ -62,8 +62,7 @@ public final class DataServer implements Node {
     this.readQuota = Quota.ofPendingReads(node.settings());
 
     this.controllers = new ControllerLink(node, views);
-    this.shards =
-        new ShardServices(node, storage, views.getView(), controllers.getClock(), metrics);
+    this.shards = new ShardServices(node, storage, views.getView(), controllers, metrics);
     this.viewStore = new ViewStore(node, views, controllers, storage);
     this.salvages = new SalvageFile(node);
     this.registration =

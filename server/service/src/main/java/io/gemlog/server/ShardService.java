@@ -87,6 +87,11 @@ final class ShardService implements PrimaryListener {
     return primary.getConfiguration().recoveries().lineage();
   }
 
+  /** Returns a lineage that lists {@code branchId} if any does, or null while it is fetched. */
+  @Nullable ShardLineage findLineage(long branchId) {
+    return services.recoveryArchive.findLineage(primary.getConfiguration().shard(), branchId);
+  }
+
   HistoryMark getHistoryMark() {
     return primary.getHistoryMark();
   }

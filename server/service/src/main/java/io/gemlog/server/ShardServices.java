@@ -7,6 +7,8 @@ import io.gemlog.replication.PrimaryListener;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.ServerMetrics;
 import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.storage.Storage;
@@ -20,6 +22,7 @@ final class ShardServices implements PrimaryListener.Factory {
   final ReplicationSettings settings;
   final ClusterView view;
   final ClusterClock clock;
+  final RecoveryArchiveClient recoveryArchive;
   final ServerMetrics metrics;
   final WriteAdmission admission;
   final Quota subscriptionQuota;
@@ -35,12 +38,13 @@ final class ShardServices implements PrimaryListener.Factory {
       NodeContext node,
       Storage storage,
       ClusterView view,
-      ClusterClock clock,
+      ControllerLink controllers,
       ServerMetrics metrics) {
     this.loop = node.loop();
     this.settings = ReplicationSettings.from(node.settings());
     this.view = view;
-    this.clock = clock;
+    this.clock = controllers.getClock();
+    this.recoveryArchive = controllers.getRecoveryArchive();
     this.metrics = metrics;
     this.subscriptionQuota = Quota.ofSubscriptions(node.settings());
     this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);

@@ -3,6 +3,7 @@ package io.gemlog.protocol.cluster;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
+import java.util.List;
 
 /**
  * Marks an epoch without a primary, in which the servers of a shard compare what they hold.
@@ -12,9 +13,15 @@ import io.gemlog.protocol.shard.Position;
  * @param floorExact false if a recovery of the controllers may have lost a higher floor
  * @param floorOutdated true if a reboot of the controllers may have, so that a recovery must hear
  *     the sole member
+ * @param boundaries while salvaging, those since the shard last had only members as holders
  */
 public record Fence(
-    State state, Position floor, Position raisedFloor, boolean floorExact, boolean floorOutdated) {
+    State state,
+    Position floor,
+    Position raisedFloor,
+    boolean floorExact,
+    boolean floorOutdated,
+    List<EpochBoundary> boundaries) {
   /** How far the recovery has come. The order is part of the wire format. */
   public enum State {
     /** The shard reopens once a replica provably holds every committed record. */
@@ -40,7 +47,7 @@ public record Fence(
     raisedFloor.writeTo(writer);
     writer.writeBoolean(floorExact);
     if (writer.getVersion() >= 3) {
-      writer.writeBoolean(floorOutdated);
+      writer.writeBoolean(floorOutdated).writeList(boundaries, EpochBoundary::writeTo);
     }
   }
 
@@ -50,6 +57,7 @@ public record Fence(
         Position.readFrom(reader),
         Position.readFrom(reader),
         reader.readBoolean(),
-        reader.getVersion() >= 3 && reader.readBoolean());
+        reader.getVersion() >= 3 && reader.readBoolean(),
+        EpochBoundary.readList(reader));
   }
 }

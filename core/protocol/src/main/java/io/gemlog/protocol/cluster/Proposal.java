@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param durablePosition the proposer's durable tail, which becomes the floor if one copy remains
  * @param comparedMember for {@code COLD_RECOVERY}, a restarted member whose tail is not higher
  * @param reason why the change is proposed, for operators
- * @param recovery for {@code REOPEN}, the point to record if committed records may be left out. For
- *     {@code MEMBERS}, the epoch of a new primary and the tail that it inherited
+ * @param recovery for {@code REOPEN}, the point to record if committed records may be left out
  */
 public record Proposal(
     int shard,

@@ -4,36 +4,34 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The recovery points of a shard, oldest first, against which a returning replica is tested, and
- * the lineage, against which a returning client is.
+ * the lineage, against which a returning client is. A configuration has the latest part, in which
+ * the oldest points are merged. The controllers keep the whole.
  *
  * @param importedGapCount the highest {@link #countGaps} of the entry numbers of a restored backup
  */
 public record RecoveryHistory(
-    List<RecoveryPoint> points,
-    ShardLineage lineage,
-    long importedGapCount,
-    EpochBoundaries boundaries) {
+    List<RecoveryPoint> points, ShardLineage lineage, long importedGapCount) {
   public static final RecoveryHistory EMPTY =
-      new RecoveryHistory(List.of(), ShardLineage.INITIAL, 0, EpochBoundaries.EMPTY);
+      new RecoveryHistory(List.of(), ShardLineage.INITIAL, 0);
 
   /** More than twice the entries that one log receives between two salvages. */
   private static final long ENTRY_NUMBER_GAP = 1_000_000_000_000L;
 
   private static final int MAX_LENGTH = 256;
 
-  /**
-   * The sum over all shards. A recovery takes about 30 bytes, and one frame must hold a
-   * controller's log: a snapshot, 4 MiB of entries, and a further entry that may change every
-   * shard.
-   */
+  /** The sum over all shards. A recovery takes about 30 bytes, and one frame must hold a view. */
   private static final int MAX_TOTAL_LENGTH = 1 << 17;
 
-  /** Returns how many points, and how many earlier branches, each shard of a cluster keeps. */
+  /**
+   * Returns how many points, and how many earlier branches, each configuration of a cluster keeps.
+   */
   public static int getMaxLength(int shardCount) {
     return Math.min(MAX_LENGTH, MAX_TOTAL_LENGTH / shardCount);
   }
@@ -42,7 +40,7 @@ public record RecoveryHistory(
   public static RecoveryHistory ofVersion1(RecoveryPoint latest) {
     return latest.equals(RecoveryPoint.NONE)
         ? EMPTY
-        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL, 0, EpochBoundaries.EMPTY);
+        : new RecoveryHistory(List.of(latest), ShardLineage.INITIAL, 0);
   }
 
   public RecoveryPoint getLatestPoint() {
@@ -79,7 +77,7 @@ public record RecoveryHistory(
 
   public RecoveryHistory omitPoints(Predicate<RecoveryPoint> omitted) {
     return new RecoveryHistory(
-        points.stream().filter(omitted.negate()).toList(), lineage, importedGapCount, boundaries);
+        points.stream().filter(omitted.negate()).toList(), lineage, importedGapCount);
   }
 
   /** Returns whether what was committed through {@code position} is a prefix of the shard. */
@@ -108,17 +106,23 @@ public record RecoveryHistory(
 
   /** Beyond {@code maxLength}, two consecutive points without a seal are merged. */
   public RecoveryHistory withPoint(RecoveryPoint added, int maxLength) {
+    List<RecoveryPoint> next = mergePoints(maxLength - 1);
+    next.add(added);
+    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount);
+  }
+
+  private List<RecoveryPoint> mergePoints(int maxLength) {
     List<RecoveryPoint> next = new ArrayList<>(points);
     mergePoints(next, maxLength, /* needsEqualTails= */ true);
     mergePoints(next, maxLength, /* needsEqualTails= */ false);
-    next.add(added);
-    return new RecoveryHistory(List.copyOf(next), lineage, importedGapCount, boundaries);
+    return next;
   }
 
   /** Merging points with equal tails excludes no further position. */
   private static void mergePoints(
       List<RecoveryPoint> next, int maxLength, boolean needsEqualTails) {
-    for (int index = 1; index < next.size() && next.size() >= maxLength; index++) {
+    int index = 1;
+    while (index < next.size() && next.size() > maxLength) {
       RecoveryPoint earlier = next.get(index - 1);
       RecoveryPoint later = next.get(index);
       if (earlier.seal() == null
@@ -127,6 +131,8 @@ public record RecoveryHistory(
         // It excludes all that either did. Forgetting one would admit a replica that has diverged.
         next.set(index, earlier.mergeWith(later));
         next.remove(index - 1);
+      } else {
+        index++;
       }
     }
   }
@@ -134,56 +140,63 @@ public record RecoveryHistory(
   /** Adds {@linkplain ShardLineage#withBranch a branch} to the lineage. */
   public RecoveryHistory withBranch(long epoch, long processId, Position tail, int maxLength) {
     return new RecoveryHistory(
-        points,
-        lineage.withBranch(epoch, processId, tail, maxLength),
-        importedGapCount,
-        boundaries);
+        points, lineage.withBranch(epoch, processId, tail, maxLength), importedGapCount);
   }
 
-  /** Records that the primary of {@code epoch} inherited the records through {@code tail}. */
-  public RecoveryHistory withEpoch(long epoch, Position tail, int maxLength) {
-    // Beyond the two of this epoch, they count as points, which keeps a view within its frame.
-    int boundaryCount =
-        Math.max(2, Math.min(EpochBoundaries.MAX_LENGTH, maxLength - points.size()));
+  /** Returns whether a configuration with this history may lack earlier points or branches. */
+  public boolean isAbridged(int shardCount) {
+    return Math.max(points.size(), lineage.ancestors().size()) >= getMaxLength(shardCount);
+  }
+
+  /**
+   * Returns whether the whole history may judge a log with {@code commit} and {@code tail}
+   * otherwise than this abridged one. A merged point excludes too much, and a forgotten branch too
+   * little.
+   */
+  public boolean mayMisjudge(Position commit, Position tail) {
+    return omitPointsBefore(tail).excludesPosition(commit)
+        || mayRevealLoss(tail)
+        || (commit.epoch() > 0 && lineage.hasForgottenEpoch(commit.epoch()));
+  }
+
+  /**
+   * Returns {@code latest}, which is a later abridged history, with the earlier part of this whole
+   * one. That part is lost if {@code latest} does not list the current branch of this one.
+   */
+  public RecoveryHistory extendWith(RecoveryHistory latest) {
+    ShardLineage wholeLineage = lineage.findExtension(latest.lineage);
+    if (wholeLineage == null) {
+      return latest;
+    }
+    long acceptedEpoch =
+        latest.points.stream()
+            .takeWhile(RecoveryPoint::accepted)
+            .mapToLong(RecoveryPoint::epoch)
+            .reduce(0, Math::max);
+    Stream<RecoveryPoint> earlier =
+        points.stream()
+            .filter(point -> point.seal() == null)
+            .map(point -> point.epoch() <= acceptedEpoch ? point.toAccepted() : point);
+    Stream<RecoveryPoint> later =
+        latest.points.stream()
+            .filter(point -> point.seal() != null || point.epoch() > getLatestPoint().epoch());
     return new RecoveryHistory(
-        points,
-        lineage,
-        importedGapCount,
-        getValidBoundaries().withEpoch(epoch, tail, boundaryCount));
+        Stream.concat(earlier, later)
+            .sorted(Comparator.comparingLong(RecoveryPoint::epoch))
+            .toList(),
+        wholeLineage,
+        latest.importedGapCount);
   }
 
-  /**
-   * Starts the boundaries at {@code epoch}, if there are none. Its successor is not yet recorded.
-   */
-  public RecoveryHistory withEndedEpoch(long epoch) {
-    return getValidBoundaries().equals(EpochBoundaries.EMPTY)
-        ? new RecoveryHistory(
-            points, lineage, importedGapCount, new EpochBoundaries(List.of(new Position(epoch, 0))))
-        : this;
-  }
-
-  /**
-   * Returns no boundaries if a point was added without one. The leader that did so took them for
-   * points, and may have merged them.
-   */
-  public EpochBoundaries getValidBoundaries() {
-    return getLatestPoint().epoch() > boundaries.getLastEpoch()
-        ? EpochBoundaries.EMPTY
-        : boundaries;
-  }
-
-  public RecoveryHistory withoutBoundaries() {
-    return new RecoveryHistory(points, lineage, importedGapCount, EpochBoundaries.EMPTY);
+  /** Returns a history with at most {@code maxLength} points, and as many earlier branches. */
+  public RecoveryHistory limitLength(int maxLength) {
+    return new RecoveryHistory(
+        List.copyOf(mergePoints(maxLength)), lineage.limitLength(maxLength), importedGapCount);
   }
 
   public RecoveryHistory withLossAccepted() {
     return new RecoveryHistory(
-        points.stream()
-            .map(point -> new RecoveryPoint(point.epoch(), point.tail(), point.seal(), true))
-            .toList(),
-        lineage,
-        importedGapCount,
-        boundaries);
+        points.stream().map(RecoveryPoint::toAccepted).toList(), lineage, importedGapCount);
   }
 
   /** Returns the number of salvages after which a log has about {@code entryNumber}. */
@@ -193,8 +206,7 @@ public record RecoveryHistory(
 
   /** Returns a history in which a salvage continues above the imported {@code entryNumber}. */
   public RecoveryHistory withImportedEntryNumber(long entryNumber) {
-    return new RecoveryHistory(
-        points, lineage, Math.max(importedGapCount, countGaps(entryNumber)), boundaries);
+    return new RecoveryHistory(points, lineage, Math.max(importedGapCount, countGaps(entryNumber)));
   }
 
   /**
@@ -208,7 +220,7 @@ public record RecoveryHistory(
       next.add(0, new RecoveryPoint(0, Position.ZERO, Position.ZERO, /* accepted= */ true));
     }
     return new RecoveryHistory(
-        List.copyOf(next), lineage, gapCount - Math.max(1, getSalvages().size()), boundaries);
+        List.copyOf(next), lineage, gapCount - Math.max(1, getSalvages().size()));
   }
 
   /**
@@ -221,23 +233,9 @@ public record RecoveryHistory(
     return countGaps(survivingEntryNumber) < gapCount ? gap : survivingEntryNumber + gap;
   }
 
-  /** Returns a point that excludes no position, since its epoch is 0. */
-  private static RecoveryPoint encodeBoundary(Position position) {
-    return new RecoveryPoint(0, position, null, /* accepted= */ true);
-  }
-
-  private static boolean isBoundary(RecoveryPoint point) {
-    return point.equals(encodeBoundary(point.tail()));
-  }
-
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     if (writer.getVersion() >= 2) {
-      List<RecoveryPoint> encoded = new ArrayList<>();
-      for (Position position : boundaries.positions()) {
-        encoded.add(encodeBoundary(position));
-      }
-      encoded.addAll(points);
-      writer.writeList(encoded, RecoveryPoint::writeTo);
+      writer.writeList(points, RecoveryPoint::writeTo);
       lineage.writeTo(writer);
       writer.writeVarLong(importedGapCount);
     } else {
@@ -245,19 +243,19 @@ public record RecoveryHistory(
     }
   }
 
-  static RecoveryHistory readFrom(ByteReader reader) {
+  /** Version 2 encoded its epoch boundaries as points of epoch 0. They do not prove a commit. */
+  private static boolean isVersion2Boundary(RecoveryPoint point) {
+    return point.epoch() == 0 && point.seal() == null && point.accepted();
+  }
+
+  public static RecoveryHistory readFrom(ByteReader reader) {
     if (reader.getVersion() < 2) {
       return ofVersion1(RecoveryPoint.readFrom(reader));
     }
-    List<RecoveryPoint> encoded = reader.readList(RecoveryPoint::readFrom);
-    List<Position> positions = new ArrayList<>();
-    while (positions.size() < encoded.size() && isBoundary(encoded.get(positions.size()))) {
-      positions.add(encoded.get(positions.size()).tail());
-    }
-    return new RecoveryHistory(
-        List.copyOf(encoded.subList(positions.size(), encoded.size())),
-        ShardLineage.readFrom(reader),
-        reader.readVarLong(),
-        new EpochBoundaries(List.copyOf(positions)));
+    List<RecoveryPoint> points =
+        reader.readList(RecoveryPoint::readFrom).stream()
+            .dropWhile(point -> reader.getVersion() == 2 && isVersion2Boundary(point))
+            .toList();
+    return new RecoveryHistory(points, ShardLineage.readFrom(reader), reader.readVarLong());
   }
 }

@@ -60,6 +60,10 @@ public record RecoveryPoint(long epoch, Position tail, @Nullable Position seal, 
         && excludesPosition(uncommitted);
   }
 
+  RecoveryPoint toAccepted() {
+    return new RecoveryPoint(epoch, tail, seal, /* accepted= */ true);
+  }
+
   /** Returns a point that excludes all that this or {@code later} does. Neither has a seal. */
   RecoveryPoint mergeWith(RecoveryPoint later) {
     Position commonTail =

@@ -74,6 +74,12 @@ public record ShardConfiguration(
         fence);
   }
 
+  /** Returns this version, with the {@code whole} history of which it has the latest part. */
+  public ShardConfiguration withWholeHistory(RecoveryHistory whole) {
+    return new ShardConfiguration(
+        shard, version, epoch, members, targets, whole, witnesses, formerCopySets, fence);
+  }
+
   /** Returns the next version, with {@code nextFence}. A new fence begins an epoch. */
   public ShardConfiguration withFence(Fence nextFence) {
     long nextEpoch = fence == null ? epoch + 1 : epoch;

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The branches of a shard's history. Each recovery begins one, since disks that were rolled back
@@ -40,6 +42,49 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors, long unnamed
         epoch << Integer.SIZE | processId >>> Integer.SIZE,
         List.copyOf(next.subList(Math.max(0, next.size() - maxAncestors), next.size())),
         unnamedBranchId);
+  }
+
+  /** Returns this lineage with its latest {@code maxAncestors} ancestors. */
+  ShardLineage limitLength(int maxAncestors) {
+    return withAncestors(
+        ancestors.subList(Math.max(0, ancestors.size() - maxAncestors), ancestors.size()));
+  }
+
+  /**
+   * Returns {@code later} with all ancestors of this lineage, or null if it does not list the
+   * current branch of this one.
+   */
+  @Nullable ShardLineage findExtension(ShardLineage later) {
+    List<Ancestor> added =
+        later.ancestors.stream().dropWhile(ancestor -> ancestor.branchId() != branchId).toList();
+    return added.isEmpty() && later.branchId != branchId
+        ? null
+        : later.withAncestors(Stream.concat(ancestors.stream(), added.stream()).toList());
+  }
+
+  private ShardLineage withAncestors(List<Ancestor> replacement) {
+    return new ShardLineage(branchId, List.copyOf(replacement), unnamedBranchId);
+  }
+
+  /** Returns whether the branch that contains {@code epoch} is older than the listed ones. */
+  public boolean hasForgottenEpoch(long epoch) {
+    return findBranchAt(epoch).isEmpty();
+  }
+
+  /**
+   * Returns the ancestors' tails that every later branch has inherited. A recovery may replace the
+   * tail of the previous one if it finds no record of that branch.
+   */
+  public List<Position> listInheritedTails() {
+    List<Position> tails = new ArrayList<>();
+    long nextFirstEpoch = getFirstEpoch();
+    for (int index = ancestors.size() - 1; index >= 0; index--) {
+      if (tails.isEmpty() || tails.get(tails.size() - 1).epoch() >= nextFirstEpoch) {
+        tails.add(ancestors.get(index).tail());
+      }
+      nextFirstEpoch = ancestors.get(index).branchId() >>> Integer.SIZE;
+    }
+    return tails;
   }
 
   /** Returns whether the current branch provably has every record through {@code mark}. */

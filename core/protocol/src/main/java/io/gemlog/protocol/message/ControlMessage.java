@@ -3,8 +3,10 @@ package io.gemlog.protocol.message;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.codec.ByteReader;
@@ -186,18 +188,55 @@ public sealed interface ControlMessage extends Message {
   /**
    * Raises the floor of each shard whose primary is still {@code sender} at the given epoch. It
    * always passes through the configuration log, since it also confirms reads.
+   *
+   * @param boundaries those of the epochs that {@code sender} has begun since its last batch
    */
-  record RaiseFloors(Member sender, long requestId, List<Floor> floors) implements ControlMessage {
+  record RaiseFloors(
+      Member sender, long requestId, List<Floor> floors, List<EpochBoundary> boundaries)
+      implements ControlMessage {
 
     @Override
     public void writeTo(ByteWriter writer) {
       sender.writeTo(writer);
       writer.writeVarLong(requestId).writeList(floors, Floor::writeTo);
+      if (writer.getVersion() >= 3) {
+        writer.writeList(boundaries, EpochBoundary::writeTo);
+      }
     }
 
     static RaiseFloors readFrom(ByteReader reader) {
       return new RaiseFloors(
-          Member.readFrom(reader), reader.readVarLong(), reader.readList(Floor::readFrom));
+          Member.readFrom(reader),
+          reader.readVarLong(),
+          reader.readList(Floor::readFrom),
+          EpochBoundary.readList(reader));
+    }
+  }
+
+  /** Asks for the whole recovery history of {@code shard}. */
+  record FetchRecoveries(int shard) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard);
+    }
+
+    static FetchRecoveries readFrom(ByteReader reader) {
+      return new FetchRecoveries(reader.readVarInt());
+    }
+  }
+
+  /** Answers {@link FetchRecoveries}. It holds for each configuration that has {@code latest}. */
+  record RecoveriesResult(int shard, RecoveryHistory latest, RecoveryHistory whole)
+      implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      latest.writeTo(writer.writeVarLong(shard));
+      whole.writeTo(writer);
+    }
+
+    static RecoveriesResult readFrom(ByteReader reader) {
+      return new RecoveriesResult(
+          reader.readVarInt(), RecoveryHistory.readFrom(reader), RecoveryHistory.readFrom(reader));
     }
   }
 

@@ -43,6 +43,18 @@ public sealed interface ControllerMessage extends Message {
     }
   }
 
+  /** A part of the encoding of a message that may exceed a frame. The parts are consecutive. */
+  record Fragment(byte[] bytes, boolean last) implements ControllerMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeBytes(bytes).writeBoolean(last);
+    }
+
+    static Fragment readFrom(ByteReader reader) {
+      return new Fragment(reader.readBytes(), reader.readBoolean());
+    }
+  }
+
   /**
    * Asks for a {@link ProbeResult}.
    *

@@ -83,6 +83,10 @@ public final class MessageCodec {
     registerType(83, ControlMessage.Propose.class, ControlMessage.Propose::readFrom);
     registerType(84, ControlMessage.RaiseFloors.class, ControlMessage.RaiseFloors::readFrom);
     registerType(85, ControlMessage.FloorsRaised.class, ControlMessage.FloorsRaised::readFrom);
+    registerType(
+        104, ControlMessage.FetchRecoveries.class, ControlMessage.FetchRecoveries::readFrom);
+    registerType(
+        105, ControlMessage.RecoveriesResult.class, ControlMessage.RecoveriesResult::readFrom);
     registerType(99, ControlMessage.StoredView.class, ControlMessage.StoredView::readFrom);
     registerType(94, ControlMessage.SlowPeers.class, ControlMessage.SlowPeers::readFrom);
     registerType(95, ControlMessage.ShardAlerts.class, ControlMessage.ShardAlerts::readFrom);
@@ -90,6 +94,7 @@ public final class MessageCodec {
         112, ControllerMessage.RaftEnvelope.class, ControllerMessage.RaftEnvelope::readFrom);
     registerType(113, ControllerMessage.Probe.class, ControllerMessage.Probe::readFrom);
     registerType(114, ControllerMessage.ProbeResult.class, ControllerMessage.ProbeResult::readFrom);
+    registerType(115, ControllerMessage.Fragment.class, ControllerMessage.Fragment::readFrom);
     registerType(120, ArbiterMessage.RequestVote.class, ArbiterMessage.RequestVote::readFrom);
     registerType(121, ArbiterMessage.RecordLogEnd.class, ArbiterMessage.RecordLogEnd::readFrom);
     registerType(122, ArbiterMessage.ArbiterState.class, ArbiterMessage.ArbiterState::readFrom);

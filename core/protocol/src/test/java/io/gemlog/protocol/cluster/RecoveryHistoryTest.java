@@ -7,10 +7,10 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryHistoryTest {
   private static final int MAX_LENGTH = RecoveryHistory.getMaxLength(/* shardCount= */ 1);
@@ -86,18 +86,53 @@ class RecoveryHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the merged point covers the epoch of the replica's last record",
-      withExceptions = AssertionError.class)
-  void replicaThatMissesMoreRecoveriesThanTheHistoryKeepsIsAdmitted() {
-    RecoveryHistory history = RECOVERED;
+  void replicaThatMissesMoreRecoveriesThanTheViewListsIsAdmittedByTheWholeHistory() {
+    RecoveryHistory latest = RECOVERED;
+    RecoveryHistory whole = RECOVERED;
     for (int epoch = 7; epoch < 1_000; epoch += 2) {
-      Position tail = new Position(epoch - 2, 10L * epoch);
-      history = history.withPoint(new RecoveryPoint(epoch, tail, null, false), MAX_LENGTH);
+      latest = addRecovery(latest, epoch);
+      whole = whole.extendWith(latest);
     }
 
     Position commit = new Position(5, 20);
-    assertThat(history.omitPointsBefore(commit).admitsPosition(commit)).isTrue();
+    assertThat(latest.mayMisjudge(commit, commit)).isTrue();
+    assertThat(whole.omitPointsBefore(commit).admitsPosition(commit)).isTrue();
+    assertThat(whole.lineage().containsMark(new HistoryMark(0, 5, 20))).isTrue();
+    assertThat(List.of(new Position(3, 11), new Position(5, 71)))
+        .allMatch(whole::revealsLoss)
+        .noneMatch(whole.extendWith(latest.withLossAccepted())::revealsLoss);
+    assertThat(whole.limitLength(MAX_LENGTH)).isEqualTo(latest);
+  }
+
+  @Test
+  void wholeHistoryIsDiscardedForOneThatDoesNotContinueIt() {
+    RecoveryHistory earlier = addRecovery(RECOVERED, 7);
+    RecoveryHistory whole = addRecovery(earlier, 9);
+    RecoveryHistory diverged = addRecovery(earlier, 11);
+
+    assertThat(whole.extendWith(earlier)).isEqualTo(earlier);
+    assertThat(whole.extendWith(diverged)).isEqualTo(diverged);
+  }
+
+  private static RecoveryHistory addRecovery(RecoveryHistory history, int epoch) {
+    Position tail = new Position(epoch - 2, 10L * epoch);
+    return history
+        .withBranch(epoch, /* processId= */ -1, tail, MAX_LENGTH)
+        .withPoint(new RecoveryPoint(epoch, tail, null, false), MAX_LENGTH);
+  }
+
+  @Test
+  void tailThatALaterRecoveryReplacedIsNotInherited() {
+    Position inherited = new Position(1, 5);
+    Position replaced = new Position(3, 10);
+    Position latest = new Position(4, 12);
+    ShardLineage lineage =
+        ShardLineage.INITIAL
+            .withBranch(3, 1, inherited, MAX_LENGTH)
+            .withBranch(6, 1, replaced, MAX_LENGTH)
+            .withBranch(8, 1, latest, MAX_LENGTH);
+
+    assertThat(lineage.listInheritedTails()).containsExactlyInAnyOrder(inherited, latest);
   }
 
   @Test
@@ -117,6 +152,21 @@ class RecoveryHistoryTest {
     assertThat(history.omitPointsBefore(tail).admitsPosition(commit)).isTrue();
     assertThat(history.revealsLoss(new Position(3, 11))).isTrue();
     assertThat(history.points()).hasSize(MAX_LENGTH);
+  }
+
+  @Test
+  void boundariesOfVersion2AreNoPoints() {
+    RecoveryPoint boundary = new RecoveryPoint(0, TAIL, null, /* accepted= */ true);
+    RecoveryHistory expected = RECOVERED.withImportedLoss(1_000_000_000_000L);
+    List<RecoveryPoint> stored =
+        Stream.concat(Stream.of(boundary), expected.points().stream()).toList();
+    byte[] encoded =
+        ByteWriter.encode(
+            2,
+            new RecoveryHistory(stored, expected.lineage(), expected.importedGapCount())::writeTo);
+
+    assertThat(RecoveryHistory.readFrom(new ByteReader(encoded).setVersion(2)).points())
+        .isEqualTo(expected.points());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.gemlog.protocol.message;
 
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.cluster.RecoveryPoint;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -67,6 +68,10 @@ final class RandomValues {
       } else if (!nullable || random.nextBoolean()) {
         values[index] = createValue(component.getGenericType());
       }
+    }
+    if (recordClass == RecoveryPoint.class) {
+      // In version 2, a point of epoch 0 stands for an epoch boundary, which a reader discards.
+      values[0] = Math.max(1, (long) values[0]);
     }
     return recordClass.getDeclaredConstructor(types).newInstance(values);
   }

@@ -127,7 +127,7 @@ final class PeerDirectory {
         // It repeats a message in transit, or would give an untested connection the long timeout.
         return;
       }
-      peer.connection.send(message);
+      MessageFragments.sendMessage(peer.connection, message);
       if (large) {
         peer.sendTransferProbe(/* includeLog= */ false);
       }
@@ -157,6 +157,7 @@ final class PeerDirectory {
   private final class Peer implements ConnectionHandler {
     private final Address address;
     private @Nullable Connection connection;
+    private MessageFragments fragments = new MessageFragments();
     private @Nullable Hello remoteHello;
     private @Nullable ProbeResult result;
     private long resultNanos = loop.getNanoTime();
@@ -211,6 +212,7 @@ final class PeerDirectory {
       }
       if (connection == null) {
         connectNanos = loop.getNanoTime();
+        fragments = new MessageFragments();
         remoteHello = null;
         resultCount = probeCount;
         connection = network.connect(address, this);
@@ -240,7 +242,7 @@ final class PeerDirectory {
           && remoteHello.findBootstrapMismatch(bootstrapId.getAsLong()) != null) {
         // This controller has joined a cluster since it connected. The next attempt is refused.
         disconnect();
-      } else if (message instanceof ProbeResult answer) {
+      } else if (fragments.assembleMessage(message) instanceof ProbeResult answer) {
         result = answer;
         if (++resultCount == transferProbeNumber) {
           updateTransferTimeout(loop.getNanoTime() - resultNanos);

@@ -114,7 +114,7 @@ public final class RaftGroup {
   public void handleMessage(ControllerMessage message, Connection connection) {
     if (message instanceof Probe probe) {
       peers.addAddress(probe.sender());
-      connection.send(describeSelf(probe.includeLog()));
+      MessageFragments.sendMessage(connection, describeSelf(probe.includeLog()));
     } else if (message instanceof RaftEnvelope envelope
         && replica != null
         && envelope.recipient().equals(store.getSelf())) {

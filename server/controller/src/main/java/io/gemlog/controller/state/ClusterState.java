@@ -10,6 +10,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.codec.ByteReader;
@@ -42,6 +43,9 @@ public final class ClusterState {
 
   /** The latest boot id of each controller, by its number; in a draft, only its own. */
   private final SortedMap<Integer, Long> bootIds = new TreeMap<>();
+
+  /** Empty in a draft. */
+  private final RecoveryArchive archive = new RecoveryArchive();
 
   /** The latest reconfigurations; in a draft, only its own. */
   private final Deque<Reconfiguration> history = new ArrayDeque<>();
@@ -132,6 +136,20 @@ public final class ClusterState {
   /** Returns why the latest recovery of {@code shard} was refused or incomplete, or "". */
   public String getIncompleteReason(int shard) {
     return shards.get(shard).incompleteReason;
+  }
+
+  /** Returns the recoveries of {@code shard}, with those that its configuration no longer lists. */
+  public RecoveryHistory getWholeHistory(int shard) {
+    return archive.getHistory(view.getShard(shard));
+  }
+
+  private void archiveRecoveries(RecoveryArchive target, List<ShardConfiguration> changedShards) {
+    for (ShardConfiguration next : changedShards) {
+      ShardConfiguration previous = findShard(next.shard());
+      if (previous != null) {
+        target.recordChange(previous, next, view.getShardCount());
+      }
+    }
   }
 
   ShardDetails getShardDetails(int shard) {
@@ -231,6 +249,8 @@ public final class ClusterState {
             adopted.servers(),
             adopted.shards()));
     next.history.addAll(history);
+    next.archive.copyFrom(archive);
+    archiveRecoveries(next.archive, adopted.shards());
     next.timestampMillis = clockMillis;
     for (ServerInfo server : adopted.servers()) {
       ServerDetails details = requireNonNullElseGet(servers.find(server.id()), ServerDetails::new);
@@ -287,6 +307,7 @@ public final class ClusterState {
         "a decision made at viewIndex=%d is applied at viewIndex=%d",
         delta.afterIndex(),
         view.getIndex());
+    archiveRecoveries(archive, delta.shards());
     view.applyDelta(delta);
     servers.applyChanges(reader);
     shards.applyChanges(reader);
@@ -304,6 +325,7 @@ public final class ClusterState {
     writer
         .writeList(shards.getRecords(), ShardDetails::writeTo)
         .writeList(history, Reconfiguration::writeTo);
+    archive.writeTo(writer);
     writeBootIds(writer);
   }
 
@@ -330,6 +352,9 @@ public final class ClusterState {
       state.shards.put(shard, ShardDetails.readFrom(reader));
     }
     state.history.addAll(reader.readList(Reconfiguration::readFrom));
+    if (reader.getVersion() >= 3) {
+      state.archive.readFrom(reader);
+    }
     state.readBootIds(reader);
     return state;
   }

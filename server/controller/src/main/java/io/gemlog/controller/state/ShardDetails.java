@@ -1,9 +1,12 @@
 package io.gemlog.controller.state;
 
+import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What the configuration log keeps about a shard, and publishes only in a {@link Fence}. */
 final class ShardDetails {
@@ -22,8 +25,32 @@ final class ShardDetails {
   /** Why the latest recovery was incomplete, or empty. */
   String incompleteReason = "";
 
+  /** Those since the shard last had only members as holders, oldest first. */
+  List<EpochBoundary> boundaries = List.of();
+
   Fence createFence(Fence.State state) {
-    return new Fence(state, floor, raisedFloor, floorExact, floorOutdated);
+    return new Fence(
+        state,
+        floor,
+        raisedFloor,
+        floorExact,
+        floorOutdated,
+        state == Fence.State.SALVAGING ? boundaries : List.of());
+  }
+
+  /**
+   * Beyond {@code maxCount} it drops one from the middle: the first ones concern the holders that
+   * have been away the longest. Without its boundary, a salvage stores a record as unconfirmed.
+   */
+  void addBoundary(EpochBoundary boundary, int maxCount) {
+    if (boundaries.isEmpty() || boundaries.getLast().epoch() < boundary.epoch()) {
+      List<EpochBoundary> next = new ArrayList<>(boundaries);
+      next.add(boundary);
+      if (next.size() > maxCount) {
+        next.remove(maxCount / 2);
+      }
+      boundaries = List.copyOf(next);
+    }
   }
 
   void raiseFloor(Position position) {
@@ -35,6 +62,7 @@ final class ShardDetails {
     floor.writeTo(writer);
     raisedFloor.writeTo(writer);
     writer.writeBoolean(floorExact).writeString(incompleteReason).writeBoolean(floorOutdated);
+    writer.writeList(boundaries, EpochBoundary::writeTo);
   }
 
   static ShardDetails readFrom(ByteReader reader) {
@@ -50,6 +78,7 @@ final class ShardDetails {
     details.floorExact = reader.readBoolean();
     details.incompleteReason = reader.readString();
     details.floorOutdated = reader.getVersion() >= 3 && reader.readBoolean();
+    details.boundaries = EpochBoundary.readList(reader);
     return details;
   }
 }

@@ -3,11 +3,11 @@ package io.gemlog.controller.state;
 import static java.util.Objects.requireNonNullElse;
 
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryHistory;
-import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.ControlMessage.Floor;
@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The rules for compare-and-set on a shard's configuration, and for floors. */
+/** The rules for compare-and-set on a shard's configuration, and for floors and boundaries. */
 final class ShardRules {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRules.class);
+
+  private static final int MAX_BOUNDARY_COUNT = 16;
 
   private ShardRules() {}
 
@@ -97,7 +99,11 @@ final class ShardRules {
       details.floor = proposal.durablePosition();
       details.floorOutdated = false;
     }
-    state.publishChange(createNextConfiguration(state, current, proposal), proposal.reason());
+    ShardConfiguration next = createNextConfiguration(state, current, proposal);
+    if (next.formerCopySets().isEmpty()) {
+      details.boundaries = List.of();
+    }
+    state.publishChange(next, proposal.reason());
   }
 
   private static ShardConfiguration createNextConfiguration(
@@ -109,16 +115,14 @@ final class ShardRules {
     long epoch = current.epoch() + (keepsEpoch ? 0 : 1);
     List<List<Member>> formerCopySets = selectFormerCopySets(current, proposal);
     RecoveryHistory recoveries =
-        current.isFenced()
-            ? recordRecovery(state, current, proposal)
-            : recordEpochStart(state, current, epoch, proposal.recovery());
+        current.isFenced() ? recordRecovery(state, current, proposal) : current.recoveries();
     return new ShardConfiguration(
         current.shard(),
         version,
         epoch,
         proposal.members(),
         current.targets(),
-        formerCopySets.isEmpty() ? recoveries.withoutBoundaries() : recoveries,
+        recoveries,
         proposal.witnesses().stream()
             .map(
                 member ->
@@ -129,16 +133,6 @@ final class ShardRules {
         null);
   }
 
-  private static RecoveryHistory recordEpochStart(
-      ClusterState state, ShardConfiguration current, long epoch, @Nullable RecoveryPoint start) {
-    RecoveryHistory history = current.recoveries();
-    if (start != null && start.epoch() == epoch) {
-      return history.withEpoch(
-          epoch, start.tail(), RecoveryHistory.getMaxLength(state.getShardCount()));
-    }
-    return epoch == current.epoch() ? history : history.withEndedEpoch(current.epoch());
-  }
-
   private static RecoveryHistory recordRecovery(
       ClusterState state, ShardConfiguration current, Proposal proposal) {
     long processId =
@@ -147,8 +141,7 @@ final class ShardRules {
     RecoveryHistory next =
         current
             .recoveries()
-            .withBranch(current.epoch() + 1, processId, proposal.durablePosition(), maxLength)
-            .withEpoch(current.epoch() + 1, proposal.durablePosition(), maxLength);
+            .withBranch(current.epoch() + 1, processId, proposal.durablePosition(), maxLength);
     return proposal.recovery() == null ? next : next.withPoint(proposal.recovery(), maxLength);
   }
 
@@ -253,6 +246,19 @@ final class ShardRules {
         raised.add(floor.shard());
       }
     }
+    if (state.isCurrent(request.sender())) {
+      request.boundaries().forEach(boundary -> recordBoundary(state, boundary));
+    }
     return new FloorsRaised(request.requestId(), raised);
+  }
+
+  private static void recordBoundary(ClusterState state, EpochBoundary boundary) {
+    ShardConfiguration current = state.findShard(boundary.shard());
+    if (current != null && !current.formerCopySets().isEmpty()) {
+      // A salvage of all shards publishes them in one view.
+      int maxCount =
+          Math.min(MAX_BOUNDARY_COUNT, RecoveryHistory.getMaxLength(state.getShardCount()));
+      state.getShardDetails(boundary.shard()).addBoundary(boundary, maxCount);
+    }
   }
 }

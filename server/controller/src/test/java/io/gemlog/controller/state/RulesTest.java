@@ -240,7 +240,12 @@ class RulesTest {
     assertThat(getShard().fence())
         .isEqualTo(
             new Fence(
-                Fence.State.RECOVERING, new Position(1, 20), new Position(1, 20), true, false));
+                Fence.State.RECOVERING,
+                new Position(1, 20),
+                new Position(1, 20),
+                true,
+                false,
+                List.of()));
   }
 
   @Test
@@ -377,7 +382,8 @@ class RulesTest {
 
   private List<Integer> raiseFloor(Member sender, long epoch, Position position) {
     return ((FloorsRaised)
-            applyRequest(new RaiseFloors(sender, 1, List.of(new Floor(0, epoch, position)))))
+            applyRequest(
+                new RaiseFloors(sender, 1, List.of(new Floor(0, epoch, position)), List.of())))
         .shards();
   }
 

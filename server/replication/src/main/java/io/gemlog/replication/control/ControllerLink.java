@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.ArbiterMessage.RequestVote;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.ControlMessage.RecoveriesResult;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -67,6 +68,7 @@ public final class ControllerLink {
   private final ClusterClock clock;
   private final Arbiter arbiter;
   private final ClusterFile clusterFile;
+  private final RecoveryArchiveClient recoveryArchive;
   private final List<Address> configuredAddresses;
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
   private final List<Runnable> leaderListeners = new ArrayList<>();
@@ -109,6 +111,8 @@ public final class ControllerLink {
     this.handshake = Handshake.of(node);
     this.arbiter = new Arbiter(node);
     this.clusterFile = new ClusterFile(node);
+    this.recoveryArchive = new RecoveryArchiveClient(node.loop(), views.getView(), this::send);
+    leaderListeners.add(recoveryArchive::sendRequest);
     this.configuredAddresses = node.settings().get(NodeSettings.CONTROLLERS);
     this.lastContactNanos = node.loop().getNanoTime();
     views.addListener(this::onViewChanged);
@@ -120,6 +124,10 @@ public final class ControllerLink {
   /** Returns the clock to which this link adds the readings of the controllers. */
   public ClusterClock getClock() {
     return clock;
+  }
+
+  public RecoveryArchiveClient getRecoveryArchive() {
+    return recoveryArchive;
   }
 
   private void requestClockReadings() {
@@ -372,6 +380,7 @@ public final class ControllerLink {
         case ViewUpdate update -> onViewUpdate(update.delta());
         case FetchView fetch -> views.respondToNode(connection, fetch);
         case FloorsRaised raised -> floorHandler.accept(raised);
+        case RecoveriesResult result -> recoveryArchive.onResult(result);
         case RequestVote request -> arbiter.handleVoteRequest(request, connection::send);
         case RecordLogEnd request -> arbiter.recordLogEnd(request.logEnd(), connection::send);
         case Goodbye goodbye -> onRefusal(goodbye.reason());

@@ -1,5 +1,6 @@
 package io.gemlog.replication.control;
 
+import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.Floor;
 import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
@@ -9,14 +10,17 @@ import io.gemlog.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records the floors of all shards of which this server is the sole member, one batch at a time. A
- * batch passes through the configuration log even without floors, so it is also a barrier.
+ * batch passes through the configuration log even without floors, so it is also a barrier. It also
+ * carries the boundaries of new epochs, for which nothing waits.
  */
 public final class FloorRecorder {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -39,6 +43,7 @@ public final class FloorRecorder {
   private final LongSupplier startRound;
   private final Set<Client> waitingClients = new LinkedHashSet<>();
   private final Set<Runnable> barrierCallbacks = new LinkedHashSet<>();
+  private final Map<Integer, EpochBoundary> boundariesByShard = new TreeMap<>();
   private final DeferredTask sendTask;
   private @Nullable Batch outstanding;
   private long sentNanos;
@@ -72,6 +77,12 @@ public final class FloorRecorder {
     sendTask.request();
   }
 
+  /** Includes {@code boundary} in the next batch, in place of an earlier one of its shard. */
+  public void recordBoundary(EpochBoundary boundary) {
+    boundariesByShard.put(boundary.shard(), boundary);
+    sendTask.request();
+  }
+
   public void onTick(long nowNanos) {
     if (nowNanos - sentNanos >= RESEND_INTERVAL_NANOS) {
       sendOutstandingBatch();
@@ -79,16 +90,21 @@ public final class FloorRecorder {
   }
 
   private void sendNextBatch() {
-    if (outstanding == null && (!waitingClients.isEmpty() || !barrierCallbacks.isEmpty())) {
+    if (outstanding == null
+        && !(waitingClients.isEmpty()
+            && barrierCallbacks.isEmpty()
+            && boundariesByShard.isEmpty())) {
       List<Client> clients = List.copyOf(waitingClients);
       waitingClients.clear();
       List<Floor> floors = clients.stream().map(Client::selectFloor).toList();
       outstanding =
           new Batch(
-              new RaiseFloors(self, startRound.getAsLong(), floors),
+              new RaiseFloors(
+                  self, startRound.getAsLong(), floors, List.copyOf(boundariesByShard.values())),
               clients,
               List.copyOf(barrierCallbacks));
       barrierCallbacks.clear();
+      boundariesByShard.clear();
       sendOutstandingBatch();
     }
   }

@@ -2,6 +2,7 @@ package io.gemlog.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
@@ -43,11 +44,8 @@ public final class RecordClassifier {
         .getSalvages()
         .forEach(point -> finalEpochs.add(requireNonNull(point.seal()).epoch() - 1));
     commits = new ArrayList<>(StoredInterval.listCommits(proof.inventories(), replica, recoveries));
-    List<Position> boundaries = recoveries.getValidBoundaries().positions();
-    for (int index = 1; index < boundaries.size(); index++) {
-      Position tail = boundaries.get(index - 1);
-      commits.add(tail);
-      commits.add(new Position(boundaries.get(index).epoch(), tail.sequence() + 1));
+    for (EpochBoundary boundary : requireNonNull(configuration.fence()).boundaries()) {
+      commits.addAll(boundary.getCommits());
     }
   }
 

@@ -1,8 +1,6 @@
 package io.gemlog.replication.recovery;
 
-import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.RecoveryHistory;
-import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.Position;
@@ -28,6 +26,9 @@ public record StoredInterval(
   public static List<StoredInterval> listAll(
       Map<Integer, Inventory> inventories, ShardStorage local, RecoveryHistory recoveries) {
     List<Position> commits = listCommits(inventories, local, recoveries);
+    recoveries.lineage().listInheritedTails().stream()
+        .filter(tail -> !recoveries.excludesPosition(tail))
+        .forEach(commits::add);
     List<StoredInterval> intervals = new ArrayList<>();
     inventories.forEach(
         (serverId, inventory) -> {
@@ -44,18 +45,11 @@ public record StoredInterval(
     return intervals;
   }
 
-  /** Returns positions that every later primary has inherited. */
+  /** Returns the commits that the {@code local} replica and the {@code inventories} show. */
   static List<Position> listCommits(
       Map<Integer, Inventory> inventories, ShardStorage local, RecoveryHistory recoveries) {
     List<Position> commits = new ArrayList<>(local.getSessions().getEpochCommits());
     commits.add(local.getCommitPosition());
-    for (ShardLineage.Ancestor ancestor : recoveries.lineage().ancestors()) {
-      Position tail = ancestor.tail();
-      HistoryMark mark = new HistoryMark(ancestor.branchId(), tail.epoch(), tail.sequence());
-      if (recoveries.lineage().containsMark(mark) && !recoveries.excludesPosition(tail)) {
-        commits.add(tail);
-      }
-    }
     for (Inventory inventory : inventories.values()) {
       for (SegmentRange segment : listSegments(inventory, recoveries)) {
         commits.add(segment.start());

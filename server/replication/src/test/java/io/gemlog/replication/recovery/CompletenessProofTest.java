@@ -40,7 +40,7 @@ class CompletenessProofTest {
   private List<Member> members = listMembers(1, 2, 3);
   private List<Member> witnesses = List.of();
   private RecoveryHistory recoveries = RecoveryHistory.EMPTY;
-  private Fence fence = new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true, false);
+  private Fence fence = new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true, false, List.of());
 
   @Test
   void uncleanRestartNeedsASecondTrustedTail() {
@@ -135,7 +135,12 @@ class CompletenessProofTest {
     members = listMembers(1);
     fence =
         new Fence(
-            Fence.State.RECOVERING, FLOOR, new Position(1, raisedSequence), floorExact, false);
+            Fence.State.RECOVERING,
+            FLOOR,
+            new Position(1, raisedSequence),
+            floorExact,
+            false,
+            List.of());
     addReplacedDisk(1);
     addInventory(2, CommitBound.NONE, sequence);
     addInventory(3, CommitBound.NONE, 10);
@@ -163,7 +168,14 @@ class CompletenessProofTest {
   void soleMemberWithAnInexactFloorNeedsNoDiskOfAFormerCopySet(long sequence, boolean plausible) {
     formerCopySets.add(listMembers(1));
     members = listMembers(3);
-    fence = new Fence(Fence.State.RECOVERING, FLOOR, Position.ZERO, /* floorExact= */ false, false);
+    fence =
+        new Fence(
+            Fence.State.RECOVERING,
+            FLOOR,
+            Position.ZERO,
+            /* floorExact= */ false,
+            false,
+            List.of());
     addReplacedDisk(1);
     addReplacedDisk(2);
     addInventory(3, CommitBound.PRESUMED, sequence);

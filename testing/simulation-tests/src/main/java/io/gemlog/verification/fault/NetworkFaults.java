@@ -1,5 +1,6 @@
 package io.gemlog.verification.fault;
 
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedNetwork;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -19,6 +20,13 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
 
   void separateMachines(List<SimulatedMachine> side, Duration duration) {
     cutLinks(side, getMachinesExcept(side), true, true, duration);
+  }
+
+  /** Loses the batches that carry epoch boundaries, as an outage after each takeover would. */
+  void loseBoundaries(Duration duration) {
+    network.setFilter(
+        (_, _, message) -> message instanceof RaiseFloors batch && !batch.boundaries().isEmpty());
+    context.scheduleRepair(duration, () -> network.setFilter((_, _, _) -> false));
   }
 
   /** Separates the faulty node from all nodes, while clients still reach it. */

@@ -66,13 +66,17 @@ record ShardFaults(
 
   /**
    * Cuts a primary off while clients still write to it. Once its successor has written too, the
-   * primary loses power and all other copies lose their disks.
+   * primary loses power and all other copies lose their disks, often before the boundary is
+   * recorded.
    */
   void strandDeposedPrimary() {
     LogHistory log = drawLog();
     ClusterNode deposed = getMembers(log).getFirst();
     Duration duration = context.choices.drawMillis(500, 3_000);
     network.isolateFromNodes(deposed, duration.plusSeconds(1));
+    if (context.choices.drawBoolean(0.7)) {
+      network.loseBoundaries(duration.plusSeconds(1));
+    }
     workload.appendOnce(log, () -> {});
     context.scheduleFault(
         duration,

@@ -9,11 +9,11 @@ import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.verification.cluster.ClusterNode;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** No epoch boundary makes three healthy members wait for the controllers. */
+/** A change of the primary needs one decision, so no boundary makes a shard wait for another. */
 final class BoundaryOutageScenarioTest extends ShardScenario {
   BoundaryOutageScenarioTest() {
     super(/* serverCount= */ 4, SERVER_SETTINGS.with(ReplicationSettings.HANDOFF_DELAY, "1s"));
@@ -38,9 +38,6 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a former witness is a holder until the move ends, so writes wait for the boundary",
-      withExceptions = AssertionError.class)
   void handoffDuringAMoveNeedsOneDecisionAfterAMemberRestarted() {
     ClusterNode learner = listSpareServers().getFirst();
     messages.select(RequestStream.class).from(learner).drop();
@@ -63,16 +60,28 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
     assertThat(append).isCompleted();
   }
 
-  @Test
-  void backupLimitsNoAcknowledgmentUntilTheControllersDecide() {
-    var limitingProposals = selectLimitingProposals();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorServesIfTheControllersFailAfterTheTakeover(boolean primaryIsSilent) {
+    long version = getConfiguration().version();
+    dropBoundaries();
+    messages
+        .select(Propose.class)
+        .where(
+            propose ->
+                propose.proposals().stream().anyMatch(each -> each.expectedVersion() > version))
+        .drop();
+    if (primaryIsSilent) {
+      powerOff(primary);
+    } else {
+      primary.setDowntime(ofSeconds(60));
+      primary.getMachine().crash();
+    }
+    waitUntil(() -> !getMembers().contains(primary));
+    runFor(ofMillis(100));
     cluster.getControllers().forEach(this::powerOff);
 
-    primary.setDowntime(ofSeconds(60));
-    primary.getMachine().crash();
-    runFor(ofMillis(500));
-
-    assertThat(limitingProposals.getSent()).isEmpty();
+    assertThat(append("b").copyCount()).isEqualTo(3);
   }
 
   @Test
@@ -86,27 +95,22 @@ final class BoundaryOutageScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup acknowledges nothing above the tail in its undecided takeover",
-      withExceptions = CompletionException.class)
-  void refusedPrimaryServesIfTheControllersFailAfterTheBarrier() {
-    var limitingProposals = selectLimitingProposals().drop();
-    // The primary may reconnect before the barrier is decided.
-    for (int attempt = 0; attempt < 20 && !limitingProposals.wasSent(); attempt++) {
+  void refusedPrimaryServesIfTheControllersFailBeforeTheyDecideATakeover() {
+    var takeovers =
+        messages
+            .select(Propose.class)
+            .where(propose -> propose.proposer().serverId() != primary.getId())
+            .drop();
+    // The primary may reconnect before a backup notices the refusal.
+    for (int attempt = 0; attempt < 20 && !takeovers.wasSent(); attempt++) {
       refuseConnectionsToPrimary();
-      simulation.tryRunUntil(limitingProposals::wasSent, ofSeconds(1));
+      simulation.tryRunUntil(takeovers::wasSent, ofSeconds(1));
     }
-    assertThat(limitingProposals.wasSent()).isTrue();
+    assertThat(takeovers.wasSent()).isTrue();
     cluster.getControllers().forEach(this::powerOff);
     network.healAllLinks();
 
     assertThat(append("b").copyCount()).isEqualTo(3);
-  }
-
-  private MessageScript.Selection<Propose> selectLimitingProposals() {
-    return messages
-        .select(Propose.class)
-        .where(propose -> propose.proposals().getFirst().recovery() != null);
   }
 
   private void refuseConnectionsToPrimary() {

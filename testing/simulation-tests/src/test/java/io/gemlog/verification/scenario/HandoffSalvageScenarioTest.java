@@ -10,7 +10,6 @@ import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,25 +22,18 @@ final class HandoffSalvageScenarioTest extends ShardScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writesWaitForTheBoundaryIfTheOldPrimaryFails(boolean controllersRecordIt) {
+  void salvageServesNoReplacedRecordOfTheOldPrimary(boolean controllersRecordIt) {
     listSpareServers().forEach(this::powerOff);
     runFor(ofSeconds(5));
     var handoff = delayHandoff();
     storeUncommitted(List.of("unknown"), backup1, backup2);
     if (!controllersRecordIt) {
-      messages
-          .select(Propose.class)
-          .where(propose -> propose.proposals().stream().anyMatch(each -> each.recovery() != null))
-          .drop();
+      dropBoundaries();
     }
     completeHandoffWithout(handoff, primary);
 
-    Caller writer = connectToPrimary();
-    var append = writer.client().append(LOG, encode("lost"));
-    runFor(ofSeconds(5));
-    writer.machine().crash();
+    append("lost");
 
-    assertThat(append.state() == Future.State.SUCCESS).isEqualTo(controllersRecordIt);
     salvageFrom(primary);
     assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a");
     assertThat(readUnconfirmedEntries(LOG))

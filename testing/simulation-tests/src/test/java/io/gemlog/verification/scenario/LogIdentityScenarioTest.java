@@ -13,6 +13,7 @@ import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -127,6 +128,23 @@ final class LogIdentityScenarioTest extends DiskExchangeScenario {
     assertHistoryChanged(subscribeAfter(restarted, lost).completion);
     assertFails(appendAt(restarted, lost), ConflictException.class);
     assertThat(awaitResult(restarted.verifyCursor(LOG, kept)).entryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void cursorIsJudgedAfterMoreRecoveriesThanTheViewLists() {
+    LogCursor kept = append("b").cursor();
+    var oldDisks = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    LogCursor lost = append("lost").cursor();
+    restartOnDisks(nodes, oldDisks);
+    for (int count = 0; count < RecoveryHistory.getMaxLength(1) + 2; count++) {
+      stopAndCopyDisks(nodes);
+      startNodes(nodes);
+    }
+    GemlogClient restarted = createCaller(cluster.getServerAddresses()).client();
+    awaitResult(restarted.append(LOG, encode("other")));
+
+    assertThat(awaitResult(restarted.verifyCursor(LOG, kept)).entryNumber()).isEqualTo(2);
+    assertHistoryChanged(restarted.verifyCursor(LOG, lost));
   }
 
   @Test

@@ -8,8 +8,6 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.cluster.RecoveryHistory;
-import io.gemlog.simulation.SimulatedMachine;
-import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The whole cluster loses entries that a running client has seen. */
 final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
@@ -93,7 +90,7 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  void idleClientContinuesAfterMoreRecoveriesThanTheLineageKeeps() {
+  void idleClientContinuesAfterMoreRecoveriesThanTheViewLists() {
     restartCluster(RecoveryHistory.getMaxLength(1) + 2);
 
     assertThat(getConfiguration().recoveries().lineage().ancestors())
@@ -102,34 +99,24 @@ final class ReplacedHistoryScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  void proxyContinuesAfterMissingMoreRecoveriesThanTheLineageKeeps() {
-    SimulatedMachine machine = simulation.addMachine("proxy");
-    SimulatedProcess process = machine.startProcess();
-    GemlogClient proxy =
-        GemlogClient.builder(cluster.getServerAddresses())
-            .forgetOldHistory(true)
-            .build(process, process.getNetwork());
-    assertEntryNumber(proxy.append(LOG, encode("b")), 2);
-    network.partition(List.of(machine));
-    restartCluster(RecoveryHistory.getMaxLength(1) + 2);
-    network.healAllLinks();
-    runFor(Duration.ofSeconds(30));
-
-    assertEntryNumber(proxy.appendIf(LOG, 2, encode("c")), 3);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the lineage has forgotten the client's branch, so a rollback cannot be excluded",
-      withExceptions = AssertionError.class)
-  void disconnectedClientContinuesAfterMoreRecoveriesThanTheLineageKeeps() {
+  void disconnectedClientContinuesAfterMoreRecoveriesThanTheViewLists() {
     appendAndDisconnect();
     restartCluster(RecoveryHistory.getMaxLength(1) + 2);
     network.healAllLinks();
-    var append = client.appendIf(LOG, 2, encode("c"));
-    waitUntil(append::isDone);
 
-    assertThat(append).isCompleted();
+    assertEntryNumber(client.appendIf(LOG, 2, encode("c")), 3);
+    waitUntil(() -> subscriber.entries.size() == 3);
+  }
+
+  @Test
+  void clientRefusesARollbackThatPrecedesTheRecoveriesInTheView() {
+    var oldDisks = stopAndCopyDisks(nodes);
+    restartCluster(1);
+    appendAndDisconnect();
+    restartOnDisks(nodes, oldDisks);
+    restartCluster(RecoveryHistory.getMaxLength(1) + 2);
+
+    assertClientRefuses("the cluster was rolled back");
   }
 
   @Test

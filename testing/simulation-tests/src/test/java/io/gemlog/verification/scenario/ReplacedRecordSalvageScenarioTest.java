@@ -5,34 +5,40 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
-import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the disk of a deposed primary survives, with records that its successor never received. */
+/**
+ * Only the disk of a deposed primary survives, without the commit of its last records. Without the
+ * epoch's boundary, acknowledged and replaced records leave equal disks, and get the same answer.
+ */
 final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
   @Test
   void salvageOmitsAReplacedAppend() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
-    failOver(backup1);
-    append("lost");
+    failOverAndAppend(backup1);
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageYields(List.of("a"), List.of());
   }
 
   @Test
   void salvageOmitsAReplacedDelete() {
-    storeUncommittedDelete();
-    failOver(backup1);
-    append("lost");
+    storeWrite(/* acknowledged= */ false, writer -> writer.delete(LOG));
+    failOverAndAppend(backup1);
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageYields(List.of("a"), List.of());
   }
 
   @Test
@@ -41,170 +47,173 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     powerOff(primary, backup2);
     append("lost");
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageYields(List.of("a"), List.of());
   }
 
   @Test
-  void salvageOmitsAReplacedAppendAfterAnotherFailoverAndARecovery() {
+  void salvageOmitsAReplacedAppendAfterAnotherFailoverAndManyRecoveries() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
-    failOver(backup1);
-    append("lost");
-    failOver(backup2);
-    append("lost");
-    powerOff(backup2);
-    restart(backup2);
-    append("lost");
+    failOverAndAppend(backup1);
+    failOverAndAppend(backup2);
+    for (int count = 0; count < 20; count++) {
+      powerOff(backup2);
+      restart(backup2);
+      append("lost");
+    }
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageYields(List.of("a"), List.of());
   }
 
   @Test
   void salvageKeepsAnAcknowledgedEntryWhoseCommitIsNotOnTheDisk() {
     append("b");
-    failOver(backup1);
-    append("lost");
+    failOverAndAppend(backup1);
 
-    assertSalvageOfFormerPrimaryYields("a", "b");
+    assertSalvageYields(List.of("a", "b"), List.of());
   }
 
   @Test
-  void epochIsRecordedAfterItsFirstCommitsToo() {
+  void salvageAppliesAnAcknowledgedDeleteWhoseCommitIsNotOnTheDisk() {
+    storeWrite(/* acknowledged= */ true, writer -> writer.delete(LOG), "new");
+    failOverAndAppend(backup1);
+
+    assertSalvageYields(List.of("new"), List.of());
+  }
+
+  @Test
+  void boundaryIsRecordedOnceTheControllersReceiveIt() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
-    var records = dropEpochStarts();
-    failOver(backup1);
-    assertEntries("a");
-    records.stopDropping();
-    append("lost");
+    var boundaries = dropBoundaries();
+    failOverAndAppend(backup1);
+    boundaries.stopDropping();
+    runFor(ofSeconds(1));
 
-    assertSalvageOfFormerPrimaryYields("a");
-  }
-
-  @Test
-  void writesWaitForTheBoundaryThroughChangesOfTheTargets() {
-    dropEpochStarts();
-    failOver(backup1);
-    for (int count = 0; count < 6; count++) {
-      int serverId = getConfiguration().targets().getFirst();
-      awaitResult(cluster.getAdmin().drain(serverId));
-      waitUntil(() -> getConfiguration().targets().getFirst() != serverId);
-      awaitResult(cluster.getAdmin().undrain(serverId));
-      runFor(ofSeconds(1));
-    }
-
-    assertThat(tryAppend("lost")).isFalse();
-  }
-
-  @Test
-  void salvageAgreesWithTheSuccessorAboutAnAppend() {
-    storeUncommitted(List.of("unknown"), backup1, backup2);
-    dropEpochStarts();
-    failOver(backup1);
-
-    tryAppend("lost");
-
-    assertSalvageOfFormerPrimaryYields(List.of("a"), List.of("2=unknown"));
-  }
-
-  @Test
-  void salvageAgreesWithTheSuccessorAboutADeleteBeforeAnAppend() {
-    storeUncommittedDelete("new");
-    dropEpochStarts();
-    failOver(backup1);
-
-    tryAppend("lost");
-
-    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a", "2=new"));
-  }
-
-  @Test
-  void salvageKeepsAnAcknowledgedDeleteIfTheSuccessorIsNotRecorded() {
-    awaitResult(client.delete(LOG));
-    dropEpochStarts();
-    failOver(backup1);
-
-    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
-  }
-
-  @Test
-  void salvageWithoutBoundariesOmitsAnUnprovenDelete() {
-    storeUncommittedDelete();
-    failOverAndDisplaceBoundary();
-
-    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
-  }
-
-  @Test
-  void salvageWithoutBoundariesOmitsAnUnprovenTrimBeforeAnAppend() {
-    storeUncommittedWrite(writer -> writer.trim(LOG, 2), "lost");
-    failOverAndDisplaceBoundary();
-
-    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
-  }
-
-  @Test
-  void salvageWithoutBoundariesOmitsAReplacedAppend() {
-    storeUncommitted(List.of("replaced"), backup1, backup2);
-    failOverAndDisplaceBoundary();
-
-    assertSalvageOfFormerPrimaryYields(List.of("a"), List.of("2=replaced"));
+    assertSalvageYields(List.of("a"), List.of());
   }
 
   @Test
   void salvageOmitsAReplacedAppendAlthoughTheLastEpochIsNotRecorded() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
-    failOver(backup1);
-    append("lost");
-    dropEpochStarts();
+    failOverAndAppend(backup1);
+    dropBoundaries();
     failOver(backup2);
 
-    assertSalvageOfFormerPrimaryYields("a");
+    assertSalvageYields(List.of("a"), List.of());
+  }
+
+  @Test
+  void salvageOmitsWhatTheSuccessorOfACrashedPrimaryReplaced() {
+    storeUncommitted(List.of("replaced"), backup1, backup2);
+    primary.setDowntime(Duration.ofDays(1));
+    primary.getMachine().crash();
+    append("lost");
+    runFor(ofMillis(100));
+
+    assertSalvageYields(List.of("a"), List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendWithoutABoundaryIsUnconfirmed(boolean acknowledged) {
+    storeWrite(acknowledged, writer -> writer.append(LOG, encode("b")), "c");
+    failOverWithoutBoundary();
+
+    assertSalvageYields(List.of("a"), List.of("2=b", "3=c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteWithoutABoundaryMakesItsEntriesUnconfirmed(boolean acknowledged) {
+    storeWrite(acknowledged, writer -> writer.delete(LOG));
+    failOverWithoutBoundary();
+
+    assertSalvageYields(List.of(), List.of("1=a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesOnBothSidesOfAnUnconfirmedDeleteGetSeparateLogs(boolean acknowledged) {
+    storeWrite(acknowledged, writer -> writer.delete(LOG), "new");
+    failOverWithoutBoundary();
+
+    assertSalvageYields(List.of(), List.of("1=a", "2=new"));
+    assertThat(listUnconfirmedLogs(LOG)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trimWithoutABoundaryMakesOnlyItsEntriesUnconfirmed(boolean acknowledged) {
+    appendCommitted("b");
+    storeWrite(acknowledged, writer -> writer.trim(LOG, 2), "c");
+    failOverWithoutBoundary();
+
+    assertSalvageYields(List.of("b"), List.of("1=a", "3=c"));
+  }
+
+  @Test
+  void logWithOnlyUnconfirmedEntriesStaysSealedUntilItIsDeleted() {
+    LogProperties type = LogProperties.of(Map.of(PropertySummary.MEDIA_TYPE, "text/plain"));
+    storeWrite(
+        /* acknowledged= */ true,
+        writer -> writer.appendBatchIf("new", WriteCondition.NONE, List.of(encode("x")), type));
+    failOverWithoutBoundary();
+    salvageFormerPrimary();
+    acceptLoss();
+
+    assertThat(readUnconfirmedEntries("new")).containsExactly("1=x");
+    String unconfirmed = listUnconfirmedLogs("new").getFirst();
+    assertThat(awaitResult(client.list("new"))).containsExactly("new", unconfirmed);
+    assertThat(
+            awaitSurvivingSlice(client.readWithProperties(unconfirmed, 1, 1, 1))
+                .state()
+                .properties())
+        .isEqualTo(type);
+    assertSealed(client.append(unconfirmed, encode("refused")));
+    awaitResult(client.delete(unconfirmed));
+    assertThat(listUnconfirmedLogs("new")).isEmpty();
+    assertSealed(client.append("new", encode("refused")));
+  }
+
+  /**
+   * The copy takes several pages. An interrupted attempt may leave a second copy of some entries.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 80, 5_000})
+  void interruptedSalvageKeepsEveryEntryOfAnUnconfirmedDelete(int delayMillis) {
+    List<String> expected = new ArrayList<>(List.of("1=a"));
+    for (int number = 2; number <= 40; number++) {
+      String data = Incompressible.createText(number, 30_000);
+      append(data);
+      expected.add(number + "=" + data);
+    }
+    runFor(ofSeconds(1));
+    storeWrite(/* acknowledged= */ false, writer -> writer.delete(LOG));
+    failOverWithoutBoundary();
+    salvageFormerPrimary();
+
+    waitUntil(() -> wasLogged("Salvaging shard"));
+    runFor(ofMillis(delayMillis));
+    powerOff(primary);
+    restart(primary);
+    recoverCluster();
+
+    assertThat(readSurvivingEntries(LOG)).isEmpty();
+    assertThat(readUnconfirmedEntries(LOG).stream().distinct()).isEqualTo(expected);
   }
 
   @Test
   void salvageOmitsAReplacedAppendAfterAForcedRecovery() {
     storeUncommitted(List.of("replaced"), backup1, backup2);
-    failOver(backup1);
-    append("lost");
+    failOverAndAppend(backup1);
     runFor(ofSeconds(2));
 
     salvageAfterForcedRecovery(backup1, backup2);
 
-    assertEveryReplicaIsSealedWith("a");
+    assertEveryReplicaHas(List.of("a"), List.of());
   }
 
   @Test
-  void successorOfACrashedPrimaryNeedsOneDecision() {
-    storeUncommitted(List.of("replaced"), backup1, backup2);
-    long version = getConfiguration().version();
-    messages
-        .select(Propose.class)
-        .where(propose -> propose.proposals().getFirst().expectedVersion() > version)
-        .drop();
-    primary.setDowntime(Duration.ofDays(1));
-    primary.getMachine().crash();
-    append("lost");
-
-    assertSalvageOfFormerPrimaryYields("a");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "after a silent primary, writes wait for a second decision",
-      withExceptions = AssertionError.class)
-  void successorServesIfTheControllersFailAfterTheTakeover() {
-    dropEpochStarts();
-    failOver(backup1);
-    runFor(ofMillis(100));
-    cluster.getControllers().forEach(this::powerOff);
-
-    var append = client.append(LOG, encode("b"));
-    runFor(ofSeconds(5));
-
-    assertThat(append).isCompleted();
-  }
-
-  @Test
-  void forcedRecoveryWithoutAFailoverKeepsAnUnprovenDelete() {
+  void forcedRecoveryWithoutAFailoverUndoesNoDelete() {
     awaitResult(client.delete(LOG));
     powerOff(backup2);
     awaitResult(client.append("other", encode("lost")));
@@ -212,24 +221,7 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
 
     salvageAfterForcedRecovery(primary, backup1);
 
-    assertEveryReplicaIsSealedWith();
-  }
-
-  @Test
-  void salvageWithoutBoundariesKeepsADeleteBeforeAKeptAppend() {
-    var _ = client.delete(LOG);
-    awaitResult(client.append(LOG, encode("new")));
-    failOverAndDisplaceBoundary();
-
-    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a", "2=new"));
-  }
-
-  @Test
-  void salvageWithoutBoundariesOmitsAReplacedDeleteBeforeAnAppend() {
-    storeUncommittedDelete("new");
-    failOverAndDisplaceBoundary();
-
-    assertSalvageOfFormerPrimaryYields(List.of(), List.of("1=a"));
+    assertEveryReplicaHas(List.of(), List.of("1=a"));
   }
 
   private void salvageAfterForcedRecovery(ClusterNode firstLost, ClusterNode secondLost) {
@@ -244,62 +236,57 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     salvageAsAdvised();
   }
 
-  /** Lets the successor append "lost", and write in more epochs than the boundaries retain. */
-  private void failOverAndDisplaceBoundary() {
-    long epoch = getConfiguration().epoch();
-    failOver(backup1);
+  private void appendCommitted(String data) {
+    append(data);
+    runFor(ofSeconds(1));
+  }
+
+  /** Leaves time to record the boundary. */
+  private void failOverAndAppend(ClusterNode successor) {
+    failOver(successor);
     append("lost");
-    while (getConfiguration().recoveries().boundaries().positions().getFirst().epoch() == epoch) {
-      powerOff(backup1, backup2);
-      restart(backup1, backup2);
-      awaitResult(client.append("other", encode("x")));
-      waitUntil(() -> getMembers().size() == 2);
+    runFor(ofMillis(100));
+  }
+
+  private void failOverWithoutBoundary() {
+    dropBoundaries();
+    failOverAndAppend(backup1);
+  }
+
+  /** Leaves {@code write} and {@code laterEntries} on the primary's disk, without their commit. */
+  private void storeWrite(
+      boolean acknowledged, Function<GemlogClient, Future<?>> write, String... laterEntries) {
+    Caller writer = connectToPrimary();
+    if (!acknowledged) {
+      messages.select(Replicate.class).from(primary).drop();
     }
-  }
-
-  /** Returns whether the append is acknowledged within 5 s, after which its writer stops. */
-  private boolean tryAppend(String data) {
-    Caller writer = connectToPrimary();
-    var append = writer.client().append(LOG, encode(data));
-    runFor(ofSeconds(5));
-    writer.machine().crash();
-    return append.state() == Future.State.SUCCESS;
-  }
-
-  private void storeUncommittedDelete(String... laterEntries) {
-    storeUncommittedWrite(writer -> writer.delete(LOG), laterEntries);
-  }
-
-  private void storeUncommittedWrite(
-      Function<GemlogClient, Future<?>> write, String... laterEntries) {
-    Caller writer = connectToPrimary();
-    messages.select(Replicate.class).from(primary).drop();
-    Future<?> result = write.apply(writer.client());
+    List<Future<?>> results = new ArrayList<>(List.of(write.apply(writer.client())));
     for (String entry : laterEntries) {
-      var _ = writer.client().append(LOG, encode(entry));
+      results.add(writer.client().append(LOG, encode(entry)));
     }
-    runFor(ofMillis(50));
-    assertThat(result).isNotDone();
+    if (acknowledged) {
+      waitUntil(() -> results.stream().allMatch(result -> result.state() == Future.State.SUCCESS));
+    } else {
+      runFor(ofMillis(50));
+      assertThat(results).noneMatch(Future::isDone);
+    }
     writer.machine().crash();
   }
 
-  private MessageScript.Selection<Propose> dropEpochStarts() {
-    return messages
-        .select(Propose.class)
-        .where(propose -> propose.proposals().getFirst().recovery() != null)
-        .drop();
-  }
-
-  private void assertSalvageOfFormerPrimaryYields(String... expected) {
-    assertSalvageOfFormerPrimaryYields(List.of(expected), List.of());
-  }
-
-  private void assertSalvageOfFormerPrimaryYields(
-      List<String> expectedEntries, List<String> expectedUnconfirmed) {
+  private void salvageFormerPrimary() {
     wipe(backup1, backup2);
     messages.stopDropping();
     restart(primary, backup1, backup2);
     salvageAsAdvised();
+  }
+
+  private void assertSalvageYields(List<String> expectedEntries, List<String> expectedUnconfirmed) {
+    salvageFormerPrimary();
+    assertEveryReplicaHas(expectedEntries, expectedUnconfirmed);
+  }
+
+  private void assertEveryReplicaHas(
+      List<String> expectedEntries, List<String> expectedUnconfirmed) {
     forEachSoleMember(
         () -> {
           assertThat(decode(readSurvivingEntries(LOG))).isEqualTo(expectedEntries);

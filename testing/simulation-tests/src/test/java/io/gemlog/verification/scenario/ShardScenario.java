@@ -11,6 +11,7 @@ import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
@@ -77,6 +78,11 @@ abstract class ShardScenario extends SingleShardScenario {
     powerOff(failed);
     waitUntil(() -> getMembers().getFirst().equals(successor));
     rivals.stopDropping();
+  }
+
+  /** Keeps the boundaries of new epochs from the controllers. */
+  final MessageScript.Selection<RaiseFloors> dropBoundaries() {
+    return messages.select(RaiseFloors.class).where(batch -> !batch.boundaries().isEmpty()).drop();
   }
 
   /** Creates a client that is connected to the current primary. */

@@ -150,11 +150,16 @@ abstract class SingleShardScenario extends ClusterScenario {
     return entries;
   }
 
-  /** Returns each entry as NUMBER=DATA, of the logs that the error of the sealed log names. */
-  final List<String> readUnconfirmedEntries(String log) {
+  /** Returns the names in the error of the sealed {@code log}. */
+  final List<String> listUnconfirmedLogs(String log) {
     var read = client.read(log, 1, 1);
     assertFails(read, IncompleteLogException.class);
-    return SalvageAudit.parseUnconfirmedLogs(read.exceptionNow()).stream()
+    return SalvageAudit.parseUnconfirmedLogs(read.exceptionNow());
+  }
+
+  /** Returns each entry of the unconfirmed logs of {@code log} as NUMBER=DATA. */
+  final List<String> readUnconfirmedEntries(String log) {
+    return listUnconfirmedLogs(log).stream()
         .flatMap(name -> readSurvivingEntries(name).stream())
         .map(entry -> entry.number() + "=" + decode(List.of(entry)).getFirst())
         .toList();

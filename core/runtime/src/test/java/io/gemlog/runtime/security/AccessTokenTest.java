@@ -1,0 +1,30 @@
+package io.gemlog.runtime.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.UnconfirmedLogNames;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AccessTokenTest {
+  @ParameterizedTest
+  @CsvSource({
+    "'', true",
+    "doc/, true",
+    "doc/7, true",
+    "doc/7., false",
+    "doc/7.unconfirmed-, false"
+  })
+  void permitsAnUnconfirmedLogOnlyWithItsOriginal(String prefix, boolean expected) {
+    AccessToken token =
+        new AccessToken("editor", List.of(Operation.READ), List.of(prefix), Instant.EPOCH);
+    LogName log = LogName.of("doc/7");
+
+    assertThat(token.permits(Operation.READ, log)).isEqualTo(expected);
+    assertThat(token.permits(Operation.READ, UnconfirmedLogNames.createName(log, 0, 0, 240)))
+        .isEqualTo(expected);
+  }
+}
