@@ -27,6 +27,7 @@ public final class ClientBuilder {
   private int maxSubscriptions = 250_000;
   private int subscriptionBufferBytes = 256 << 10;
   private boolean chainConditionalWrites = true;
+  private boolean storesEntryNumbers = true;
 
   ClientBuilder(List<Address> bootstrapAddresses) {
     checkArgument(!bootstrapAddresses.isEmpty(), "bootstrapAddresses is empty");
@@ -36,6 +37,16 @@ public final class ClientBuilder {
   /** Accepts only this cluster. By default the client keeps to the first cluster that answers. */
   public ClientBuilder clusterId(String clusterId) {
     this.clusterId = clusterId;
+    return this;
+  }
+
+  /**
+   * Whether the application may continue from entry numbers that this client has not returned,
+   * which is the default. Unless it then sets {@link #clusterId}, a cluster that was restored from
+   * a backup refuses it until {@code gemlog admin confirm-cursor-reset}.
+   */
+  public ClientBuilder storesEntryNumbers(boolean storesEntryNumbers) {
+    this.storesEntryNumbers = storesEntryNumbers;
     return this;
   }
 
@@ -151,6 +162,7 @@ public final class ClientBuilder {
     return new ClientOptions(
         bootstrapAddresses,
         clusterId,
+        storesEntryNumbers && clusterId.isEmpty(),
         tls,
         tokenSupplier,
         maxPendingRequests,

@@ -46,7 +46,7 @@ final class ClientEngine implements ServerConnection.Listener {
     this.loop = loop;
     this.options = options;
     this.pool = new ConnectionPool(loop, network, options, view, this);
-    this.router = new Router(pool, view, table);
+    this.router = new Router(pool, view, table, options.mayHaveForeignCursors());
     this.follower = new ViewFollower(pool, view, options.bootstrapAddresses());
     this.timer = new RequestTimer(loop, router, this::describeWaitReason);
     this.coalescer = new Coalescer(loop);

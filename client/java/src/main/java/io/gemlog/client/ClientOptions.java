@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 record ClientOptions(
     List<Address> bootstrapAddresses,
     String clusterId,
+    boolean mayHaveForeignCursors,
     @Nullable ClientTls tls,
     @Nullable Supplier<String> tokenSupplier,
     int maxPendingRequests,

@@ -300,6 +300,11 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
+  public boolean awaitsCursorReset() {
+    return engine.router.awaitsCursorReset;
+  }
+
+  @Override
   public void close() {
     engine.close();
     loopCloser.run();

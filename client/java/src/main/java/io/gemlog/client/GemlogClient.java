@@ -248,6 +248,12 @@ public interface GemlogClient extends AutoCloseable {
   long getBootstrapId();
 
   /**
+   * Returns whether the cluster is known to refuse {@linkplain ClientBuilder#storesEntryNumbers
+   * stored entry numbers}.
+   */
+  boolean awaitsCursorReset();
+
+  /**
    * Closes the connections without waiting for answers. An incomplete write that may have reached a
    * server fails with {@link OutcomeUnknownException}, everything else with {@link
    * RejectedException}. It waits at most a second for their callbacks.

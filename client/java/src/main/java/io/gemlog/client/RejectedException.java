@@ -31,7 +31,7 @@ public sealed class RejectedException extends GemlogException
 
     /** A server of the log's shard has no room for the write. Trims and deletes still succeed. */
     STORAGE_FULL,
-    /** A recovery may have replaced the entry before a cursor, as after a restore of all disks. */
+    /** A recovery or a restore may have replaced the entry before a cursor. */
     HISTORY_CHANGED
   }
 

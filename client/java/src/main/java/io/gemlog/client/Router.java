@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -15,6 +16,7 @@ final class Router {
   private final ConnectionPool pool;
   private final ClusterView view;
   private final RequestTable table;
+  private final boolean mayHaveForeignCursors;
 
   /** The requests that wait for the first view. */
   private final RequestList<Request> unrouted = new RequestList<>();
@@ -30,7 +32,11 @@ final class Router {
   /** That of the view. Any thread may read it. */
   volatile long bootstrapId;
 
-  Router(ConnectionPool pool, ClusterView view, RequestTable table) {
+  /** That of the view. Any thread may read it. */
+  volatile boolean awaitsCursorReset;
+
+  Router(ConnectionPool pool, ClusterView view, RequestTable table, boolean mayHaveForeignCursors) {
+    this.mayHaveForeignCursors = mayHaveForeignCursors;
     this.pool = pool;
     this.view = view;
     this.table = table;
@@ -66,6 +72,12 @@ final class Router {
       unrouted.addLast(request);
       return;
     }
+    if (awaitsCursorReset && mayHaveForeignCursors) {
+      request.abort(
+          Reason.HISTORY_CHANGED,
+          "the client sets no clusterId, and " + ClusterMetadata.CURSOR_RESET_ADVICE);
+      return;
+    }
     int shard = request.getShard(getShardCount());
     ShardRoute route = routesByShard[shard];
     if (route == null) {
@@ -83,6 +95,7 @@ final class Router {
 
   /** Acts on a delta that has just been applied to the view. */
   void handleViewChange(ClusterDelta delta) {
+    awaitsCursorReset = view.getMetadata().awaitsCursorReset();
     bootstrapId = view.getMetadata().bootstrapId();
     featureLevel = view.getFeatureLevel();
     if (getShardCount() == 0 && view.getShardCount() > 0) {

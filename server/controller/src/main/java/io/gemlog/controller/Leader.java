@@ -22,6 +22,7 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
@@ -233,6 +234,7 @@ final class Leader {
           Salvage _,
           AcceptLoss _,
           ReserveEntryNumbers _,
+          AwaitCursorReset _,
           ImportLoss _ ->
           submitRequest(request, connection);
       case RemoveController removal ->

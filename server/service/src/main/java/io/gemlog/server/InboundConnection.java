@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
@@ -78,6 +79,8 @@ final class InboundConnection implements ConnectionHandler {
     Replicator replicator = server.replicator().get();
     if (incompatibility != null) {
       refuseConnection(incompatibility);
+    } else if (mayHaveForeignCursors(hello)) {
+      refuseConnection("the client sets no clusterId, and " + ClusterMetadata.CURSOR_RESET_ADVICE);
     } else if (hello.role() != SessionMessage.Role.SERVER) {
       connection.send(server.createHello());
       delegate = new ClientSession(server, connection, hello.id());
@@ -86,6 +89,13 @@ final class InboundConnection implements ConnectionHandler {
     } else {
       connection.close();
     }
+  }
+
+  /** A later client tests this itself. This one would adopt the cluster id of any greeting. */
+  private boolean mayHaveForeignCursors(Hello hello) {
+    return hello.protocolVersion() < 3
+        && hello.clusterId().isEmpty()
+        && server.views().getView().getMetadata().awaitsCursorReset();
   }
 
   private void refuseConnection(String reason) {

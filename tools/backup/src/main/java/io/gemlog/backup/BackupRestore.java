@@ -22,7 +22,7 @@ public record BackupRestore(
     AdminConnector adminConnector,
     BackupDirectory directory,
     Progress progress) {
-  /** Connects to the cluster's controllers, which only a backup from after a salvage needs. */
+  /** Connects to the cluster's controllers. */
   public interface AdminConnector {
     AdminClient connectAdmin() throws IOException;
   }
@@ -43,6 +43,9 @@ public record BackupRestore(
       throw new IOException(
           "clusterId=%s is not empty; restore to a cluster that has never been written"
               .formatted(cluster.clusterId()));
+    }
+    try (AdminClient admin = adminConnector.connectAdmin()) {
+      admin.requireCursorReset().join();
     }
     AtomicLong reservedGapCount = new AtomicLong();
     ByteBudget budget = new ByteBudget();

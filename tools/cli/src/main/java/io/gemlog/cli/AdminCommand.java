@@ -32,6 +32,7 @@ import picocli.CommandLine.TypeConversionException;
       AdminDecommissionCommand.class,
       AdminEraseCommand.class,
       AdminCommand.DeclareLostCommand.class,
+      AdminCommand.ConfirmCursorResetCommand.class,
       AdminShardCommand.ReopenCommand.class,
       AdminShardCommand.SalvageCommand.class,
       AdminShardCommand.AcceptLossCommand.class,
@@ -143,6 +144,26 @@ final class AdminCommand {
     @Override
     CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.declareLost(serverId);
+    }
+  }
+
+  @Command(
+      name = "confirm-cursor-reset",
+      description =
+          "Let a restored cluster accept plain entry numbers, and clients without a cluster id.")
+  static final class ConfirmCursorResetCommand extends ChangeCommand {
+    @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
+
+    @Override
+    void prepareChange(StandardStreams streams) throws IOException {
+      confirmation.confirmConsequence(
+          streams,
+          "An application that still has an entry number of the exported cluster will skip entries without an error.");
+    }
+
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.confirmCursorReset();
     }
   }
 

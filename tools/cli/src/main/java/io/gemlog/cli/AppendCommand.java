@@ -47,7 +47,8 @@ final class AppendCommand extends LogCommand {
   @Override
   void run(StandardStreams streams) throws IOException, InterruptedException {
     var _ = LogName.of(log); // Refuses a bad name before any wait for input.
-    try (GemlogClient client = clientOptions.connect()) {
+    try (GemlogClient client =
+        clientOptions.createClientBuilder().storesEntryNumbers(ifLast.isPresent()).build()) {
       if (data == null) {
         appendLines(client, streams);
       } else {

@@ -58,7 +58,7 @@ final class BackupCommand {
     }
 
     final BackupClient connect() throws IOException {
-      return clientOptions.createClientBuilder().buildBackupClient();
+      return clientOptions.createClientBuilder().storesEntryNumbers(false).buildBackupClient();
     }
   }
 
@@ -96,6 +96,8 @@ final class BackupCommand {
         new BackupRestore(client, clientOptions::connectAdmin, directory, progress)
             .restoreSnapshot(snapshot);
       }
+      streams.printDiagnostic(
+          "reset the cursors of the applications, and then run `gemlog admin confirm-cursor-reset`");
       return snapshot;
     }
   }

@@ -11,7 +11,8 @@ final class DeleteCommand extends LogCommand {
 
   @Override
   void run(StandardStreams streams) throws IOException {
-    try (GemlogClient client = clientOptions.connect()) {
+    try (GemlogClient client =
+        clientOptions.createClientBuilder().storesEntryNumbers(ifLast.isPresent()).build()) {
       client.deleteIf(log, ifLast.getCondition()).join();
     }
   }

@@ -33,7 +33,8 @@ final class ListCommand extends Subcommand {
     long remainingCount = limit == null ? Long.MAX_VALUE : limit;
     checkMinimum("--limit", remainingCount, 1);
     AtomicReference<@Nullable IncompleteListingException> incomplete = new AtomicReference<>();
-    try (GemlogClient client = clientOptions.createClientBuilder().build()) {
+    try (GemlogClient client =
+        clientOptions.createClientBuilder().storesEntryNumbers(false).build()) {
       for (String afterName = after; remainingCount > 0; ) {
         int maxNames = (int) Math.min(remainingCount, PAGE_NAMES);
         LogPage page =

@@ -73,7 +73,11 @@ final class ReadCommand extends LogCommand {
   void run(StandardStreams streams) throws IOException, InterruptedException {
     ReadRange bounds = createBounds();
     try (GemlogClient client =
-            clientOptions.createClientBuilder().maxResultBytes(PAGE_BYTES).build();
+            clientOptions
+                .createClientBuilder()
+                .storesEntryNumbers(fromEntryNumber != null)
+                .maxResultBytes(PAGE_BYTES)
+                .build();
         EntryPrinter printer = EntryPrinter.create(streams.output(), json)) {
       LogSlice slice;
       try {

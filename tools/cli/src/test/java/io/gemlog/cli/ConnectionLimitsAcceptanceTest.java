@@ -17,6 +17,7 @@ import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
+import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
@@ -171,9 +172,11 @@ final class ConnectionLimitsAcceptanceTest {
     for (int connectionIndex = 0; connectionIndex < 2; connectionIndex++) {
       RawConnection connection =
           openSocket().send(RawConnection.createHello("", Role.CLIENT, -1, ""));
-      connection.send(requests).send(createRead(601));
+      connection.send(requests);
 
-      assertThat(connection.receive(ClientMessage.class)).isInstanceOf(ReadResult.class);
+      for (int index = 0; index < requests.length; index++) {
+        assertThat(connection.receive(ClientMessage.class)).isInstanceOf(SubscribedLog.class);
+      }
     }
   }
 

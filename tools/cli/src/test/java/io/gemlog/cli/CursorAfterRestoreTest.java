@@ -1,7 +1,14 @@
 package io.gemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -11,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader has entry 2 of the original cluster, and the restored one reuses that number. */
 @Timeout(180)
@@ -38,13 +44,44 @@ final class CursorAfterRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a plain entry number does not identify its cluster",
-      withExceptions = AssertionError.class)
-  void storedEntryNumberSkipsNoEntry() {
+  void storedEntryNumberSkipsNoEntry() throws Exception {
     String entryNumber = HttpApi.getHeader(readLog(ORIGINAL, "-1"), "Gemlog-Last-Entry");
 
     assertThat(readLog(RESTORED, entryNumber).body()).isNotEqualTo("third");
+    HttpApi.assertError(readLog(RESTORED, entryNumber), 410, "confirm-cursor-reset");
+    RESTORED.getCluster().kill();
+    RESTORED.getCluster().start();
+    HttpApi.assertError(readLog(RESTORED, entryNumber), 410, "confirm-cursor-reset");
+    String offset = HttpApi.getHeader(readLog(RESTORED, "0"), "Stream-Next-Offset");
+    assertThat(readLog(RESTORED, offset).statusCode()).isEqualTo(200);
+    String bootstrap = "--bootstrap=" + RESTORED.getCluster().getServer(1).getAddress();
+    CommandResult.runCommand("read", "doc", bootstrap).assertSuccess();
+    CommandResult.runCommand("read", "doc", "--from=3", bootstrap)
+        .assertFailure(1, "confirm-cursor-reset");
+    assertThat(greetAsVersion2()).isInstanceOf(Goodbye.class);
+
+    try (GemlogClient client = RESTORED.createClientBuilder().build()) {
+      assertThatThrownBy(() -> client.read("doc", 3, 1).join())
+          .hasMessageContaining("confirm-cursor-reset");
+
+      CommandResult.runCommand("admin", "confirm-cursor-reset", "--yes", bootstrap).assertSuccess();
+
+      while (client.awaitsCursorReset() || readLog(RESTORED, entryNumber).statusCode() == 410) {
+        Thread.sleep(10);
+      }
+      assertThat(client.read("doc", 3, 1).join().entries()).hasSize(1);
+    }
+    assertThat(readLog(RESTORED, entryNumber).body()).isEqualTo("third");
+    assertThat(greetAsVersion2()).isInstanceOf(Hello.class);
+  }
+
+  /** Returns the answer to a client of release 0.2.0 without a cluster id. */
+  private static SessionMessage greetAsVersion2() throws IOException {
+    try (var connection = RawConnection.open(RESTORED.getCluster().getServer(1).getAddress())) {
+      return connection
+          .send(new Hello(2, "", Role.CLIENT, 1, 0, 0, ""))
+          .receive(SessionMessage.class);
+    }
   }
 
   private static void runCommand(ClusterExtension cluster, String... arguments) {

@@ -11,6 +11,7 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
@@ -249,6 +250,18 @@ public final class AdminClient implements AutoCloseable {
    */
   public CompletableFuture<String> reserveEntryNumbers(long lastEntryNumber) {
     return runCommand(new ReserveEntryNumbers(lastEntryNumber));
+  }
+
+  /**
+   * Makes a cluster that is being restored refuse the entry numbers that applications have stored.
+   */
+  public CompletableFuture<String> requireCursorReset() {
+    return runCommand(new AwaitCursorReset(true));
+  }
+
+  /** Ends {@link #requireCursorReset}. */
+  public CompletableFuture<String> confirmCursorReset() {
+    return runCommand(new AwaitCursorReset(false));
   }
 
   /**

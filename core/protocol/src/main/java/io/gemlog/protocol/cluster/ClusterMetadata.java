@@ -11,8 +11,14 @@ import java.util.random.RandomGenerator;
  *     cluster-id}. It is 0 in a state of release 0.1.0, until the migration assigns one
  * @param decisionCount a number of decisions of the log, all of which the view reflects. Unlike the
  *     view's index, it rises for as long as servers write
+ * @param awaitsCursorReset whether the cluster was restored from a backup, and no operator has
+ *     confirmed that the applications have discarded the entry numbers of the exported cluster
  */
-public record ClusterMetadata(long bootstrapId, long decisionCount) {
+public record ClusterMetadata(long bootstrapId, long decisionCount, boolean awaitsCursorReset) {
+  /** Says why a cluster that {@link #awaitsCursorReset} refuses a stored entry number. */
+  public static final String CURSOR_RESET_ADVICE =
+      "the cluster was restored from a backup, and reuses entry numbers of the exported one: discard stored entry numbers, and then run `gemlog admin confirm-cursor-reset`";
+
   /** The metadata of an empty view, and of a state of release 0.1.0. */
   public static final ClusterMetadata NONE = new ClusterMetadata(0, 0);
 
@@ -21,6 +27,10 @@ public record ClusterMetadata(long bootstrapId, long decisionCount) {
 
   /** Version 2 encodes a feature level. Below this one, it has no bootstrap id. */
   static final int VERSION_2_FEATURE_LEVEL = 2;
+
+  public ClusterMetadata(long bootstrapId, long decisionCount) {
+    this(bootstrapId, decisionCount, /* awaitsCursorReset= */ false);
+  }
 
   public static ClusterMetadata ofNewCluster(RandomGenerator random) {
     return new ClusterMetadata(generateEvenId(random) + 1, 0);
@@ -45,7 +55,11 @@ public record ClusterMetadata(long bootstrapId, long decisionCount) {
   }
 
   public ClusterMetadata withDecisionCount(long count) {
-    return new ClusterMetadata(bootstrapId, count);
+    return new ClusterMetadata(bootstrapId, count, awaitsCursorReset);
+  }
+
+  public ClusterMetadata withCursorResetAwaited(boolean awaited) {
+    return new ClusterMetadata(bootstrapId, decisionCount, awaited);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -55,6 +69,9 @@ public record ClusterMetadata(long bootstrapId, long decisionCount) {
     if (writer.getVersion() >= 2) {
       writer.writeLong(bootstrapId).writeVarLong(decisionCount);
     }
+    if (writer.getVersion() >= 3) {
+      writer.writeBoolean(awaitsCursorReset);
+    }
   }
 
   public static ClusterMetadata readFrom(ByteReader reader) {
@@ -62,7 +79,10 @@ public record ClusterMetadata(long bootstrapId, long decisionCount) {
       reader.readVarInt();
     }
     return reader.getVersion() >= 2
-        ? new ClusterMetadata(reader.readLong(), reader.readVarLong())
+        ? new ClusterMetadata(
+            reader.readLong(),
+            reader.readVarLong(),
+            reader.getVersion() >= 3 && reader.readBoolean())
         : NONE;
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.Member;
@@ -72,6 +73,18 @@ public sealed interface AdminMessage extends Message {
 
     static AcceptLoss readFrom(ByteReader reader) {
       return new AcceptLoss(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
+  /** Sets {@link ClusterMetadata#awaitsCursorReset}. */
+  record AwaitCursorReset(boolean awaited) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeBoolean(awaited);
+    }
+
+    static AwaitCursorReset readFrom(ByteReader reader) {
+      return new AwaitCursorReset(reader.readBoolean());
     }
   }
 

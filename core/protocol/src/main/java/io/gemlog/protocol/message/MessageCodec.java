@@ -106,6 +106,7 @@ public final class MessageCodec {
     registerType(133, AdminMessage.ForceRecovery.class, AdminMessage.ForceRecovery::readFrom);
     registerType(
         152, AdminMessage.CountedForceRecovery.class, AdminMessage.CountedForceRecovery::readFrom);
+    registerType(202, AdminMessage.AwaitCursorReset.class, AdminMessage.AwaitCursorReset::readFrom);
     registerType(153, AdminMessage.ImportLoss.class, AdminMessage.ImportLoss::readFrom);
     registerType(154, AdminMessage.Reopen.class, AdminMessage.Reopen::readFrom);
     registerType(134, AdminMessage.AdminResult.class, AdminMessage.AdminResult::readFrom);

@@ -1,6 +1,7 @@
 package io.gemlog.controller.state;
 
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
@@ -155,6 +156,15 @@ public final class OperatorRules {
       }
     }
     return AdminResult.ofDone("reserved the numbers through lastEntryNumber=" + number);
+  }
+
+  static AdminResult awaitCursorReset(ClusterState state, boolean awaited) {
+    ClusterMetadata metadata = state.getView().getMetadata();
+    if (metadata.awaitsCursorReset() != awaited) {
+      state.publishMetadata(metadata.withCursorResetAwaited(awaited));
+    }
+    return AdminResult.ofDone(
+        "the cluster " + (awaited ? "refuses" : "accepts") + " plain entry numbers");
   }
 
   static AdminResult importLoss(ClusterState state, ImportLoss request) {

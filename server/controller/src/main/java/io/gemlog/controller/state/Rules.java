@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
+import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.Reopen;
@@ -80,6 +81,7 @@ final class Rules {
       case DeclareLost request -> OperatorRules.declareLost(state, request.server());
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);
       case ReserveEntryNumbers request -> OperatorRules.reserveEntryNumbers(state, request);
+      case AwaitCursorReset request -> OperatorRules.awaitCursorReset(state, request.awaited());
       case ImportLoss request -> OperatorRules.importLoss(state, request);
       case Reopen request -> OperatorRules.reopenShard(state, request);
       case Salvage request -> OperatorRules.salvageShard(state, request, /* damaged= */ false);

@@ -46,6 +46,7 @@ record ClusterDiscovery(GemlogClient client, EventLoop loop) {
     boolean known = client.getBootstrapId() != 0;
     if (known) {
       exchange.getOffsets().setBootstrapId(client.getBootstrapId());
+      exchange.getOffsets().setAwaitsCursorReset(client.awaitsCursorReset());
 
       action.run();
     }

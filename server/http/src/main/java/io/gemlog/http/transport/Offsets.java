@@ -27,6 +27,7 @@ public final class Offsets {
 
   private String clusterTag;
   private long bootstrapId;
+  private boolean awaitsCursorReset;
 
   Offsets(String clusterId) {
     CRC32C checksum = new CRC32C();
@@ -40,6 +41,10 @@ public final class Offsets {
       this.bootstrapId = bootstrapId;
       clusterTag = padNumber(bootstrapId % TAG_MODULUS);
     }
+  }
+
+  public void setAwaitsCursorReset(boolean awaitsCursorReset) {
+    this.awaitsCursorReset = awaitsCursorReset;
   }
 
   public String getClusterTag() {
@@ -83,6 +88,16 @@ public final class Offsets {
     }
     long entryNumber = Long.parseLong(matcher.group("number"));
     if (!clusterTag.equals(tag)) {
+      if (awaitsCursorReset && entryNumber > 0) {
+        throw new HttpError(
+            HttpResponseStatus.GONE,
+            "other-cluster",
+            parameter
+                + "="
+                + text
+                + " is a plain entry number, and "
+                + ClusterMetadata.CURSOR_RESET_ADVICE);
+      }
       return new LogCursor(entryNumber, LogIdentity.ANY);
     }
     String branch = matcher.group("branch");
