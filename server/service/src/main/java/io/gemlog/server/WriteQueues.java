@@ -83,9 +83,7 @@ final class WriteQueues extends FairTask {
   private @Nullable String findDelay(long clientBytes, int bytes) {
     WriteExecutor current = executor.get();
     if (current == null || primary.findAppendDelay() != null) {
-      return primary.isTakingOver()
-          ? "the new primary has not yet committed a record, or recorded its epoch"
-          : null;
+      return primary.isTakingOver() ? "the new primary has not yet committed a record" : null;
     }
     return admission.findDelay(current.getResponses(), clientBytes, bytes);
   }

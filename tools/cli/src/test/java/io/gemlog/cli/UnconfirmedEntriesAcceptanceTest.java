@@ -13,7 +13,6 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import java.io.IOException;
 import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,11 +56,10 @@ final class UnconfirmedEntriesAcceptanceTest {
     }
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpApi api = new HttpApi(client, survivor.getHttpUrl());
-      HttpResponse<String> page = api.send("GET", "/v1/stream/doc", "");
-      assertThat(page.body()).isEqualTo("first");
-      String offset = HttpApi.getHeader(page, "Stream-Next-Offset");
-      HttpApi.assertError(api.send("GET", "/v1/stream/doc?offset=" + offset, ""), 423, unconfirmed);
-      assertThat(api.send("GET", "/v1/stream/" + unconfirmed, "").body()).isEqualTo("second");
+      HttpApi.assertError(api.send("GET", "/v1/stream/doc", ""), 423, unconfirmed);
+      assertThat(api.send("GET", "/v1/stream/doc?paged=true", "").body()).isEqualTo("first");
+      assertThat(api.send("GET", "/v1/stream/" + unconfirmed + "?paged=true", "").body())
+          .isEqualTo("second");
     }
   }
 

@@ -40,8 +40,9 @@ final class SealedPages {
     throw new HttpError(
             LOCKED,
             "sealed",
-            "the sealed log=%s has lost entries %d to %d: later ones survive at offset=%s"
-                .formatted(log, expectedNumber, survivingNumber - 1, nextOffset))
+            "the sealed log=%s has lost entries %d to %d: later ones survive at offset=%s; %s"
+                .formatted(
+                    log, expectedNumber, survivingNumber - 1, nextOffset, failure.getMessage()))
         .withHeader(StreamHeaders.NEXT_OFFSET, nextOffset);
   }
 
