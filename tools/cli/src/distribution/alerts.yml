@@ -43,6 +43,11 @@ groups:
         expr: gemlog_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: { severity: warning }
         annotations: { summary: "The certificate of {{ $labels.instance }}, or its CA, expires within 14 days" }
+      - alert: GemlogClockStep
+        expr: max(gemlog_unconfirmed_clock_step_seconds) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Logs expire {{ $value }} s late, until the time is confirmed" }
       - alert: GemlogSlowDisk
         expr: gemlog_quarantined == 1
         for: 5m

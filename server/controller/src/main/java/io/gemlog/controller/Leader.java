@@ -24,6 +24,7 @@ import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
 import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
@@ -36,6 +37,7 @@ import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.protocol.message.ControlMessage;
+import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import io.gemlog.protocol.message.ControlMessage.FetchRecoveries;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.ControlMessage.Propose;
@@ -172,6 +174,9 @@ final class Leader {
           commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));
         }
       }
+      case AdvanceTime advance
+          when advance.expectedMillis() == state.getView().getMetadata().reachedTimeMillis() ->
+          commands.submitCommand(new Request(advance));
       case ShardAlerts alerts -> liveness.recordAlerts(alerts);
       case SlowPeers report -> liveness.recordSlowPeers(report);
       case FetchRecoveries fetch -> {
@@ -230,6 +235,7 @@ final class Leader {
               reply -> reply.ifPresent(connection::send));
       case DeclareLost _,
           SetDrainState _,
+          ConfirmTime _,
           Reopen _,
           Salvage _,
           AcceptLoss _,

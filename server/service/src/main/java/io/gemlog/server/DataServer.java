@@ -146,6 +146,9 @@ public final class DataServer implements Node {
     metrics.set(Metric.CLUSTER_SHARDS, views.getView().getShardCount());
     metrics.set(Metric.READY, replicator == null ? 0 : 1);
     metrics.set(Metric.UNREACHABLE_CONTROLLERS, controllers.countUnreachableControllers());
+    metrics.set(
+        Metric.UNCONFIRMED_CLOCK_STEP_SECONDS,
+        TimeUnit.MILLISECONDS.toSeconds(controllers.getClock().getUnconfirmedStepMillis()));
     metrics.set(Metric.CONTROLLER_CONNECTED, controllers.hasLeader() ? 1 : 0);
     metrics.set(
         Metric.SYNC_LATENCY_MICROSECONDS,

@@ -8,6 +8,8 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +38,7 @@ import picocli.CommandLine.TypeConversionException;
       AdminShardCommand.ReopenCommand.class,
       AdminShardCommand.SalvageCommand.class,
       AdminShardCommand.AcceptLossCommand.class,
+      AdminCommand.ConfirmTimeCommand.class,
       AdminCommand.RemoveControllerCommand.class,
       AdminCommand.ForceRecoveryCommand.class
     })
@@ -164,6 +167,24 @@ final class AdminCommand {
     @Override
     CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
       return admin.confirmCursorReset();
+    }
+  }
+
+  @Command(name = "confirm-time", description = "Confirm this machine's time after a clock step.")
+  static final class ConfirmTimeCommand extends ChangeCommand {
+    @Mixin private final ConfirmationOption confirmation = new ConfirmationOption();
+
+    @Override
+    void prepareChange(StandardStreams streams) throws IOException {
+      confirmation.confirmConsequence(
+          streams,
+          "This machine's clock shows %s. Logs whose expiry time is earlier are deleted."
+              .formatted(Instant.now().truncatedTo(ChronoUnit.SECONDS)));
+    }
+
+    @Override
+    CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+      return admin.confirmTime(Instant.now());
     }
   }
 

@@ -48,6 +48,11 @@ final class AdminStatusCommand extends Subcommand {
       if (!report.arbiters().isEmpty()) {
         streams.printLine("Arbiters: " + String.join(", ", report.arbiters()));
       }
+      if (report.unconfirmedClockStepSeconds() > 0) {
+        streams.printLine(
+            "Logs expire %d s late, after a step of the clocks or an outage. If the time is right: gemlog admin confirm-time"
+                .formatted(report.unconfirmedClockStepSeconds()));
+      }
       if (report.sealedShardCount() > 0) {
         printSealedShards(admin.getView().join(), streams);
       }

@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
+import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
 import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
@@ -33,6 +34,7 @@ import io.gemlog.runtime.Network;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -271,6 +273,13 @@ public final class AdminClient implements AutoCloseable {
   public CompletableFuture<String> importLoss(int shard, long lastEntryNumber) {
     checkArgument(shard >= 0, "shard=%d must not be negative", shard);
     return runCommand(new ImportLoss(shard, lastEntryNumber));
+  }
+
+  /**
+   * States that {@code time} has been reached, and so lets the logs that are due by then expire.
+   */
+  public CompletableFuture<String> confirmTime(Instant time) {
+    return runCommand(new ConfirmTime(time.toEpochMilli()));
   }
 
   private CompletableFuture<String> runShardCommand(

@@ -31,6 +31,7 @@ public record ClusterReport(
     int servingShardCount,
     int movingShardCount,
     int sealedShardCount,
+    long unconfirmedClockStepSeconds,
     List<ControllerRow> controllers,
     List<String> arbiters,
     List<ServerRow> servers,
@@ -81,6 +82,10 @@ public record ClusterReport(
         status.servingShardCount(),
         status.movingShardCount(),
         statistics.stream().mapToInt(server -> (int) server.getValue(Metric.SEALED_SHARDS)).sum(),
+        statistics.stream()
+            .mapToLong(server -> server.getValue(Metric.UNCONFIRMED_CLOCK_STEP_SECONDS))
+            .max()
+            .orElse(0),
         status.controllers().stream().map(ClusterReport::createRow).toList(),
         status.arbiters().stream().map(ArbiterId::toString).toList(),
         status.servers().stream()

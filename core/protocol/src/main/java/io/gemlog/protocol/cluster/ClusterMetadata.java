@@ -13,8 +13,10 @@ import java.util.random.RandomGenerator;
  *     view's index, it rises for as long as servers write
  * @param awaitsCursorReset whether the cluster was restored from a backup, and no operator has
  *     confirmed that the applications have discarded the entry numbers of the exported cluster
+ * @param reachedTimeMillis a Unix time that is known to have been reached, or 0. It never falls
  */
-public record ClusterMetadata(long bootstrapId, long decisionCount, boolean awaitsCursorReset) {
+public record ClusterMetadata(
+    long bootstrapId, long decisionCount, boolean awaitsCursorReset, long reachedTimeMillis) {
   /** Says why a cluster that {@link #awaitsCursorReset} refuses a stored entry number. */
   public static final String CURSOR_RESET_ADVICE =
       "the cluster was restored from a backup, and reuses entry numbers of the exported one: discard stored entry numbers, and then run `gemlog admin confirm-cursor-reset`";
@@ -29,7 +31,7 @@ public record ClusterMetadata(long bootstrapId, long decisionCount, boolean awai
   static final int VERSION_2_FEATURE_LEVEL = 2;
 
   public ClusterMetadata(long bootstrapId, long decisionCount) {
-    this(bootstrapId, decisionCount, /* awaitsCursorReset= */ false);
+    this(bootstrapId, decisionCount, /* awaitsCursorReset= */ false, /* reachedTimeMillis= */ 0);
   }
 
   public static ClusterMetadata ofNewCluster(RandomGenerator random) {
@@ -55,11 +57,15 @@ public record ClusterMetadata(long bootstrapId, long decisionCount, boolean awai
   }
 
   public ClusterMetadata withDecisionCount(long count) {
-    return new ClusterMetadata(bootstrapId, count, awaitsCursorReset);
+    return new ClusterMetadata(bootstrapId, count, awaitsCursorReset, reachedTimeMillis);
   }
 
   public ClusterMetadata withCursorResetAwaited(boolean awaited) {
-    return new ClusterMetadata(bootstrapId, decisionCount, awaited);
+    return new ClusterMetadata(bootstrapId, decisionCount, awaited, reachedTimeMillis);
+  }
+
+  public ClusterMetadata withReachedTime(long timeMillis) {
+    return new ClusterMetadata(bootstrapId, decisionCount, awaitsCursorReset, timeMillis);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -70,7 +76,7 @@ public record ClusterMetadata(long bootstrapId, long decisionCount, boolean awai
       writer.writeLong(bootstrapId).writeVarLong(decisionCount);
     }
     if (writer.getVersion() >= 3) {
-      writer.writeBoolean(awaitsCursorReset);
+      writer.writeBoolean(awaitsCursorReset).writeLong(reachedTimeMillis);
     }
   }
 
@@ -82,7 +88,8 @@ public record ClusterMetadata(long bootstrapId, long decisionCount, boolean awai
         ? new ClusterMetadata(
             reader.readLong(),
             reader.readVarLong(),
-            reader.getVersion() >= 3 && reader.readBoolean())
+            reader.getVersion() >= 3 && reader.readBoolean(),
+            reader.getVersion() >= 3 ? reader.readLong() : 0)
         : NONE;
   }
 }

@@ -33,7 +33,8 @@ public enum Metric {
   DISK_HEADROOM_BYTES("Bytes that appends can add before the disk is full; 0 while it is."),
   ERASURE_LAG_SECONDS("Time since the start of the last completed erasure, or of the process."),
   LOG_INDEX_BYTES("Memory that the log replicas take while they are idle."),
-  LOG_INDEX_LIMIT_BYTES("The setting log-index-size, at which the server creates no further log.");
+  LOG_INDEX_LIMIT_BYTES("The setting log-index-size, at which the server creates no further log."),
+  UNCONFIRMED_CLOCK_STEP_SECONDS("Delay of the expiry of logs, until `admin confirm-time`.");
 
   private final String description;
 

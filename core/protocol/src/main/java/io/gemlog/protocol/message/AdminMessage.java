@@ -100,6 +100,18 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
+  /** States that the Unix time {@code timeMillis} has been reached, so logs may expire up to it. */
+  record ConfirmTime(long timeMillis) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeLong(timeMillis);
+    }
+
+    static ConfirmTime readFrom(ByteReader reader) {
+      return new ConfirmTime(reader.readLong());
+    }
+  }
+
   /** Makes every shard continue above {@code lastEntryNumber} after a later loss. */
   record ReserveEntryNumbers(long lastEntryNumber) implements AdminMessage {
     @Override

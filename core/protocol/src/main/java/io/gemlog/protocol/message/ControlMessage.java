@@ -253,4 +253,16 @@ public sealed interface ControlMessage extends Message {
       return new FloorsRaised(reader.readVarLong(), reader.readList(ByteReader::readVarInt));
     }
   }
+
+  /** Replaces the cluster's reached time by {@code timeMillis}, if it is {@code expectedMillis}. */
+  record AdvanceTime(long expectedMillis, long timeMillis) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeLong(expectedMillis).writeLong(timeMillis);
+    }
+
+    static AdvanceTime readFrom(ByteReader reader) {
+      return new AdvanceTime(reader.readLong(), reader.readLong());
+    }
+  }
 }

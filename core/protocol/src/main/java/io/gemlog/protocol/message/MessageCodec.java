@@ -114,6 +114,8 @@ public final class MessageCodec {
     registerType(135, AdminMessage.StatusResult.class, AdminMessage.StatusResult::readFrom);
     registerType(
         151, AdminMessage.ReserveEntryNumbers.class, AdminMessage.ReserveEntryNumbers::readFrom);
+    registerType(109, ControlMessage.AdvanceTime.class, ControlMessage.AdvanceTime::readFrom);
+    registerType(159, AdminMessage.ConfirmTime.class, AdminMessage.ConfirmTime::readFrom);
     registerType(150, AdminMessage.RemoveController.class, AdminMessage.RemoveController::readFrom);
   }
 

@@ -7,12 +7,14 @@ import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
 import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
+import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ImportLoss;
 import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.Register;
@@ -62,6 +64,7 @@ final class Rules {
   private static @Nullable Message applyRequest(ClusterState state, Message message) {
     switch (message) {
       case Register register -> ServerRules.applyRegistration(state, register);
+      case AdvanceTime advance -> TimeRules.advanceTime(state, advance);
       case Report report -> ServerRules.applyReport(state, report);
       case Propose propose ->
           propose
@@ -78,6 +81,7 @@ final class Rules {
     return switch (message) {
       case RaiseFloors request -> ShardRules.raiseFloors(state, request);
       case SetDrainState request -> OperatorRules.setDrainState(state, request);
+      case ConfirmTime request -> TimeRules.confirmTime(state, request.timeMillis());
       case DeclareLost request -> OperatorRules.declareLost(state, request.server());
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);
       case ReserveEntryNumbers request -> OperatorRules.reserveEntryNumbers(state, request);

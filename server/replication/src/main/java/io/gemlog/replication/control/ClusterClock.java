@@ -43,6 +43,7 @@ public final class ClusterClock {
   /** The latest offset that most expected clocks have reached, or else all that were ever read. */
   private long majorityOffsetMillis = Long.MAX_VALUE;
 
+  private final TimeLimit limit = new TimeLimit();
   private boolean skewed;
 
   public ClusterClock(EventLoop loop) {
@@ -100,14 +101,31 @@ public final class ClusterClock {
     return getBoundedMillis(lastKnownOffsetMillis);
   }
 
-  /** Like {@link #getMillis}, but a clock that was never read counts as the earliest. */
+  /** Returns the time by which logs expire. It lags after a jump, and is 0 until a view has one. */
   public long getDeletionMillis() {
+    return limit.limitTime(getMajorityMillis(), getMonotonicMillis());
+  }
+
+  /** Returns by how much the expiry of logs is late, until an operator confirms the time. */
+  public long getUnconfirmedStepMillis() {
+    long wallMillis = getMajorityMillis();
+    long deletionMillis = limit.limitTime(wallMillis, getMonotonicMillis());
+    return deletionMillis == 0 ? 0 : wallMillis - deletionMillis;
+  }
+
+  /** Notes a time that the controllers have stored, or 0. */
+  void setReachedTime(long timeMillis) {
+    limit.raiseLimit(timeMillis, getMonotonicMillis());
+  }
+
+  /** Like {@link #getMillis}, but a clock that was never read counts as the earliest. */
+  long getMajorityMillis() {
     return getBoundedMillis(majorityOffsetMillis);
   }
 
   /** Returns whether the clocks that were never read could not show the time to be far ahead. */
   public boolean isConfirmed() {
-    return !expectedSources.isEmpty() && getMillis() - getDeletionMillis() <= WARNING_SKEW_MILLIS;
+    return !expectedSources.isEmpty() && getMillis() - getMajorityMillis() <= WARNING_SKEW_MILLIS;
   }
 
   private long getBoundedMillis(long maxOffsetMillis) {

@@ -119,6 +119,8 @@ public final class ControllerLink {
     maintainChannels();
     node.loop().scheduleRepeatedly(RECONNECT_INTERVAL_NANOS, this::maintainChannels);
     node.loop().scheduleRepeatedly(ClusterClock.READING_INTERVAL_NANOS, this::requestClockReadings);
+    TimeRecorder timeRecorder = new TimeRecorder(clock, views.getView(), this);
+    node.loop().scheduleRepeatedly(ClusterClock.READING_INTERVAL_NANOS, timeRecorder::recordTime);
   }
 
   /** Returns the clock to which this link adds the readings of the controllers. */
@@ -197,6 +199,7 @@ public final class ControllerLink {
   }
 
   private void onViewChanged(ClusterDelta delta) {
+    clock.setReachedTime(views.getView().getMetadata().reachedTimeMillis());
     if (registered) {
       clusterFile.recordView(views.getView());
     }
