@@ -27,6 +27,22 @@ A horizon must never fall, because the receipts below it are gone. If it is ahea
 
 The scenarios for writes with a future date made one server's clock jump. After the change they would have passed without producing such a date, so they now move every clock.
 
+## When most clocks are wrong
+
+One bad time source moves every clock, and the median then deleted every log with an `expires-at-millis` at once: four of the six cases of `ClockStepScenarioTest` failed. Deletions now use the earlier of the median and a limit, which advances with the monotonic clock from a time in the configuration log.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who advances the stored time? | The leader, by its own monotonic clock; any server | Any server, by compare-and-set, every 30 s. With the leader, each outage of the controllers would have needed a confirmation, although the servers had observed that time. The first value is a median too, and not one controller's clock. |
+| What does a server store? | Its limit; its deletion time | The deletion time. Limits would follow the fastest monotonic clock of the fleet. |
+| Which steps pass? | None; a fixed tolerance; a budget | A budget of 2 minutes that refills at 1% of the elapsed time. Without any, each restart of the cluster would need an operator. A fixed tolerance would let 20 jumps of a minute add up. |
+| Should a large step be caught up slowly? | | No: a wrong clock would then delete early by that rate, without any operator's action. |
+| What does the operator confirm? | The cluster's clock; the time of the operator's machine | The latter, so that the command is harmless while the cluster's clocks are still wrong. |
+
+The cost: no node can tell a long outage of all nodes from a jump during a short one. After an outage of over 90 s, logs expire late by its length until `admin confirm-time`. On real processes that restarted 30 days ahead, a log with a day left survived, the status named the command, and the log expired after it.
+
+The stored time never falls. A cluster that was bootstrapped, or confirmed, with a clock far ahead has no limit until that time is reached.
+
 ## Not covered
 
 Entry timestamps, token expiry and certificate validity use the local wall clock, and `ttl-seconds` uses the primary's monotonic clock. Nodes on one machine share a clock but count separately.
