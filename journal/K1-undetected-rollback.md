@@ -1,6 +1,6 @@
 # K1, N5, D9, K2, K24: losses that no node can detect
 
-**Found by** the [model](shard-model.md) (K1, K2) and independent testers (models). These stay open. In each, two histories leave the running nodes with identical disks, and need different answers.
+**Found by** the [model](shard-model.md) (K1, K2) and independent testers (models). The [boot marker](boot-marker.md) has since closed K1, N5 and D9 by waiting, and K2 is a stated limit. In each, two histories leave the running nodes with identical disks, and need different answers.
 
 | Row | History A | History B | A needs | B needs |
 |---|---|---|---|---|
@@ -26,4 +26,4 @@ P1 by itself is thus satisfiable, and the conflict is with [erasure](A4-deleted-
 
 *Attempt.* A replaced server kept its replica while its disk had ample space, and took part in salvages. The entry then survived. Among 139 related scenario tests, four others failed. A decommissioned server never erased its replicas, and `admin erase` timed out. In two, a forced recovery at feature level 1 served a stale replica, since a dropped one is its only evidence of a move. Keeping the replica only until the next erasure would delay the loss by hours, and let a salvage return deleted logs. The attempt was undone. Until the move is confirmed at full strength, the replica is kept.
 
-**Tests.** `IndistinguishableLossScenarioTest`, all expected to fail.
+**Tests.** `RebootScenarioTest` and `IndistinguishableLossScenarioTest`.

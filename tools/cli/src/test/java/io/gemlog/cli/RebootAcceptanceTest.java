@@ -23,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 final class RebootAcceptanceTest {
   @RegisterExtension
-  static final ClusterExtension CLUSTER = new ClusterExtension(3, 3, ClusterExtension.createStallTolerantOptions());
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(3, 3, ClusterExtension.createStallTolerantOptions());
 
   private final LocalCluster cluster = CLUSTER.getCluster();
   private final List<LocalNode> controllers = cluster.getNodes(Role.CONTROLLER);
@@ -72,7 +73,8 @@ final class RebootAcceptanceTest {
     assertUnavailable("last");
     CLUSTER.runCommand("admin", "reopen", "0").assertFailure(1, "restored", "--yes");
     CLUSTER.waitForStatus("(?s)(server-\\d +\\S+ +up .*){3}");
-    assertThat(CLUSTER.runCommand("admin", "reopen", "--all", "--yes").assertSuccess()).endsWith("reopened 120 shards\n");
+    assertThat(CLUSTER.runCommand("admin", "reopen", "--all", "--yes").assertSuccess())
+        .endsWith("reopened 120 shards\n");
     assertNextEntryNumber("last", 2);
   }
 
@@ -109,11 +111,13 @@ final class RebootAcceptanceTest {
   }
 
   private static void assertNextEntryNumber(String log, long expectedNumber) {
-    assertThat(CLUSTER.runCommand("append", log, "next", "--timeout=90").assertSuccess()).isEqualTo(expectedNumber + "\n");
+    assertThat(CLUSTER.runCommand("append", log, "next", "--timeout=90").assertSuccess())
+        .isEqualTo(expectedNumber + "\n");
   }
 
   private static void assertWaitsFor(LocalNode absent, String log) throws InterruptedException {
-    CLUSTER.waitForStatus("(?s)(server-\\d +\\S+ +up .*){2}waiting for the disk of " + absent + ":");
+    CLUSTER.waitForStatus(
+        "(?s)(server-\\d +\\S+ +up .*){2}waiting for the disk of " + absent + ":");
     assertUnavailable(log);
   }
 
@@ -125,14 +129,19 @@ final class RebootAcceptanceTest {
     LocalNode.killAll(nodes);
     for (LocalNode node : nodes) {
       byte[] path = node.getDataDirectory().toRealPath().toString().getBytes(UTF_8);
-      Files.delete(Path.of("/dev/shm", "gemlog-" + Files.getOwner(node.getDataDirectory()).getName(), UUID.nameUUIDFromBytes(path).toString()));
+      Files.delete(
+          Path.of(
+              "/dev/shm",
+              "gemlog-" + Files.getOwner(node.getDataDirectory()).getName(),
+              UUID.nameUUIDFromBytes(path).toString()));
     }
   }
 
   private void saveDisks(List<LocalNode> nodes) throws IOException {
     for (LocalNode node : nodes) {
       node.pause();
-      DirectoryFiles.createArchive(node.getDataDirectory(), snapshotDirectory.resolve(node + ".zip"));
+      DirectoryFiles.createArchive(
+          node.getDataDirectory(), snapshotDirectory.resolve(node + ".zip"));
       node.resume();
     }
   }
@@ -140,7 +149,8 @@ final class RebootAcceptanceTest {
   private void restoreDisks(List<LocalNode> nodes) throws IOException {
     for (LocalNode node : nodes) {
       deleteFiles(node);
-      DirectoryFiles.extractArchive(snapshotDirectory.resolve(node + ".zip"), node.getDataDirectory());
+      DirectoryFiles.extractArchive(
+          snapshotDirectory.resolve(node + ".zip"), node.getDataDirectory());
     }
   }
 
