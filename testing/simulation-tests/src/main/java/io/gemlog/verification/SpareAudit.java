@@ -47,9 +47,13 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
   public void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (message instanceof Heartbeat heartbeat && heartbeat.quarantined()) {
       seriesByLink.keySet().removeIf(link -> link.spareId() == heartbeat.sender().serverId());
-    } else if (message instanceof LatencyProbe probe && !probe.reply()) {
-      recordProbe(
-          new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
+    } else if (message instanceof LatencyProbe probe) {
+      // A primary adopts the verdicts of its peers, and does not repeat them in its own probes.
+      seriesByLink.keySet().removeIf(link -> probe.slowServerIds().contains(link.spareId()));
+      if (!probe.reply()) {
+        recordProbe(
+            new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
+      }
     }
   }
 
@@ -74,7 +78,7 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
     if (shard.getCopyCount() < shard.targets().size()
         && view.getServerCount() > shard.targets().size()
         && !shard.isFenced()
-        && view.getServer(link.primaryId()).isCurrent(shard.getPrimary())
+        && view.getServer(link.primaryId()).toMember().equals(shard.getPrimary())
         && !shard.hasCopyOn(link.spareId())
         && !view.getServer(link.spareId()).draining()) {
       long sinceNanos =
