@@ -29,7 +29,6 @@ public final class Timeline {
   /** The further steps of a shard whose primary has failed. */
   private static final List<Step> TAKEOVER_STEPS =
       List.of(
-          new Step("SecondDecision", EventType.INSTALLED, 2),
           new Step("WriteReceived", EventType.WRITE_RECEIVED, 0),
           new Step("WriteAnswered", EventType.WRITE_ANSWERED, 0));
 

@@ -254,11 +254,6 @@ public final class Peer {
     return latency;
   }
 
-  /** Returns whether the peer's port refuses connections, or it has announced its shutdown. */
-  public boolean isStopped() {
-    return health.isStopped();
-  }
-
   PeerHealth getHealth() {
     return health;
   }

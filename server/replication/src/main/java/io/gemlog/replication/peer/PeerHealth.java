@@ -96,10 +96,6 @@ final class PeerHealth {
     this.stopped = stopped;
   }
 
-  boolean isStopped() {
-    return stopped;
-  }
-
   void markLeaving() {
     leaving = true;
   }
