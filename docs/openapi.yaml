@@ -59,7 +59,9 @@ paths:
           schema: { type: string, minLength: 1, maxLength: 1600 }
         - name: Producer-Epoch
           in: header
-          description: A higher epoch fences the lower ones, and starts at sequence 0.
+          description: >-
+            A higher epoch starts at sequence 0, and fences the lower ones of the same Producer-Id
+            and token subject. It does not fence a writer with another subject.
           schema: { $ref: "#/components/schemas/Number" }
         - name: Producer-Seq
           in: header
@@ -269,8 +271,8 @@ components:
   headers:
     Stream-Next-Offset:
       description: >-
-        The position after the entries written or returned. A producer's duplicate without If-Match
-        gets the log's current end.
+        The position after the entries written or returned. A producer's duplicate gets that of
+        its original, if that is among its last five appends, and else its If-Match or none.
       schema: { type: string, example: "0000000000000000_0000000000000002" }
     Stream-Closed:
       description: Present if the log is closed.

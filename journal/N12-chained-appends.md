@@ -14,4 +14,4 @@
 
 **Cost.** A writer that resends its edits from within a conflict's callback, while its earlier calls are incomplete, gets further conflicts until those have completed.
 
-**Tests.** `WriteTest.writeFailsIfEitherOfTwoPossiblePredecessorsDoes`, `conditionalWritesFailWithTheAppendThatTheyContinue` and `pipelineDoesNotContinueTheAppendOfAnotherCaller`. `conflictOfOneCallerDoesNotFailAnother` is expected to fail. `gemlog verify` checks chained `appendIf` calls again.
+**Tests.** `WriteTest.writeFailsIfEitherOfTwoPossiblePredecessorsDoes`, `conditionalWritesFailWithTheAppendThatTheyContinue` and `pipelineDoesNotContinueTheAppendOfAnotherCaller`. The conflict of D15 is now a `PredecessorFailedException`, which names the failed append: `conflictThatFollowsFromAnotherCallNamesThatCall`. `gemlog verify` checks chained `appendIf` calls again.

@@ -51,6 +51,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Write-ahead log: pre-written segments, one batch in flight, a nonce per start](write-ahead-log.md)
 - [Purpose-built sorted runs, and an index without names](sorted-runs-and-index.md)
 - [Properties and producers](properties.md)
+- [Producers are decided at the primary](producers-at-the-primary.md)
+- [A TTL that continues across primaries](replicated-ttl.md)
 - [Listing](listing.md)
 - [Erasure](erasure.md)
 - [Opening a cold document](cold-reads.md)

@@ -36,7 +36,10 @@ export class Cluster {
     ...options: string[]
   ): Promise<Cluster> {
     const directory = await mkdtemp(join(tmpdir(), "gemlog-web-"));
-    const cluster = new Cluster(directory, environment);
+    const cluster = new Cluster(directory, {
+      GEMLOG_HTTP_YJS_PREFIXES: "notes/", // That of connectProvider.
+      ...environment,
+    });
     try {
       await cluster.runClusterCommand("start", "--base-port", "0", ...options);
       const [{ httpUrl }] = await cluster.getServers();

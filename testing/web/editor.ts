@@ -8,13 +8,14 @@ export async function connectProvider(
   serverUrl: string,
   docId: string,
   headers: Record<string, string> = {},
+  prefix = "notes",
 ) {
   const doc = new Y.Doc();
   const awareness = new Awareness(doc);
   const provider = new YjsProvider({
     doc,
     awareness,
-    baseUrl: `${serverUrl}/v1/stream/notes`,
+    baseUrl: `${serverUrl}/v1/stream/${prefix}`,
     docId,
     headers,
     connect: false,

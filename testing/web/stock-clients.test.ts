@@ -193,7 +193,7 @@ describe.each(["http", "https"] as const)("behind nginx with %s", (scheme) => {
   );
 
   test("locations stay valid under another path prefix", async () => {
-    const url = `${proxy.url}/logs/a/${randomUUID()}`;
+    const url = `${proxy.url}/logs/notes/${randomUUID()}`;
     const created = await fetch(url, { method: "PUT" });
     expect(new URL(created.headers.get("location")!, url).href).toBe(url);
     expect((await fetch(`${url}?offset=snapshot`)).url).toBe(
@@ -286,6 +286,13 @@ test("with the documented nginx locations, crashes lose no text", async () => {
   );
   onTestFinished(() => proxy.stop());
   await expectLosslessRestarts(proxy.url, "SIGKILL");
+});
+
+test("the Yjs provider fails to connect outside http-yjs-prefixes", async () => {
+  const [{ httpUrl }] = await cluster.getServers();
+  const { provider, errors } = await connectProvider(httpUrl, "a", {}, "other");
+  expect(errors.map(String)).toEqual(["Error: Failed to load snapshot: 400"]);
+  expect(provider.connected).toBe(false);
 });
 
 describe("a late sequence 0 of a new epoch", () => {

@@ -1,7 +1,8 @@
 package io.gemlog.client;
 
 /** The write had no effect: its condition was false, or an append that it continues failed. */
-public final class ConflictException extends GemlogException {
+public sealed class ConflictException extends GemlogException
+    permits PredecessorFailedException, OrderConflictException {
   private static final long serialVersionUID = 1;
 
   private final long lastEntryNumber;

@@ -17,6 +17,7 @@ import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.producer.AppendOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,12 +50,25 @@ final class DefaultClient implements BackupClient {
   @Override
   public CompletableFuture<Acknowledgment> appendBatchIf(
       String log, WriteCondition condition, List<byte[]> entries, LogProperties propertyUpdates) {
+    return appendInOrder(log, AppendOrder.NONE, condition, entries, propertyUpdates);
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> appendInOrder(
+      String log,
+      AppendOrder order,
+      WriteCondition condition,
+      List<byte[]> entries,
+      LogProperties propertyUpdates) {
     return rejectIfInvalid(
-        () ->
-            submitWrite(
-                log,
-                condition,
-                new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates)));
+        () -> {
+          var append = new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates);
+          var write =
+              new WriteRequest(
+                  engine.inbox, computeDeadline(), LogName.of(log), condition, append, order);
+          submitRequest(write);
+          return write.future;
+        });
   }
 
   @Override
@@ -86,7 +100,8 @@ final class DefaultClient implements BackupClient {
   }
 
   WriteRequest createWrite(LogName name, WriteCondition condition, WriteOperation operation) {
-    return new WriteRequest(engine.inbox, computeDeadline(), name, condition, operation);
+    return new WriteRequest(
+        engine.inbox, computeDeadline(), name, condition, operation, AppendOrder.NONE);
   }
 
   boolean submitRequest(Request request) {

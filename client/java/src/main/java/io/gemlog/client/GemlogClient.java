@@ -7,6 +7,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.producer.AppendOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +93,21 @@ public interface GemlogClient extends AutoCloseable {
   /** Appends zero or more entries and updates properties, atomically, if the condition holds. */
   CompletableFuture<Acknowledgment> appendBatchIf(
       String log, WriteCondition condition, List<byte[]> entries, LogProperties propertyUpdates);
+
+  /**
+   * Appends like {@link #appendBatchIf}, but only at the next position of {@code order}. A
+   * producer's appends thus take effect once and in sequence, through any number of clients, and
+   * need not keep the order of the calls. A token needs {@code append} and {@code manage}.
+   *
+   * <p>An {@link OrderConflictException} states why it had no effect. After any other {@link
+   * ConflictException}, a failover has lost the cause: repeat the call.
+   */
+  CompletableFuture<Acknowledgment> appendInOrder(
+      String log,
+      AppendOrder order,
+      WriteCondition condition,
+      List<byte[]> entries,
+      LogProperties propertyUpdates);
 
   /**
    * Returns a chain of conditional appends that starts after {@code expectedLastEntryNumber}.

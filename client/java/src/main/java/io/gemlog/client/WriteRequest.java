@@ -12,6 +12,8 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.producer.AppendOrder;
+import io.gemlog.protocol.producer.OrderVerdict;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,7 @@ final class WriteRequest extends Request {
   private final Inbox inbox;
   private final LogName name;
   private final WriteCondition condition;
+  private final AppendOrder order;
   private final int entryCount;
   private final long sizeBytes;
 
@@ -84,14 +87,17 @@ final class WriteRequest extends Request {
       long deadlineNanos,
       LogName name,
       WriteCondition condition,
-      WriteOperation operation) {
+      WriteOperation operation,
+      AppendOrder order) {
     super(deadlineNanos);
     this.inbox = inbox;
     this.future = new ClientFuture<>(inbox);
     this.name = name;
     this.condition = condition;
     this.operation = operation;
-    int bytes = OVERHEAD_BYTES + name.getBytes().length;
+    this.order = order;
+    order.validate();
+    int bytes = OVERHEAD_BYTES + name.getBytes().length + order.estimateBytes();
     condition.validate();
     bytes += condition.expectedProperties().estimateBytes();
     if (operation instanceof WriteOperation.Append append) {
@@ -107,10 +113,12 @@ final class WriteRequest extends Request {
     }
     sizeBytes = bytes;
     long expected = condition.expectedLastEntryNumber();
-    expectedEnd = expected >= 0 ? new WriteChains.LogEnd(name, expected) : null;
+    // A producer's sequence says which append a write continues.
+    boolean chains = order.producer() == null;
+    expectedEnd = chains && expected >= 0 ? new WriteChains.LogEnd(name, expected) : null;
     boolean appends = entryCount > 0 || operation instanceof WriteOperation.Append;
     resultingEnd =
-        appends && !condition.equals(WriteCondition.NONE)
+        chains && appends && !condition.equals(WriteCondition.NONE)
             ? new WriteChains.LogEnd(name, expected >= 0 ? expected + entryCount : expected)
             : null;
   }
@@ -184,7 +192,8 @@ final class WriteRequest extends Request {
         createdMillis,
         name,
         condition,
-        requireNonNull(operation));
+        requireNonNull(operation),
+        order);
   }
 
   /** Returns the id of the write that must have been applied, or 0. No write precedes itself. */
@@ -199,23 +208,50 @@ final class WriteRequest extends Request {
     applied = result.applied();
     long last = result.lastEntryNumber();
     minCreatedMillis = Long.MIN_VALUE;
+    ConflictException conflict = applied ? null : createConflict(result);
     release();
-    if (applied) {
+    if (conflict == null) {
       LogCursor cursor = LogCursor.of(last, result.atLogStart(), result.mark().branchId());
       future.complete(new Acknowledgment(last - entryCount + 1, last, result.copyCount(), cursor));
       inbox.forgetWrite(this);
     } else {
-      reportFailure(new ConflictException(describeConflict(last), last));
+      reportFailure(conflict);
     }
   }
 
-  private String describeConflict(long last) {
+  private ConflictException createConflict(WriteResult result) {
+    long last = result.lastEntryNumber();
+    String suffix = " lastEntryNumber=" + last + " for log=" + name;
+    OrderVerdict verdict = result.verdict();
+    if (verdict != null) {
+      return new OrderConflictException(
+          "the append has the verdict " + verdict.cause() + " at" + suffix,
+          verdict,
+          result.mark().branchId());
+    }
     long expected = condition.expectedLastEntryNumber();
-    String cause =
-        expected >= 0 && expected != last
-            ? "expectedLastEntryNumber=" + expected + " does not match"
-            : "the condition is false, the log is closed, or an append that this write continues failed, at";
-    return cause + " lastEntryNumber=" + last + " for log=" + name;
+    if (expected >= 0 && expected != last) {
+      return new ConflictException(
+          "expectedLastEntryNumber=" + expected + " does not match" + suffix, last);
+    }
+    if (getRequiredId() == 0) {
+      return new ConflictException(
+          "the condition is false, or the log is closed, at" + suffix, last);
+    }
+    long predecessorExpected =
+        dependencyFailed || predecessor == null
+            ? WriteCondition.ANY_ENTRY_NUMBER
+            : predecessor.condition.expectedLastEntryNumber();
+    return new PredecessorFailedException(
+        "the write continues %s with expectedLastEntryNumber=%d, at%s"
+            .formatted(
+                continuesRivals
+                    ? "rival appends of this client, one"
+                    : "a failed append of this client",
+                predecessorExpected,
+                suffix),
+        last,
+        predecessorExpected);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.runtime.EventLoop;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -30,7 +31,12 @@ class CoalescerTest {
     for (int index = 0; index < 20; index++) {
       Request request =
           new WriteRequest(
-              null, 0, LogName.of("doc"), WriteCondition.NONE, new WriteOperation.Delete());
+              null,
+              0,
+              LogName.of("doc"),
+              WriteCondition.NONE,
+              new WriteOperation.Delete(),
+              AppendOrder.NONE);
       request.queue = new QueryQueue(loop, new RequestTable(), null, null);
       loop.extensionNanos = 0;
       coalescer.onRequestStarted(request);

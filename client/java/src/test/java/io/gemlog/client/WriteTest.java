@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -123,7 +122,7 @@ class WriteTest {
         write ->
             answers.add(
                 new WriteResult(
-                    write.requestId(), true, 1, false, 3, creditBytes, HistoryMark.NONE)));
+                    write.requestId(), true, 1, false, 3, creditBytes, HistoryMark.NONE, null)));
     cluster.machines.getFirst().getProcess().execute(() -> answers.forEach(primary::sendToAll));
     cluster.runForMillis(10);
     return writes.size();
@@ -168,16 +167,20 @@ class WriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the calls equal those of one writer whose second append must fail with its first",
-      withExceptions = AssertionError.class)
-  void conflictOfOneCallerDoesNotFailAnother() {
+  void conflictThatFollowsFromAnotherCallNamesThatCall() {
     cluster.appendEntries("log", List.of("first"));
-    client.appendIf("log", 0, encodeText("stale"));
+    var stale = client.appendIf("log", 0, encodeText("stale"));
     var current = client.appendIf("log", 1, encodeText("second"));
     cluster.runForMillis(100);
 
-    assertThat(current).isCompleted();
+    assertThat(stale.exceptionNow()).isExactlyInstanceOf(ConflictException.class);
+    assertThat(current.exceptionNow())
+        .hasMessageContaining("expectedLastEntryNumber=0")
+        .isInstanceOfSatisfying(
+            PredecessorFailedException.class,
+            failure -> assertThat(failure.getPredecessorExpectedLastEntryNumber()).isZero());
+    cluster.awaitResult(client.appendIf("log", 1, encodeText("second")));
+    assertThat(cluster.store.getTexts("log")).containsExactly("first", "second");
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.gemlog.protocol;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -63,6 +65,14 @@ public final class LogProperties {
   public String getValue(String key) {
     PropertyCursor pair = findPair(key);
     return pair == null ? "" : pair.getValue();
+  }
+
+  /** Returns the first {@code maxCount} keys that start with {@code prefix}. */
+  public List<String> listKeys(String prefix, int maxCount) {
+    List<String> keys = new ArrayList<>();
+    tree.collectKeys(PropertyCursor.of(prefix, ""), maxCount, keys);
+    keys.removeIf(key -> !key.startsWith(prefix));
+    return keys;
   }
 
   /** Returns the encoded length of the value of {@code key}, without decoding it. */

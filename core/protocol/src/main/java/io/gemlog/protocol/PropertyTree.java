@@ -88,6 +88,24 @@ final class PropertyTree {
     return cursor.hasPair() && cursor.compareKeys(key) == 0 ? cursor : null;
   }
 
+  /** Adds the keys from that of {@code start} on, until {@code output} has {@code maxCount}. */
+  void collectKeys(PropertyCursor start, int maxCount, List<String> output) {
+    for (int index = 0; index < children.length && output.size() < maxCount; index++) {
+      if (index == children.length - 1 || start.isBefore(children[index + 1].openFirstLeaf())) {
+        children[index].collectKeys(start, maxCount, output);
+      }
+    }
+    if (children.length == 0) {
+      for (var pair = openFirstLeaf();
+          pair.hasPair() && output.size() < maxCount;
+          pair.skipPair()) {
+        if (!pair.isBefore(start)) {
+          output.add(pair.getKey());
+        }
+      }
+    }
+  }
+
   /** Returns all pairs, which the caller must not modify. */
   byte[] getPairs() {
     if (children.length == 0) {

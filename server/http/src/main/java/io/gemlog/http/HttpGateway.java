@@ -4,7 +4,6 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.operations.OperationsApi;
-import io.gemlog.http.stream.PipelinedEpochs;
 import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.stream.StreamApi;
 import io.gemlog.http.transport.Drain;
@@ -68,7 +67,6 @@ public final class HttpGateway {
     Map<String, Route> operationsRoutes =
         new OperationsApi(admin, measurements, readiness, drain).createRoutes();
     ReaderLimit readerLimit = new ReaderLimit(settings);
-    PipelinedEpochs pipelinedEpochs = new PipelinedEpochs();
     HttpListener listener =
         new HttpListener(
             settings,
@@ -84,7 +82,6 @@ public final class HttpGateway {
                           loop,
                           settings,
                           readerLimit,
-                          pipelinedEpochs,
                           memory)
                       .createRoutes());
               return routes;

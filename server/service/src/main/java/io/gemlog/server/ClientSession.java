@@ -6,6 +6,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Metric;
@@ -137,6 +138,10 @@ final class ClientSession implements ConnectionHandler {
       write.name().validate();
       write.condition().validate();
       write.operation().validate();
+      write.order().validate();
+      checkArgument(
+          write.order().isEmpty() || write.operation() instanceof WriteOperation.Append,
+          "only an append takes an order");
 
     } catch (IllegalArgumentException e) {
       refuseRequest(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));

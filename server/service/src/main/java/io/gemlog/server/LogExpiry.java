@@ -19,19 +19,15 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the logs of one primary expire. Owned by the event loop.
  *
- * <p>Access times are not replicated: a log that this primary has not seen counts as accessed when
- * the primary started, so a failover can extend a TTL but never shorten it. Each request tests its
- * own log, and starts its timer. Timers delete the logs that get no further request, and a slow
- * scan, which starts long after the failover, finds the inherited ones.
- *
- * <p>Logs for whose timers there is no memory share one access time, which also only extends a TTL.
- * The scan then repeats.
+ * <p>A timer has the exact time of its log's last access. For a log without one, the {@link
+ * TtlRecorder} has an upper bound. Each request tests its own log, and starts its timer. Timers
+ * delete the logs that get no further request, and a slow scan, which starts long after the
+ * failover, finds the inherited ones. It repeats if there was no memory for a timer.
  */
 final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private static final long SCAN_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -45,6 +41,14 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
 
   /** Bounds how late a timer notices that the clock has jumped past an expiry. */
   private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** The clock of the TTLs, and what is known about a log that has no timer. */
+  interface AccessTimes {
+    long getNanos();
+
+    /** Returns a time after which no primary has answered an access to a log with a TTL. */
+    long getMaxAccessNanos(LogName name, LogState state);
+  }
 
   private static final class Timer {
     final LogName name;
@@ -64,10 +68,9 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private final ShardStorage storage;
   private final MemoryAccount memory;
 
-  /** The {@link TtlClock}, on which all access times lie. */
-  private final LongSupplier ttlNanos;
+  private final AccessTimes accessTimes;
 
-  /** The access time of every log without a timer. */
+  /** No log without a timer was accessed after this time. */
   private long sharedAccessNanos;
 
   /** Has exactly the elements of {@link #timers}. */
@@ -86,32 +89,32 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   LogExpiry(
       EventLoop loop,
       ClusterClock clock,
-      LongSupplier ttlNanos,
+      AccessTimes accessTimes,
       ShardStorage storage,
       MemoryAccount memory) {
-    this.ttlNanos = ttlNanos;
+    this.accessTimes = accessTimes;
     this.memory = memory;
     this.loop = loop;
     this.clock = clock;
     this.storage = storage;
-    this.sharedAccessNanos = ttlNanos.getAsLong();
+    this.sharedAccessNanos = accessTimes.getNanos();
     // A start or a failover creates many primaries at once, whose scans would otherwise coincide.
     this.nextScanNanos =
         loop.getNanoTime() + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS);
   }
 
   boolean isExpired(LogName name, LogState state) {
-    return canExpire(state) && getRemainingNanos(timersByName.get(name), state) <= 0;
+    return canExpire(state) && getRemainingNanos(name, state) <= 0;
   }
 
   /** Restarts the TTL of a log, if it has one. */
   void recordAccess(LogName name, LogState state) {
     if (canExpire(state)) {
-      Timer timer = findOrAddTimer(name, /* forced= */ false);
+      Timer timer = findOrAddTimer(name, state, /* forced= */ false);
       if (timer == null) {
-        sharedAccessNanos = ttlNanos.getAsLong();
+        sharedAccessNanos = accessTimes.getNanos();
       } else {
-        timer.accessNanos = ttlNanos.getAsLong();
+        timer.accessNanos = accessTimes.getNanos();
         scheduleTimer(timer, state);
       }
     }
@@ -121,7 +124,7 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   void watchLog(LogName name, LogState state) {
     // The timer of an expired log ends at the next tick.
     Timer timer =
-        canExpire(state) ? findOrAddTimer(name, /* forced= */ isExpired(name, state)) : null;
+        canExpire(state) ? findOrAddTimer(name, state, /* forced= */ isExpired(name, state)) : null;
     if (timer != null) {
       scheduleTimer(timer, state);
     }
@@ -188,10 +191,10 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   }
 
   /** Returns null if a new timer does not fit in memory and is not {@code forced}. */
-  private @Nullable Timer findOrAddTimer(LogName name, boolean forced) {
+  private @Nullable Timer findOrAddTimer(LogName name, LogState state, boolean forced) {
     Timer timer = timersByName.get(name);
     if (timer == null && (forced || memory.hasCapacity(getTimerBytes(name)))) {
-      timer = new Timer(name, sharedAccessNanos);
+      timer = new Timer(name, getAccessNanos(name, state));
       timersByName.put(name, timer);
       memory.addBytes(getTimerBytes(name));
     }
@@ -205,7 +208,7 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
 
   /** Only moves a timer to an earlier time. One that fires too early is scheduled again. */
   private void scheduleTimer(Timer timer, LogState state) {
-    long delayNanos = Math.clamp(getRemainingNanos(timer, state), 1, MAX_TIMER_DELAY_NANOS);
+    long delayNanos = Math.clamp(getRemainingNanos(timer.name, state), 1, MAX_TIMER_DELAY_NANOS);
     long dueNanos = loop.getNanoTime() + delayNanos;
     if (dueNanos < timer.dueNanos) {
       timers.remove(timer);
@@ -214,12 +217,18 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     }
   }
 
-  private long getRemainingNanos(@Nullable Timer timer, LogState state) {
+  private long getAccessNanos(LogName name, LogState state) {
+    Timer timer = timersByName.get(name);
+    return timer == null
+        ? Math.min(sharedAccessNanos, accessTimes.getMaxAccessNanos(name, state))
+        : timer.accessNanos;
+  }
+
+  private long getRemainingNanos(LogName name, LogState state) {
     long remainingNanos = Long.MAX_VALUE;
     long ttlSeconds = getNumber(state, TTL_SECONDS);
     if (ttlSeconds >= 0) {
-      long idleNanos =
-          ttlNanos.getAsLong() - (timer == null ? sharedAccessNanos : timer.accessNanos);
+      long idleNanos = accessTimes.getNanos() - getAccessNanos(name, state);
       remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
     }
     return Math.min(remainingNanos, getNanosUntilExpiryTime(state, clock));

@@ -20,11 +20,9 @@ final class LogLimits {
 
   /** Returns why {@code append} must not turn the properties {@code before} into {@code after}. */
   static @Nullable String findExcessProperties(
-      LogChange.Append append, LogProperties before, LogProperties after, int featureLevel) {
+      LogChange.Append append, LogProperties before, LogProperties after) {
     int limitBytes = Limits.MAX_LOG_PROPERTIES_BYTES;
-    if (featureLevel < 2) {
-      limitBytes = Limits.MAX_PROPERTIES_BYTES;
-    } else if (append.entries().count() > 0 && after.getKeyCount() > before.getKeyCount()) {
+    if (append.entries().count() > 0 && after.getKeyCount() > before.getKeyCount()) {
       limitBytes = Limits.MAX_NEW_KEY_PROPERTIES_BYTES;
     }
     return after.estimateBytes() > Math.max(limitBytes, before.estimateBytes())

@@ -5,10 +5,12 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.replication.Primary;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The responses that a primary sends once their records commit, in sequence order, and the memory
@@ -23,6 +25,7 @@ final class PendingResponses {
       boolean applied,
       long lastEntryNumber,
       boolean atLogStart,
+      @Nullable OrderVerdict verdict,
       int bytes,
       int excessBytes,
       boolean retry) {}
@@ -81,6 +84,7 @@ final class PendingResponses {
       boolean applied,
       long lastEntryNumber,
       boolean atLogStart,
+      @Nullable OrderVerdict verdict,
       boolean retry) {
     int bytes = WriteAdmission.estimateBytes(write);
     int excess = services.admission.fitsShare(pendingBytes + bytes) ? 0 : bytes;
@@ -94,6 +98,7 @@ final class PendingResponses {
             applied,
             lastEntryNumber,
             atLogStart,
+            verdict,
             bytes,
             excess,
             retry));
@@ -115,7 +120,8 @@ final class PendingResponses {
               response.atLogStart(),
               copyCount,
               creditBytes.getAsInt(),
-              primary.getHistoryMark());
+              primary.getHistoryMark(),
+              response.verdict());
       response.session().send(result);
     }
   }

@@ -58,7 +58,14 @@ final class ReadQuery extends Query<List<Entry>> {
     String delay = captureState();
     ReadRange requested = request.range();
     if (delay != null) {
-      onUnavailable(delay);
+      shard.awaitCommits(
+          committed -> {
+            if (committed) {
+              executeQuery();
+            } else {
+              onUnavailable(delay);
+            }
+          });
     } else if (requested.hasTimeBound() && state.firstEntryNumber() <= state.lastEntryNumber()) {
       storage.findTimeRange(
           request.name(),

@@ -231,22 +231,23 @@ final class ShardService implements PrimaryListener {
       // No TTL runs until the primary serves.
       return primary.getUndecidedLogs().contains(name)
               || LogExpiry.getNanosUntilExpiryTime(state, services.clock) <= 0
+              || (resetTtl
+                  && !sealedLogs.isSealed(name)
+                  && !TtlRecorder.coversRead(getStorage(), name, state))
           ? primary.findAppendDelay()
           : null;
     }
-    return LifecycleProperties.canExpire(state)
-            && !sealedLogs.isSealed(name)
-            && executor.expireIfDue(name, resetTtl)
-        ? "log=" + name + " has expired, and its deletion is not yet committed"
+    return LifecycleProperties.canExpire(state) && !sealedLogs.isSealed(name)
+        ? executor.findReadDelay(name, resetTtl)
         : null;
   }
 
   /**
    * Passes true to {@code callback} once the pending records have committed, or false if the shard
-   * stalls or this primary stops first. There must be such records if it is serving.
+   * stalls or this primary stops first, or if there are none.
    */
   void awaitCommits(Consumer<Boolean> callback) {
-    if (executor == null) {
+    if (executor == null || getStorage().getLastSequence() == getStorage().getCommitSequence()) {
       callback.accept(false);
     } else {
       commitWaiters.add(new CommitWaiter(getStorage().getLastSequence(), callback));
@@ -315,6 +316,7 @@ final class ShardService implements PrimaryListener {
     }
     if (executor != null) {
       executor.getResponses().onTick();
+      executor.expireHeldWrites(nowNanos);
     }
     if (executor != null && !primary.getConfiguration().isSealed()) {
       executor.expireSessions(nowNanos);

@@ -21,8 +21,10 @@ final class TtlClock {
   /** For how long the clock stays stopped after {@link #tickNanos}, if the stall has ended. */
   private long graceNanos;
 
-  TtlClock(EventLoop loop) {
+  /** Continues from the {@code elapsedNanos} that earlier primaries have recorded. */
+  TtlClock(EventLoop loop, long elapsedNanos) {
     this.loop = loop;
+    this.elapsedNanos = elapsedNanos;
     this.tickNanos = loop.getNanoTime();
   }
 

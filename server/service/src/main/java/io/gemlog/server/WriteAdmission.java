@@ -84,6 +84,7 @@ final class WriteAdmission {
     return OVERHEAD_BYTES
         + write.name().getBytes().length
         + write.condition().expectedProperties().estimateBytes()
+        + write.order().estimateBytes()
         + write.operation().estimateBytes();
   }
 

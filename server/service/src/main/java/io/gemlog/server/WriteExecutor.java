@@ -12,14 +12,19 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.Primary;
 import io.gemlog.replication.control.ClusterClock;
+import io.gemlog.server.HeldWrites.HeldWrite;
+import io.gemlog.server.producer.OrderRules;
 import io.gemlog.storage.ClientSessions;
+import io.gemlog.storage.ClientSessions.Outcome;
 import io.gemlog.storage.ShardStorage;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +46,16 @@ final class WriteExecutor {
    */
   private static final int MAX_FUTURE_SESSIONS = 1024;
 
+  private enum Stage {
+    NEW,
+    /**
+     * It repeats a write that is being held, and which has passed the tests of its order of calls.
+     */
+    HELD,
+    /** It was held, and must now be decided. */
+    RELEASED
+  }
+
   private final ShardServices services;
   private final Primary primary;
   private final ShardStorage storage;
@@ -50,7 +65,8 @@ final class WriteExecutor {
   private final PendingLogs pendingLogs;
 
   private final PendingResponses responses;
-  private final TtlClock ttlClock;
+  private final HeldWrites heldWrites;
+  private final TtlRecorder ttlRecorder;
   private final LogExpiry expiry;
   private final SessionClock sessionClock;
   private final EntryClock entryClock;
@@ -67,14 +83,14 @@ final class WriteExecutor {
     this.pendingLogs = new PendingLogs(services.admission.pendingProperties);
     this.responses = new PendingResponses(services, primary, creditBytes);
     ClusterClock clock = services.clock;
-    this.ttlClock = new TtlClock(services.loop);
-    this.expiry =
-        new LogExpiry(
-            services.loop, clock, ttlClock::getNanos, storage, services.admission.expiryTimers);
+    this.heldWrites = new HeldWrites(services);
     this.pendingSessions = ClientSessions.decode(storage.getSessions().encode());
+    this.entryClock = new EntryClock(clock, storage, pendingSessions);
+    this.ttlRecorder = new TtlRecorder(services.loop, primary, pendingLogs, entryClock);
+    this.expiry =
+        new LogExpiry(services.loop, clock, ttlRecorder, storage, services.admission.expiryTimers);
     this.sessionClock =
         new SessionClock(clock, services.loop.getNanoTime(), pendingSessions.getHorizonMillis());
-    this.entryClock = new EntryClock(clock, storage, pendingSessions);
   }
 
   PendingResponses getResponses() {
@@ -100,8 +116,7 @@ final class WriteExecutor {
   }
 
   private boolean hasProperties(Write write) {
-    return (!write.operation().needsAllProperties()
-            && write.condition().expectedProperties().isEmpty())
+    return (!write.needsAllProperties() && write.condition().expectedProperties().isEmpty())
         || findWriteState(write) != null;
   }
 
@@ -112,7 +127,7 @@ final class WriteExecutor {
   private @Nullable LogState findWriteState(Write write) {
     LogState state = getPendingState(write.name());
     if (!PropertySummary.isPartial(state.properties())
-        || (!write.operation().needsAllProperties()
+        || (!write.needsAllProperties()
             && PropertySummary.coversCondition(state.properties(), write.condition()))) {
       return state;
     }
@@ -130,17 +145,56 @@ final class WriteExecutor {
    * commits.
    */
   void processWrite(ClientSession session, Write write) {
+    Stage stage = heldWrites.removeEarlierAttempt(session, write) ? Stage.HELD : Stage.NEW;
+    if (decideWrite(session, write, stage)) {
+      releaseSuccessors(write);
+    }
+  }
+
+  /** Decides the held writes that {@code applied} has made due, and then those after them. */
+  private void releaseSuccessors(Write applied) {
+    for (Write last = applied; last != null; ) {
+      List<HeldWrite> successors = heldWrites.removeSuccessors(last);
+      last = null;
+      for (HeldWrite held : successors) {
+        if (decideHeldWrite(held)) {
+          last = held.write();
+        }
+      }
+    }
+  }
+
+  /** Decides the held writes whose predecessors have not arrived in time. */
+  void expireHeldWrites(long nowNanos) {
+    for (HeldWrite held; (held = heldWrites.pollExpired(nowNanos)) != null; ) {
+      if (decideHeldWrite(held)) {
+        releaseSuccessors(held.write());
+      }
+    }
+  }
+
+  private boolean decideHeldWrite(HeldWrite held) {
+    String delay =
+        isReady(held.write())
+            ? primary.findAppendDelay()
+            : "the state of the log has left the cache";
+    if (delay != null) {
+      held.session().refuseWrite(held.write(), RefusalCode.UNAVAILABLE, delay);
+    }
+    return delay == null && decideWrite(held.session(), held.write(), Stage.RELEASED);
+  }
+
+  /** Answers, refuses or holds {@code write}, and returns whether this attempt applied it. */
+  private boolean decideWrite(ClientSession session, Write write, Stage stage) {
     long clientId = session.getClientId();
-    long requestId = write.requestId();
     long lastRequestId = pendingSessions.getLastRequestId(clientId);
-    String overload = requestId <= lastRequestId ? null : findSessionOverload(clientId, write);
+    boolean passed = stage == Stage.NEW && write.requestId() <= lastRequestId;
+    String overload = passed ? null : findSessionOverload(clientId, write);
     if (overload != null) {
       session.refuseWrite(write, RefusalCode.OVERLOADED, overload);
-      return;
+      return false;
     }
-
-    ClientSessions.Outcome original =
-        requestId <= lastRequestId ? pendingSessions.findOutcome(clientId, requestId) : null;
+    Outcome original = passed ? findOriginalOutcome(clientId, write) : null;
     if (original != null) {
       LOGGER.debug("Answering a retry from its receipt");
       responses.addResponse(
@@ -149,17 +203,36 @@ final class WriteExecutor {
           original.applied(),
           original.lastEntryNumber(),
           createsEmptyLog(write),
+          /* verdict= */ null,
           /* retry= */ true);
       responses.sendCommittedResponses();
-      return;
+      return false;
     }
-
-    Refusal refusal = findRefusal(clientId, write, lastRequestId);
-    if (refusal == null) {
-      executeWrite(session, write);
-    } else {
+    Refusal refusal = findRefusal(clientId, write, passed);
+    if (refusal == null
+        && stage == Stage.NEW
+        && write.previousId() > lastRequestId
+        && !heldWrites.containsRequest(clientId, write.previousId())) {
+      refusal = createOutOfOrderRefusal(write);
+    }
+    if (refusal != null) {
       session.send(refusal);
+      return false;
     }
+    return executeWrite(session, write, /* mayHold= */ stage != Stage.RELEASED);
+  }
+
+  /**
+   * A later write may have passed a producer's append that a primary held and then lost. That
+   * append has no receipt and can no longer get one, so it counts as a conflict.
+   */
+  private @Nullable Outcome findOriginalOutcome(long clientId, Write write) {
+    Outcome outcome = pendingSessions.findOutcome(clientId, write.requestId());
+    return outcome == null
+            && write.order().producer() != null
+            && write.createdMillis() >= pendingSessions.getHorizonMillis()
+        ? new Outcome(/* applied= */ false, getPendingState(write.name()).lastEntryNumber())
+        : outcome;
   }
 
   /** A receipt lacks the state of its log, so only this shows a retry that the log had no entry. */
@@ -174,7 +247,7 @@ final class WriteExecutor {
         pendingSessions.getGrowthBytes(clientId, write.oldestRetainedId()));
   }
 
-  private @Nullable Refusal findRefusal(long clientId, Write write, long lastRequestId) {
+  private @Nullable Refusal findRefusal(long clientId, Write write, boolean passed) {
     long requestId = write.requestId();
     long horizonMillis = pendingSessions.getHorizonMillis();
     long acceptedMillis = sessionClock.getMillis();
@@ -189,7 +262,7 @@ final class WriteExecutor {
           acceptedMillis,
           "createdMillis=" + write.createdMillis() + " is outside the deduplication horizon");
     }
-    if (requestId <= lastRequestId) {
+    if (passed) {
       return new Refusal(
           requestId, RefusalCode.SUPERSEDED, 0, "a later write of this client has been processed");
     }
@@ -198,10 +271,7 @@ final class WriteExecutor {
         && !sealedLogs.permitsWrite(write, requireNonNull(findWriteState(write)))) {
       return sealedLogs.createRefusal(requestId, write.name());
     }
-    Refusal fullDisk = primary.getFullDisks().findRefusal(write, primary.getConfiguration());
-    return fullDisk == null && write.previousId() > lastRequestId
-        ? createOutOfOrderRefusal(write)
-        : fullDisk;
+    return primary.getFullDisks().findRefusal(write, primary.getConfiguration());
   }
 
   /** A lack of capacity is reported at once, as that of disk space is. */
@@ -232,20 +302,19 @@ final class WriteExecutor {
   private @Nullable String findExcessProperties(Write write) {
     LogState state = findWriteState(write);
     return state != null
+            && write.order().isEmpty()
             && write.operation() instanceof WriteOperation.Append
             && write.condition().isSatisfiedBy(state)
             && write.operation().isApplicableTo(state)
             && !expiry.isExpired(write.name(), state)
             && write.operation().toChange(write.name(), state, 0) instanceof LogChange.Append append
         ? LogLimits.findExcessProperties(
-            append,
-            state.properties(),
-            append.applyTo(state).properties(),
-            services.view.getFeatureLevel())
+            append, state.properties(), append.applyTo(state).properties())
         : null;
   }
 
-  private void executeWrite(ClientSession session, Write write) {
+  /** Returns whether {@code write} was applied. */
+  private boolean executeWrite(ClientSession session, Write write, boolean mayHold) {
     long clientId = session.getClientId();
     LogName name = write.name();
     boolean sealed = isSealed(name);
@@ -261,12 +330,30 @@ final class WriteExecutor {
                 .matchesBranch(primary.getConfiguration().recoveries().lineage().branchId())
             && write.operation().isApplicableTo(state)
             && hasPredecessorApplied(clientId, write);
-    long timestampMillis = entryClock.getTimestampMillis(name, state);
+    WriteOperation operation = applied ? write.operation() : null;
+    OrderVerdict verdict = null;
+    if (!write.order().isEmpty() && write.operation() instanceof WriteOperation.Append append) {
+      OrderRules rules = new OrderRules(write.order(), state);
+      verdict = rules.findVerdict(write.condition(), applied);
+      if (verdict != null
+          && verdict.isEarly()
+          && mayHold
+          && heldWrites.tryHoldWrite(session, write)) {
+        LOGGER.debug("Holding an append for an earlier sequence");
+        return false;
+      }
+      applied = verdict == null;
+      operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
+    }
     Change change =
-        applied ? write.operation().toChange(name, state, timestampMillis) : Change.NONE;
+        operation == null
+            ? Change.NONE
+            : operation.toChange(name, state, entryClock.getTimestampMillis(name, state));
+    boolean resetTtl =
+        applied || (verdict != null && verdict.cause() == OrderVerdict.Cause.DUPLICATE);
     if (sealed && applied) {
       change = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
-    } else if (change instanceof LogChange.Reset reset && services.view.getFeatureLevel() >= 2) {
+    } else if (change instanceof LogChange.Reset reset) {
       change = LogChange.Trim.shortenReset(reset, state);
     }
     if (change instanceof LogChange logChange) {
@@ -275,14 +362,17 @@ final class WriteExecutor {
       Refusal refusal = findExceededLimit(write.requestId(), logChange, previous, state);
       if (refusal != null) {
         session.send(refusal);
-        return;
+        return false;
       }
+      ttlRecorder.prepareChange(state);
       if (!previous.exists()) {
         storeCreatedAfter(name, previous);
       }
       pendingLogs.putState(name, storage.getLastSequence() + 1, state);
+    } else if (resetTtl) {
+      ttlRecorder.recordWriteWithoutChange(name, state);
     }
-    updateExpiry(name, state, /* resetTtl= */ applied);
+    updateExpiry(name, state, resetTtl);
     Receipt receipt =
         new Receipt(
             clientId,
@@ -300,7 +390,9 @@ final class WriteExecutor {
         applied,
         state.lastEntryNumber(),
         state.createdAfter() == state.lastEntryNumber(),
+        verdict,
         /* retry= */ false);
+    return applied;
   }
 
   /**
@@ -323,8 +415,7 @@ final class WriteExecutor {
       long requestId, LogChange change, LogState before, LogState after) {
     if (change instanceof LogChange.Append append) {
       String excess =
-          LogLimits.findExcessProperties(
-              append, before.properties(), after.properties(), services.view.getFeatureLevel());
+          LogLimits.findExcessProperties(append, before.properties(), after.properties());
       if (excess != null) {
         return new Refusal(requestId, RefusalCode.INVALID, 0, excess);
       }
@@ -350,11 +441,16 @@ final class WriteExecutor {
     return state;
   }
 
-  /** Deletes an expired log, and returns whether the log is absent at the pending tail. */
-  boolean expireIfDue(LogName name, boolean resetTtl) {
+  /** Notes a read of a log that can expire. Returns why it must await a commit, or null. */
+  @Nullable String findReadDelay(LogName name, boolean resetTtl) {
     LogState state = deleteIfExpired(name);
     updateExpiry(name, state, resetTtl);
-    return !state.exists();
+    if (!state.exists()) {
+      return "log=" + name + " has expired, and its deletion is not yet committed";
+    }
+    return !resetTtl || ttlRecorder.recordRead(name, state)
+        ? null
+        : "the restart of the TTL of log=" + name + " is not yet committed";
   }
 
   private void updateExpiry(LogName name, LogState state, boolean resetTtl) {
@@ -366,7 +462,7 @@ final class WriteExecutor {
   }
 
   void expireLogs(long nowNanos) {
-    ttlClock.onTick(primary.isStalled());
+    ttlRecorder.onTick();
     expiry.runTimers(
         nowNanos, name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name));
   }
@@ -375,7 +471,7 @@ final class WriteExecutor {
     if (write.predecessorId() == 0) {
       return true;
     }
-    ClientSessions.Outcome outcome = pendingSessions.findOutcome(clientId, write.predecessorId());
+    Outcome outcome = pendingSessions.findOutcome(clientId, write.predecessorId());
     return outcome != null && outcome.applied();
   }
 
@@ -387,6 +483,9 @@ final class WriteExecutor {
   /** Tells the clients of all pending writes to retry at the next primary. */
   void interruptWrites() {
     responses.interruptWrites();
+    for (HeldWrite held; (held = heldWrites.pollExpired(Long.MAX_VALUE)) != null; ) {
+      held.session().redirectRequest(held.write().requestId());
+    }
     expiry.releaseTimers();
 
     pendingLogs.dropCommitted(Long.MAX_VALUE);

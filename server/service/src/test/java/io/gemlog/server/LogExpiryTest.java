@@ -91,8 +91,19 @@ class LogExpiryTest {
     LogChange append = new LogChange.Append(LogName.of("doc/1"), 1, 0, batch, TTL_PROPERTIES);
     storage.appendRecord(new ShardRecord(1, 1, null, append));
     storage.commitNextRecord();
-    LogExpiry expiry =
-        new LogExpiry(loop, new ClusterClock(loop), loop::getNanoTime, storage, memory);
+    var accessTimes =
+        new LogExpiry.AccessTimes() {
+          @Override
+          public long getNanos() {
+            return loop.getNanoTime();
+          }
+
+          @Override
+          public long getMaxAccessNanos(LogName name, LogState state) {
+            return getNanos();
+          }
+        };
+    LogExpiry expiry = new LogExpiry(loop, new ClusterClock(loop), accessTimes, storage, memory);
     expiries.add(expiry);
     loop.scheduleRepeatedly(
         TICK.toNanos(),

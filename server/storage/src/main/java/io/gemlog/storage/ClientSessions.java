@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * primary refuses any such request. Clocks therefore decide when a session expires, but never
  * whether a write is applied twice.
  *
- * <p>It includes the shard's {@link EpochHistory} and its highest timestamp, so that checkpoints
- * and transfers carry those too.
+ * <p>It includes the shard's {@link EpochHistory}, its {@link TtlTimeline} and its highest
+ * timestamp, so that checkpoints and transfers carry those too.
  */
 public final class ClientSessions {
   /** What a write did; the components are those of its {@link Receipt}. */
@@ -41,6 +41,7 @@ public final class ClientSessions {
   private static final long EPOCH_HISTORY_MILLIS = -1;
 
   private final EpochHistory epochHistory = new EpochHistory();
+  private final TtlTimeline ttlTimeline = new TtlTimeline();
   private final Long2ObjectHashMap<Session> sessions = new Long2ObjectHashMap<>();
 
   /** The same sessions in an order that new ones do not disturb, for a {@link Snapshot}. */
@@ -107,6 +108,10 @@ public final class ClientSessions {
     return epochHistory.getCommits();
   }
 
+  public TtlTimeline getTtlTimeline() {
+    return ttlTimeline;
+  }
+
   /** Shortens {@link #getEpochCommits}. No former member or witness may hold needed records. */
   public void dropOldEpochs() {
     epochHistory.dropOldEpochs();
@@ -130,6 +135,8 @@ public final class ClientSessions {
       }
       session.addReceipt(receipt);
       sizeBytes += session.getSizeBytes();
+    } else if (record.change() instanceof Change.TtlTime time) {
+      ttlTimeline.addSample(record.sequence(), time.elapsedMillis());
     } else if (record.change() instanceof Change.SessionExpiry expiry) {
       completeSnapshot();
       horizonMillis = Math.max(horizonMillis, expiry.horizonMillis());
@@ -177,7 +184,7 @@ public final class ClientSessions {
       decoded.readSession(reader);
     }
     decoded.maxTimestampMillis = reader.hasRemaining() ? reader.readLong() : 0;
-    reader.checkEnd();
+    decoded.ttlTimeline.readSamples(reader);
     decoded.recomputeSize();
     return decoded;
   }
@@ -201,6 +208,7 @@ public final class ClientSessions {
   final class Snapshot {
     private final ByteWriter writer = new ByteWriter(SESSION_BYTES);
     private final long capturedTimestampMillis = maxTimestampMillis;
+    private final byte[] encodedTimeline = ByteWriter.encode(ttlTimeline::writeTo);
     private int nextIndex;
 
     private Snapshot() {
@@ -228,6 +236,7 @@ public final class ClientSessions {
           encodeSession(sessionList.get(nextIndex++));
         } else {
           writer.writeLong(capturedTimestampMillis);
+          writer.writeRawBytes(encodedTimeline, 0, encodedTimeline.length);
           incompleteSnapshot = null;
         }
       }
@@ -341,8 +350,15 @@ public final class ClientSessions {
           resizeRing(length);
         }
       }
-      lastRequestId = requestId;
-      int offset = getOffset(count++);
+      // A producer's append that was held follows later requests of its client.
+      int index = count++;
+      for (;
+          requestId < lastRequestId && index > 0 && getRequestId(index - 1) > requestId;
+          index--) {
+        System.arraycopy(ring, getOffset(index - 1), ring, getOffset(index), 2);
+      }
+      lastRequestId = Math.max(lastRequestId, requestId);
+      int offset = getOffset(index);
       ring[offset] = requestId;
       ring[offset + 1] = outcome;
     }

@@ -126,6 +126,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public long getMinTtlSeconds() {
+    return getAppliedState().logs.getMinTtlSeconds();
+  }
+
+  @Override
   public @Nullable LogProperties findProperties(LogName name) {
     return getAppliedState().logs.findProperties(name);
   }

@@ -84,6 +84,10 @@ final class LogIndex {
     return sharedSummaries.getExpiringLogCount() > 0;
   }
 
+  long getMinTtlSeconds() {
+    return sharedSummaries.getMinTtlSeconds();
+  }
+
   /** Unlike the table, this estimate grows evenly with each log. */
   long estimateHeapBytes() {
     return (long) logCount * MAX_BYTES_PER_LOG

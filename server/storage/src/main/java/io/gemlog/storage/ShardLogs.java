@@ -87,6 +87,10 @@ final class ShardLogs {
     return index.hasExpiringLogs();
   }
 
+  long getMinTtlSeconds() {
+    return index.getMinTtlSeconds();
+  }
+
   /** Returns the sequence of the log's last change, or 0. */
   long getLastSequence(LogName name) {
     return index.getSequence(findSlot(name));

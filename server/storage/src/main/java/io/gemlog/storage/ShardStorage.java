@@ -59,6 +59,9 @@ public interface ShardStorage extends RecordLog {
   /** Returns whether any log can expire, without reading the disk. */
   boolean hasExpiringLogs();
 
+  /** Returns the shortest TTL of any log, or -1 if none has one, without reading the disk. */
+  long getMinTtlSeconds();
+
   /** Hints that the log's state and last entry are about to be read, together with other logs. */
   void prefetchLog(LogName name);
 

@@ -7,6 +7,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -19,15 +20,19 @@ final class SharedSummaries {
   private static final class Usage {
     final LogProperties summary;
     final boolean expiring;
+    final long ttlSeconds;
     int logCount;
 
     Usage(LogProperties summary) {
       this.summary = summary;
-      expiring = LifecycleProperties.canExpire(LogState.NEVER_WRITTEN.withProperties(summary));
+      LogState state = LogState.NEVER_WRITTEN.withProperties(summary);
+      expiring = LifecycleProperties.canExpire(state);
+      ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
     }
   }
 
   private final Map<LogProperties, Usage> usages = new TreeMap<>(PropertySummary.ORDER);
+  private final NavigableMap<Long, Integer> summaryCountsByTtl = new TreeMap<>();
   private long heapBytes;
   private int expiringLogCount;
 
@@ -36,6 +41,7 @@ final class SharedSummaries {
     Usage usage = usages.computeIfAbsent(summary, Usage::new);
     expiringLogCount += usage.expiring ? 1 : 0;
     if (usage.logCount++ == 0) {
+      countTtl(usage.ttlSeconds, 1);
       heapBytes += ENTRY_BYTES + summary.estimateHeapBytes();
     }
     return usage.summary;
@@ -46,8 +52,20 @@ final class SharedSummaries {
     expiringLogCount -= usage.expiring ? 1 : 0;
     if (--usage.logCount == 0) {
       usages.remove(summary);
+      countTtl(usage.ttlSeconds, -1);
       heapBytes -= ENTRY_BYTES + summary.estimateHeapBytes();
     }
+  }
+
+  private void countTtl(long ttlSeconds, int change) {
+    if (ttlSeconds >= 0 && summaryCountsByTtl.merge(ttlSeconds, change, Integer::sum) == 0) {
+      summaryCountsByTtl.remove(ttlSeconds);
+    }
+  }
+
+  /** Returns the shortest TTL, or -1 if no log has one. */
+  long getMinTtlSeconds() {
+    return summaryCountsByTtl.isEmpty() ? -1 : summaryCountsByTtl.firstKey();
   }
 
   long getHeapBytes() {

@@ -7,6 +7,7 @@ import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.storage.ClientSessions.Outcome;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,23 @@ final class ClientSessionsTest {
     }
 
     assertThat(unread.getLastRequestId(CLIENT_ID)).isEqualTo(lastId);
+  }
+
+  @Test
+  void receiptOfAHeldRequestFollowsThoseOfLaterOnes() {
+    ClientSessions sessions = new ClientSessions();
+    long sequence = 0;
+    for (long id : new long[] {2, 4, 5, 6, 3, 7, 1}) {
+      Receipt receipt = new Receipt(CLIENT_ID, id, 1, 0, true, 10 * id);
+      sessions.applyRecord(new ShardRecord(1, ++sequence, receipt, Change.NONE));
+    }
+
+    for (ClientSessions copy : List.of(ClientSessions.decode(sessions.encode()), sessions)) {
+      assertThat(copy.getLastRequestId(CLIENT_ID)).isEqualTo(7);
+      for (long id = 1; id <= 7; id++) {
+        assertThat(copy.findOutcome(CLIENT_ID, id)).isEqualTo(new Outcome(true, 10 * id));
+      }
+    }
   }
 
   @Test

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What HTTP responses claim about the end of a log and the position of a producer. */
 @Timeout(120)
@@ -39,7 +38,7 @@ final class HttpPositionAcceptanceTest {
   private static final String[] JSON = {"Content-Type", "application/json"};
   private static final String[] BINARY = {"Content-Type", "application/octet-stream"};
 
-  private final String log = UUID.randomUUID() + "/docs/a";
+  private final String log = "yjs/" + UUID.randomUUID() + "/docs/a";
   private final String path = "/v1/stream/" + log;
   private final HttpClient httpClient = HttpClient.newHttpClient();
 
@@ -99,15 +98,18 @@ final class HttpPositionAcceptanceTest {
   @Test
   void duplicateReportsClosedOnlyWithTheFinalOffset() {
     appendAsProducer("1", 0, "If-Match", "0");
-    api.send("POST", path, "2", "Content-Type", "application/json", "Stream-Closed", "true");
+    appendAsProducer("2", 1, "Stream-Closed", "true");
 
     var conditionalDuplicate = appendAsProducer("1", 0, "If-Match", "0");
     var plainDuplicate = appendAsProducer("1", 0);
+    var closingDuplicate = appendAsProducer("2", 1, "Stream-Closed", "true");
 
     assertThat(getHeader(conditionalDuplicate, "Stream-Next-Offset")).endsWith("00001");
     assertThat(conditionalDuplicate.headers().firstValue("Stream-Closed")).isEmpty();
-    assertThat(getHeader(plainDuplicate, "Stream-Next-Offset")).endsWith("00002");
-    assertThat(getHeader(plainDuplicate, "Stream-Closed")).isEqualTo("true");
+    assertThat(getHeader(plainDuplicate, "Stream-Next-Offset")).endsWith("00001");
+    assertThat(plainDuplicate.headers().firstValue("Stream-Closed")).isEmpty();
+    assertThat(getHeader(closingDuplicate, "Stream-Next-Offset")).endsWith("00002");
+    assertThat(getHeader(closingDuplicate, "Stream-Closed")).isEqualTo("true");
   }
 
   @ParameterizedTest
@@ -144,7 +146,7 @@ final class HttpPositionAcceptanceTest {
 
   @Test
   void delayedYjsUpdateDoesNotHideTheFirstAfterAReconnection() {
-    String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
+    String documentPath = "/v1/stream/yjs/" + UUID.randomUUID() + "/docs/a";
     api.send("PUT", documentPath, "");
     // Each update follows its length.
     String delayed = "\2ab";
@@ -201,9 +203,6 @@ final class HttpPositionAcceptanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a log does not store the entry numbers of an unconditional append's producer",
-      withExceptions = AssertionError.class)
   void unconditionalDuplicateGetsTheOffsetAfterItsOwnEntry() {
     var original = appendAsProducer("1", 0);
     api.send("POST", path, "1", JSON);
@@ -337,7 +336,7 @@ final class HttpPositionAcceptanceTest {
 
   @Test
   void yjsUpdateOfAnUnknownProviderIsStored() {
-    String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
+    String documentPath = "/v1/stream/yjs/" + UUID.randomUUID() + "/docs/a";
     api.send("PUT", documentPath, "");
 
     sendAsYjsProvider(documentPath, "\2ab", 20);
@@ -349,7 +348,7 @@ final class HttpPositionAcceptanceTest {
 
   @Test
   void yjsUpdateIsStoredWhenThePropertiesAreFull() {
-    String document = UUID.randomUUID() + "/docs/a";
+    String document = "yjs/" + UUID.randomUUID() + "/docs/a";
     String documentPath = "/v1/stream/" + document;
     api.send("PUT", documentPath, "");
     sendAsYjsProvider(documentPath, "\2ab", 9);
@@ -376,7 +375,7 @@ final class HttpPositionAcceptanceTest {
 
   @Test
   void lateYjsDisconnectDoesNotHideTheUpdatesOfTheNextProvider() {
-    String documentPath = "/v1/stream/" + UUID.randomUUID() + "/docs/a";
+    String documentPath = "/v1/stream/yjs/" + UUID.randomUUID() + "/docs/a";
     api.send("PUT", documentPath, "");
 
     sendAsYjsProvider(documentPath, "\2ab", 0);

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.Operation;
 import io.gemlog.runtime.security.TokenKeys;
@@ -26,6 +29,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.SubmissionPublisher;
@@ -47,14 +51,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(HttpClient.Version.class)
 final class HttpSecurityAcceptanceTest {
   @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
+  static final ClusterExtension CLUSTER = new ClusterExtension(3, 1, createOptions());
 
   private final HttpClient.Version version;
   private HttpApi api;
 
   HttpSecurityAcceptanceTest(HttpClient.Version version) {
     this.version = version;
+  }
+
+  private static LaunchOptions createOptions() {
+    LaunchOptions options = new LaunchOptions().enableSecurity();
+    options.putSetting(NodeId.Role.SERVER, "http-yjs-prefixes", "doc/");
+    return options;
   }
 
   @BeforeEach
@@ -134,6 +143,23 @@ final class HttpSecurityAcceptanceTest {
     assertThat(api.send("GET", path, "", "Authorization", reader).body()).isEqualTo("abcd");
     api.send(
         "DELETE", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.MANAGE));
+  }
+
+  @Test
+  void producerOfRelease010AcknowledgesNoAppendOfASubject() throws IOException {
+    String log = "doc/" + UUID.randomUUID();
+    String path = "/v1/stream/" + log;
+    String[] bob = {"Authorization", issueToken("bob", Duration.ofHours(1), Operation.APPEND)};
+    var stored = LogProperties.of(Map.of("media-type", "text/plain", "producer/editor", "0:4"));
+    try (GemlogClient client =
+        CLUSTER.getCluster().createClientBuilder().timeout(ClusterExtension.TIMEOUT).build()) {
+      client.appendBatchIf(log, WriteCondition.NONE, List.of(), stored).join();
+
+      assertThat(api.appendAsProducer(path, "a", "editor", 0, 0, bob)).isEqualTo(504);
+      assertThat(api.appendAsProducer(path, "a", "editor", 1, 0, bob)).isEqualTo(200);
+      assertThat(api.appendAsProducer(path, "a", "editor", 1, 0, bob)).isEqualTo(204);
+      assertThat(client.delete(log).join().lastEntryNumber()).isEqualTo(1);
+    }
   }
 
   @Test

@@ -15,6 +15,8 @@ import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.producer.AppendOrder;
+import io.gemlog.protocol.producer.OrderVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ public sealed interface ClientMessage extends Message {
    *     most the id and the nonzero predecessor id of each incomplete write to the shard
    * @param createdMillis the client's estimate of the servers' clock. It may change between
    *     attempts only while no attempt can have taken effect
+   * @param order only for an append. While the primary holds it for an earlier sequence of its
+   *     producer, it counts as processed for the client's later writes
    */
   record Write(
       long requestId,
@@ -46,8 +50,35 @@ public sealed interface ClientMessage extends Message {
       long createdMillis,
       LogName name,
       WriteCondition condition,
-      WriteOperation operation)
+      WriteOperation operation,
+      AppendOrder order)
       implements ClientMessage {
+
+    public Write(
+        long requestId,
+        long previousId,
+        long predecessorId,
+        long oldestRetainedId,
+        long createdMillis,
+        LogName name,
+        WriteCondition condition,
+        WriteOperation operation) {
+      this(
+          requestId,
+          previousId,
+          predecessorId,
+          oldestRetainedId,
+          createdMillis,
+          name,
+          condition,
+          operation,
+          AppendOrder.NONE);
+    }
+
+    /** Returns whether a summary of the log's properties does not suffice for the effect. */
+    public boolean needsAllProperties() {
+      return operation.needsAllProperties() || !order.isEmpty();
+    }
 
     @Override
     public void writeTo(ByteWriter writer) {
@@ -56,6 +87,9 @@ public sealed interface ClientMessage extends Message {
       name.writeTo(writer);
       condition.writeTo(writer);
       operation.writeTo(writer);
+      if (writer.getVersion() >= 3) {
+        order.writeTo(writer);
+      }
     }
 
     static Write readFrom(ByteReader reader) {
@@ -67,7 +101,8 @@ public sealed interface ClientMessage extends Message {
           reader.readLong(),
           LogName.readFrom(reader),
           WriteCondition.readFrom(reader),
-          WriteOperation.readFrom(reader));
+          WriteOperation.readFrom(reader),
+          reader.getVersion() >= 3 ? AppendOrder.readFrom(reader) : AppendOrder.NONE);
     }
   }
 
@@ -81,6 +116,8 @@ public sealed interface ClientMessage extends Message {
    *     bound
    * @param creditBytes the client should send a write to this shard only while at most this much is
    *     unacknowledged
+   * @param verdict why an append with an order was not applied. A receipt lacks it, so a retry may
+   *     get a conflict without one
    */
   record WriteResult(
       long requestId,
@@ -89,14 +126,15 @@ public sealed interface ClientMessage extends Message {
       boolean atLogStart,
       int copyCount,
       int creditBytes,
-      HistoryMark mark)
+      HistoryMark mark,
+      @Nullable OrderVerdict verdict)
       implements ClientMessage {
     /** The credit that every result of version 1 stands for. */
     public static final int DEFAULT_CREDIT_BYTES = 1 << 20;
 
     public WriteResult(
         long requestId, boolean applied, long lastEntryNumber, int copyCount, HistoryMark mark) {
-      this(requestId, applied, lastEntryNumber, false, copyCount, DEFAULT_CREDIT_BYTES, mark);
+      this(requestId, applied, lastEntryNumber, false, copyCount, DEFAULT_CREDIT_BYTES, mark, null);
     }
 
     @Override
@@ -110,6 +148,9 @@ public sealed interface ClientMessage extends Message {
         writer.writeVarLong(creditBytes);
       }
       mark.writeTo(writer);
+      if (writer.getVersion() >= 3) {
+        writer.writeNullable(verdict, OrderVerdict::writeTo);
+      }
     }
 
     static WriteResult readFrom(ByteReader reader) {
@@ -120,7 +161,8 @@ public sealed interface ClientMessage extends Message {
           reader.getVersion() >= 3 && reader.readBoolean(),
           reader.readVarInt(),
           reader.getVersion() >= 2 ? reader.readVarInt() : DEFAULT_CREDIT_BYTES,
-          HistoryMark.readFrom(reader));
+          HistoryMark.readFrom(reader),
+          reader.getVersion() >= 3 ? reader.readNullable(OrderVerdict::readFrom) : null);
     }
   }
 

@@ -4,7 +4,8 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 
 /** The effect of a record on its shard. */
-public sealed interface Change permits Change.None, Change.SessionExpiry, LogChange {
+public sealed interface Change
+    permits Change.None, Change.SessionExpiry, Change.TtlTime, LogChange {
   Change NONE = new None();
 
   void writeTo(ByteWriter writer);
@@ -14,6 +15,7 @@ public sealed interface Change permits Change.None, Change.SessionExpiry, LogCha
     return switch (tag) {
       case None.TAG -> NONE;
       case SessionExpiry.TAG -> new SessionExpiry(reader.readLong());
+      case TtlTime.TAG -> new TtlTime(reader.readVarLong());
       default -> LogChange.readFields(tag, reader);
     };
   }
@@ -35,6 +37,16 @@ public sealed interface Change permits Change.None, Change.SessionExpiry, LogCha
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(horizonMillis);
+    }
+  }
+
+  /** States for how long the shard's primaries together have let TTLs run. It never falls. */
+  record TtlTime(long elapsedMillis) implements Change {
+    private static final int TAG = 9;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarLong(elapsedMillis);
     }
   }
 }

@@ -114,14 +114,15 @@ public final class RequestAuthorizer implements ConnectionHandler {
   }
 
   /**
-   * An append that also updates properties needs both operations. An import needs admin and manage.
+   * An append that also updates properties, as one with an order does, needs both operations. An
+   * import needs admin and manage.
    */
   private @Nullable Refusal findWriteDenial(Write write) {
     if (write.operation() instanceof WriteOperation.Import && !token.permitsAdministration()) {
       return findAdministrationDenial(write.requestId());
     }
     if (write.operation() instanceof WriteOperation.Append append) {
-      boolean hasUpdates = !append.propertyUpdates().isEmpty();
+      boolean hasUpdates = !append.propertyUpdates().isEmpty() || !write.order().isEmpty();
       Refusal denial =
           hasUpdates && append.entries().count() == 0
               ? null

@@ -6,76 +6,67 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
-import io.gemlog.client.RejectedException;
+import io.gemlog.client.OrderConflictException;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
-import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.producer.AppendOrder;
+import io.gemlog.protocol.producer.OrderVerdict;
+import io.gemlog.protocol.producer.Producer;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** POST: appends entries, closes the log, or both. */
-final class AppendRequest extends WriteRequest {
-  private static final String WRITER_SEQUENCE_PROPERTY = "stream-seq";
-  private static final int MAX_COMPARED_ENTRIES = 256;
-  private static final int MAX_COMPARED_BYTES = 64 << 10;
+/**
+ * POST: appends entries, closes the log, or both. The primary decides the producer's position and
+ * Stream-Seq, and its verdict has the state that the response needs.
+ */
+sealed class AppendRequest extends WriteRequest permits YjsAppendRequest {
+  private static final LogProperties CLOSING_UPDATES =
+      LogProperties.of(Map.of(LifecycleProperties.CLOSED, "true"));
+
+  // With the time for which the primary holds each attempt, these give about 2 s.
+  private static final int MAX_EPOCH_START_RETRIES = 6;
+  private static final long EPOCH_START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  final List<byte[]> entries;
+  AppendOrder order;
+  LogProperties updates;
 
   private final boolean closing;
   private final boolean createsLog;
-  private final long expectedLastEntryNumber;
-
-  private final @Nullable String writerSequence;
 
   /** Null if the request only closes the log, or has entries for a log of any type. */
   private final @Nullable ContentType contentType;
 
-  private final List<byte[]> entries;
+  /** The media type as the log should have stored it, or no property without a content type. */
+  private LogProperties expectedProperties = LogProperties.EMPTY;
 
-  private final @Nullable ProducerProperties producerProperties;
-  private final EpochWait epochWait;
-  private @Nullable Producer producer;
+  private int epochStartRetryCount;
 
-  /** Whether the write removes a position that it cannot advance, which would cause a gap. */
-  private boolean forgetsProducer;
-
-  /** Whether the log may lack room for an {@link AppendRange}. */
-  private boolean omitsRange;
-
-  AppendRequest(
-      GemlogClient client,
-      Exchange exchange,
-      String log,
-      BodySplitter splitter,
-      EpochWait epochWait) {
+  AppendRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter) {
     super(client, exchange, log);
-    this.epochWait = epochWait;
     this.closing = StreamHeaders.requestsClose(exchange);
     if (closing) {
       exchange.getAuthorization().checkLog(Operation.MANAGE, log);
     }
+    this.updates = closing ? CLOSING_UPDATES : LogProperties.EMPTY;
     this.createsLog = exchange.hasParameter("absent", "empty");
-    this.expectedLastEntryNumber = precondition.expectedLastEntryNumber;
-    this.producer = Producer.parseHeaders(exchange);
-    this.producerProperties =
-        producer == null
-            ? null
-            : new ProducerProperties(
-                producer, exchange.getAuthorization().findSubject(), client::getFeatureLevel);
-    this.writerSequence = exchange.findHeader(StreamHeaders.SEQUENCE);
+    this.order =
+        new AppendOrder(
+            ProducerHeaders.parseProducer(exchange), exchange.findHeader(StreamHeaders.SEQUENCE));
     byte[] body = getBody();
     String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
     if ("length-prefixed".equals(exchange.findParameter("format"))) {
@@ -93,85 +84,95 @@ final class AppendRequest extends WriteRequest {
         throw HttpError.ofInvalid(
             "an append needs a body that is neither empty nor an empty JSON array");
       }
+      expectMediaType(contentType.getStoredMediaType());
     }
   }
 
-  @Override
-  void start() {
-    // The stored Stream-Seq is unpredictable, and so is a producer's position before a new epoch.
-    if (writerSequence != null || (producer != null && producer.sequence() == 0)) {
-      readState();
-      return;
-    }
-    Map<String, String> expected = new TreeMap<>();
-    if (contentType != null) {
-      expected.put(ContentType.MEDIA_TYPE_PROPERTY, contentType.getStoredMediaType());
-    }
-    if (producer != null) {
-      getProducerProperties().expectPrevious(expected);
-    }
-    submitWrite(expected, new TreeMap<>());
+  private void expectMediaType(String storedMediaType) {
+    expectedProperties = LogProperties.of(Map.of(ContentType.MEDIA_TYPE_PROPERTY, storedMediaType));
   }
 
   @Override
-  List<String> getPropertyKeys() {
-    List<String> keys = new ArrayList<>(super.getPropertyKeys());
-    if (writerSequence != null) {
-      keys.add(WRITER_SEQUENCE_PROPERTY);
-    }
+  final void start() {
+    WriteCondition condition =
+        precondition.createCondition(
+            createsLog ? WriteCondition.Existence.ANY : WriteCondition.Existence.PRESENT,
+            expectedProperties);
+    awaitAttempt(client.appendInOrder(log, order, condition, entries, updates));
+  }
+
+  @Override
+  final void handleAcknowledgment(Acknowledgment acknowledgment) {
+    ResponseHeaders headers = exchange.createHeaders();
+    StreamHeaders.addEntryRange(
+        headers, acknowledgment.firstEntryNumber(), acknowledgment.lastEntryNumber());
+    Producer producer = order.producer();
     if (producer != null) {
-      keys.addAll(getProducerProperties().getKeys());
-      if (needsStoredRange()) {
-        keys.add(getProducerProperties().getRangeKey());
+      ProducerHeaders.addPosition(headers, producer.epoch(), producer.sequence());
+    }
+    HttpResponseStatus status = producer == null || entries.isEmpty() ? NO_CONTENT : OK;
+    respond(status, headers, acknowledgment.cursor(), closing);
+  }
+
+  @Override
+  void handleFailure(Throwable failure) {
+    if (failure instanceof OrderConflictException conflict) {
+      countAttempt();
+      precondition.checkSlice(
+          client, conflict.getSlice(), _ -> handleVerdict(conflict.getVerdict()), this::start);
+    } else if (failure instanceof ConflictException && !order.isEmpty()) {
+      // A later read could show the effect of this append through another server, as a rival's.
+      countAttempt();
+      start();
+    } else {
+      super.handleFailure(failure);
+    }
+  }
+
+  void handleVerdict(OrderVerdict verdict) {
+    switch (verdict.cause()) {
+      case CONFLICT -> handleState(verdict.state());
+      case DUPLICATE -> respondToDuplicate(verdict);
+      case SEQUENCE_REGRESSION ->
+          throw new HttpError(
+              CONFLICT,
+              "sequence-regression",
+              "Stream-Seq=\"%s\" is not above the last one of log=%s"
+                  .formatted(order.streamSequence(), log));
+      case SEQUENCE_GAP, EPOCH_NOT_STARTED, STALE_EPOCH, AMBIGUOUS_DUPLICATE -> {
+        Producer producer = requireNonNull(order.producer());
+        if (!scheduleRetryIfEarly(producer, verdict)) {
+          throw ProducerHeaders.createError(producer, verdict);
+        }
       }
     }
-    return keys;
   }
 
-  private ProducerProperties getProducerProperties() {
-    return requireNonNull(producerProperties);
+  /**
+   * The protocol's 400 for an append that overtakes the start of its epoch is final, so it is
+   * delayed. The browser client, whose appends have no type, needs it to start another epoch.
+   */
+  private boolean scheduleRetryIfEarly(Producer producer, OrderVerdict verdict) {
+    if (contentType == null
+        || verdict.nextSequence() == 0
+        || producer.epoch() <= verdict.epoch()
+        || ++epochStartRetryCount > MAX_EPOCH_START_RETRIES) {
+      return false;
+    }
+    var _ = exchange.schedule(EPOCH_START_DELAY_NANOS, this::startUnlessDisconnected);
+    return true;
   }
 
+  /** Explains a conflict, or tries again. */
   @Override
-  void handleState(LogState state) {
+  final void handleState(LogState state) {
     if (!createsLog) {
       StreamErrors.checkExists(log, state);
     }
-    boolean closed = LifecycleProperties.isClosed(state);
-    Producer accepted = producer == null ? null : getProducerProperties().findAccepted(state);
-    if (producer != null && accepted != null && producer.isDuplicateOf(accepted)) {
-      handleDuplicate(state, accepted);
-    } else if (closed && entries.isEmpty() && producer == null) {
-      precondition.checkLastEntryNumber(state);
-      respondWithoutWrite(
-          state,
-          () ->
-              respond(
-                  NO_CONTENT,
-                  exchange.createHeaders(),
-                  precondition.getCursor(state.lastEntryNumber()),
-                  true));
-    } else if (closed) {
-      throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
-          .withHeader(StreamHeaders.CLOSED, true)
-          .withHeader(
-              StreamHeaders.NEXT_OFFSET, precondition.formatOffset(state.lastEntryNumber()));
-    } else if (!scheduleRetryIfEarly(accepted)) {
-      submitWriteIfValid(state, accepted);
+    if (LifecycleProperties.isClosed(state)) {
+      handleClosedLog(state);
+      return;
     }
-  }
-
-  /** The browser client, whose appends have no type, needs the refusal to start another epoch. */
-  private boolean scheduleRetryIfEarly(@Nullable Producer accepted) {
-    return producer != null
-        && contentType != null
-        && producer.skipsEpochStart(accepted)
-        && epochWait.scheduleRetry(exchange, log, producer, this::pollState);
-  }
-
-  private void submitWriteIfValid(LogState state, @Nullable Producer accepted) {
-    Map<String, String> expected = new TreeMap<>();
-    Map<String, String> updates = new TreeMap<>();
     if (contentType != null) {
       String mediaType = ContentType.of(state).mediaType();
       if (!contentType.mediaType().equals(mediaType)) {
@@ -180,195 +181,56 @@ final class AppendRequest extends WriteRequest {
             "content-type-mismatch",
             "Content-Type=%s does not match %s of log=%s".formatted(contentType, mediaType, log));
       }
-      expected.put(
-          ContentType.MEDIA_TYPE_PROPERTY,
-          state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY));
-    }
-    if (producer != null) {
-      // A Yjs provider that the log does not know would repeat its update for ever after a gap.
-      if (accepted != null || !isYjsUpdate()) {
-        producer.checkFollows(accepted);
-      }
-      getProducerProperties().expectUnchanged(state, expected);
-      if (isRegistration(producer)) {
-        ProducerEviction.addRegistration(updates, getProducerProperties().getUpdatedKey(), state);
-      }
+      expectMediaType(state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY));
     }
     precondition.checkLastEntryNumber(state);
-    if (writerSequence != null) {
-      String stored = state.properties().getValue(WRITER_SEQUENCE_PROPERTY);
-      if (writerSequence.compareTo(stored) <= 0) {
-        throw new HttpError(
-            CONFLICT,
-            "sequence-regression",
-            "Stream-Seq=\"%s\" is not above \"%s\"".formatted(writerSequence, stored));
-      }
-      expected.put(WRITER_SEQUENCE_PROPERTY, stored);
-      updates.put(WRITER_SEQUENCE_PROPERTY, writerSequence);
-    }
-    submitWrite(expected, updates);
-  }
-
-  private boolean isRegistration(Producer sender) {
-    return sender.sequence() == 0 && entries.isEmpty() && !closing;
-  }
-
-  private void submitWrite(Map<String, String> expected, Map<String, String> updates) {
-    if (producer != null) {
-      getProducerProperties().addUpdates(updates);
-      if (needsStoredRange()
-          && !omitsRange
-          && !entries.isEmpty()
-          && !getProducerProperties().hasOldServers()) {
-        updates.put(getProducerProperties().getRangeKey(), getRange().formatProperty());
-      }
-    } else if (forgetsProducer) {
-      updates.put(getProducerProperties().getUpdatedKey(), "");
-    }
-    if (closing) {
-      updates.put(LifecycleProperties.CLOSED, "true");
-    }
-    var condition =
-        precondition.createCondition(
-            createsLog ? WriteCondition.Existence.ANY : WriteCondition.Existence.PRESENT,
-            LogProperties.of(expected));
-    awaitAttempt(client.appendBatchIf(log, condition, entries, LogProperties.of(updates)));
-  }
-
-  @Override
-  void handleAcknowledgment(Acknowledgment acknowledgment) {
-    ResponseHeaders headers = exchange.createHeaders();
-    long last = acknowledgment.lastEntryNumber();
-    StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
-    if (producer != null) {
-      producer.addHeaders(headers);
-      if (isRegistration(producer)) {
-        ProducerEviction.handleRegistration(client, log, producer);
-      }
-    }
-    respond(
-        producer == null || entries.isEmpty() ? NO_CONTENT : OK,
-        headers,
-        acknowledgment.cursor(),
-        closing);
-  }
-
-  /** A log whose properties are full refuses a new producer, which a Yjs update does not need. */
-  @Override
-  void handleFailure(Throwable failure) {
-    boolean mayLackRoom =
-        producer != null
-            && failure instanceof RejectedException rejection
-            && rejection.getReason() == RejectedException.Reason.INVALID;
-    if (mayLackRoom && needsStoredRange() && !omitsRange) {
-      omitsRange = true;
-      start();
-    } else if (mayLackRoom && isYjsUpdate()) {
-      forgetsProducer = true;
-      restartWithoutProducer();
-    } else {
-      super.handleFailure(failure);
-    }
-  }
-
-  private boolean isYjsUpdate() {
-    return contentType != null && YjsRequests.isUpdate(exchange, log, entries);
-  }
-
-  /**
-   * The Yjs provider reconnects with the same id and epoch at sequence 0, so only the content tells
-   * whether its update is a duplicate. A new one is appended without a producer. So is every update
-   * of a token without read access, to which a comparison would reveal entries.
-   */
-  private void handleDuplicate(LogState state, Producer accepted) {
-    ResponseHeaders headers = exchange.createHeaders();
-    accepted.addHeaders(headers);
-    if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER) {
-      handleConditionalDuplicate(state, headers);
-    } else if (!isYjsUpdate()) {
-      respondToDuplicate(state, headers, state.lastEntryNumber());
-    } else if (permitsRead()) {
-      exchange.await(
-          YjsRequests.isRecentEntry(client, log, entries),
-          stored -> {
-            if (stored) {
-              respondToDuplicate(state, headers, state.lastEntryNumber());
-            } else {
-              restartWithoutProducer();
-            }
-          });
-    } else {
-      restartWithoutProducer();
-    }
-  }
-
-  private boolean permitsRead() {
-    return exchange.getAuthorization().permitsLog(Operation.READ, log);
-  }
-
-  private boolean needsStoredRange() {
-    return expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER && !permitsRead();
-  }
-
-  private AppendRange getRange() {
-    return new AppendRange(
-        requireNonNull(producer),
-        expectedLastEntryNumber,
-        expectedLastEntryNumber + entries.size());
-  }
-
-  private boolean matchesStoredRange(LogState state) {
-    String property = state.properties().getValue(getProducerProperties().getRangeKey());
-    return property.equals(getRange().formatProperty());
-  }
-
-  private void restartWithoutProducer() {
-    producer = null;
     start();
   }
 
-  /**
-   * A conditional writer gets the position after its own entries. With the log's current end, its
-   * next append would pass over a rival's entries unseen. If the entries after If-Match are not
-   * those of the request, it differs from the stored one, and the writer's position stays. That
-   * comparison would reveal entries to a token without read access, so it needs the stored range.
-   */
-  private void handleConditionalDuplicate(LogState state, ResponseHeaders headers) {
-    long first = expectedLastEntryNumber + 1;
-    long last = expectedLastEntryNumber + entries.size();
-    exchange.await(
-        permitsRead()
-            ? matchesStoredEntries(first)
-            : CompletableFuture.completedFuture(matchesStoredRange(state)),
-        matches -> {
-          if (matches && last <= state.lastEntryNumber()) {
-            StreamHeaders.addEntryRange(headers, first, last);
-            respondToDuplicate(state, headers, last);
-          } else {
-            respondToDuplicate(
-                state, headers, Math.min(expectedLastEntryNumber, state.lastEntryNumber()));
-          }
-        });
-  }
-
-  private CompletableFuture<Boolean> matchesStoredEntries(long first) {
-    int maxEntries = Math.min(entries.size(), MAX_COMPARED_ENTRIES);
-    return client
-        .readWithProperties(log, first, maxEntries, MAX_COMPARED_BYTES, PropertySummary.KEYS)
-        .thenApply(
-            slice ->
-                slice.entries().stream()
-                    .takeWhile(entry -> entry.number() < first + maxEntries)
-                    .allMatch(
-                        entry ->
-                            Arrays.equals(
-                                entry.data(), entries.get((int) (entry.number() - first)))));
-  }
-
-  private void respondToDuplicate(LogState state, ResponseHeaders headers, long last) {
-    boolean endsClosedLog = LifecycleProperties.isClosed(state) && last == state.lastEntryNumber();
+  private void handleClosedLog(LogState state) {
+    long last = state.lastEntryNumber();
+    if (!entries.isEmpty() || order.producer() != null) {
+      throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed")
+          .withHeader(StreamHeaders.CLOSED, true)
+          .withHeader(StreamHeaders.NEXT_OFFSET, precondition.formatOffset(last));
+    }
+    precondition.checkLastEntryNumber(state);
     respondWithoutWrite(
-        state, () -> respond(NO_CONTENT, headers, precondition.getCursor(last), endsClosedLog));
+        state,
+        () -> respond(NO_CONTENT, exchange.createHeaders(), precondition.getCursor(last), true));
+  }
+
+  /**
+   * Reports the original's entries, if the log still knows them and they fit this request. No other
+   * offset may pass over entries that the writer has not seen.
+   */
+  final void respondToDuplicate(OrderVerdict verdict) {
+    ResponseHeaders headers = exchange.createHeaders();
+    ProducerHeaders.addPosition(headers, verdict.epoch(), verdict.nextSequence() - 1);
+    LogState state = verdict.state();
+    boolean closed = LifecycleProperties.isClosed(state);
+    long expectedLast = precondition.expectedLastEntryNumber;
+    boolean conditional = expectedLast != WriteCondition.ANY_ENTRY_NUMBER;
+    EntryRange range = verdict.storedRange();
+    long last;
+    if (range != null
+        && range.getEntryCount() == entries.size()
+        && (!conditional || range.firstEntryNumber() == expectedLast + 1)) {
+      StreamHeaders.addEntryRange(headers, range.firstEntryNumber(), range.lastEntryNumber());
+      last = range.lastEntryNumber();
+    } else if (conditional) {
+      last = Math.min(expectedLast, state.lastEntryNumber());
+    } else if (closing && closed) {
+      last = state.lastEntryNumber();
+    } else {
+      exchange.respond(NO_CONTENT, headers);
+      return;
+    }
+    respond(
+        NO_CONTENT,
+        headers,
+        precondition.getCursor(last),
+        closed && last == state.lastEntryNumber());
   }
 
   private void respond(

@@ -17,7 +17,8 @@ interface BodySplitter {
 
   /**
    * Passes a splitter for {@code exchange} to {@code action}, after {@code worker} has parsed long
-   * JSON.
+   * JSON. The worker must have one thread: all requests with Stream-Seq go through its queue, so
+   * that a short one does not overtake a long one.
    */
   static void prepareSplitter(Exchange exchange, Executor worker, Consumer<BodySplitter> action) {
     byte[] body = exchange.getBody();
@@ -25,12 +26,17 @@ interface BodySplitter {
         body.length > MAX_INLINE_JSON_BYTES
             ? exchange.findHeader(HttpHeaderNames.CONTENT_TYPE)
             : null;
-    if (header == null || !ContentType.parse(header).isJson()) {
+    boolean longJson = header != null && ContentType.parse(header).isJson();
+    if (!longJson && exchange.findHeader(StreamHeaders.SEQUENCE) == null) {
       action.accept(ContentType::splitBody);
       return;
     }
-    var messages = CompletableFuture.supplyAsync(() -> JsonMessages.splitMessages(body), worker);
-    BodySplitter splitter = (_, _) -> messages.join();
+    // The callback precedes the task, so it is always queued on the loop, in the worker's order.
+    var messages = new CompletableFuture<List<byte[]>>();
+    BodySplitter splitter = longJson ? (_, _) -> messages.join() : ContentType::splitBody;
     exchange.await(messages, _ -> action.accept(splitter), _ -> action.accept(splitter));
+    var _ =
+        messages.completeAsync(
+            () -> longJson ? JsonMessages.splitMessages(body) : List.of(), worker);
   }
 }

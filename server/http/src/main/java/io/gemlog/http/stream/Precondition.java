@@ -12,13 +12,11 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * What If-Match and Gemlog-Created-After require of a write, and the identity of the log at the
- * request's latest read. Owned by the loop.
+ * request's latest read or verdict. Owned by the loop.
  */
 final class Precondition {
   /** That of If-Match, or {@link WriteCondition#ANY_ENTRY_NUMBER}. */
@@ -46,39 +44,35 @@ final class Precondition {
   }
 
   /**
-   * Passes the state that {@code read} returns to {@code handler}, unless it is that of a later log
-   * or of a history without the entry of If-Match. The handler reports an absent log.
+   * Passes the state of {@code slice} to {@code handler}, unless it is that of a later log. The
+   * handler reports an absent log. If If-Match is of an earlier branch of the history, this
+   * verifies its entry and runs {@code retry} instead.
    */
-  void readState(
-      GemlogClient client, Supplier<CompletableFuture<LogSlice>> read, Consumer<LogState> handler) {
+  void checkSlice(GemlogClient client, LogSlice slice, Consumer<LogState> handler, Runnable retry) {
+    LogState state = slice.state();
+    observedIdentity = slice.getIdentity();
+    if (!state.exists() && !exchange.hasParameter("absent", "empty")) {
+      handler.accept(state);
+      return;
+    }
+    StreamErrors.checkNotDeleted(log, state, requiredIdentity);
+    // An If-Match before the trimmed entries is false in every history.
+    if (requiredIdentity.matchesBranch(slice.branchId())
+        || expectedLastEntryNumber + 1 < state.firstEntryNumber()) {
+      handler.accept(state);
+      return;
+    }
+    var cursor = new LogCursor(expectedLastEntryNumber, requiredIdentity);
     exchange.await(
-        read.get(),
-        slice -> {
-          LogState state = slice.state();
-          observedIdentity = slice.getIdentity();
-          if (!state.exists() && !exchange.hasParameter("absent", "empty")) {
-            handler.accept(state);
-            return;
-          }
-          StreamErrors.checkNotDeleted(log, state, requiredIdentity);
-          // An If-Match before the trimmed entries is false in every history.
-          if (requiredIdentity.matchesBranch(slice.branchId())
-              || expectedLastEntryNumber + 1 < state.firstEntryNumber()) {
-            handler.accept(state);
-            return;
-          }
-          var cursor = new LogCursor(expectedLastEntryNumber, requiredIdentity);
-          exchange.await(
-              ReadCursor.verifyCursor(client, log, cursor),
-              verified -> {
-                requiredIdentity = verified.identity();
-                readState(client, read, handler);
-              });
+        ReadCursor.verifyCursor(client, log, cursor),
+        verified -> {
+          requiredIdentity = verified.identity();
+          retry.run();
         });
   }
 
   /**
-   * Returns the position after {@code entryNumber}, in the log of the latest {@link #readState}.
+   * Returns the position after {@code entryNumber}, in the log of the latest {@link #checkSlice}.
    */
   LogCursor getCursor(long entryNumber) {
     return LogCursor.of(entryNumber, observedIdentity);
@@ -88,7 +82,7 @@ final class Precondition {
     return exchange.getOffsets().formatOffset(getCursor(entryNumber));
   }
 
-  /** {@code state} is that of the latest {@link #readState}. */
+  /** {@code state} is that of the latest {@link #checkSlice}. */
   void checkLastEntryNumber(LogState state) {
     long last = state.lastEntryNumber();
     if (expectedLastEntryNumber != WriteCondition.ANY_ENTRY_NUMBER

@@ -49,8 +49,7 @@ public final class StreamApi {
   private final ClusterDiscovery discovery;
   private final long operationTimeoutNanos;
   private final LiveReaders liveReaders;
-  private final SequencedAppends sequencedAppends;
-  private final PipelinedEpochs pipelinedEpochs;
+  private final YjsRequests yjsRequests;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
   private final GemlogClient bulkClient;
@@ -71,7 +70,6 @@ public final class StreamApi {
       EventLoop loop,
       Settings settings,
       ReaderLimit readerLimit,
-      PipelinedEpochs pipelinedEpochs,
       PageMemory memory) {
     this.client = client;
     this.bulkClient = bulkClient;
@@ -79,10 +77,9 @@ public final class StreamApi {
     this.producerClient =
         client.withTimeout(Duration.ofNanos(PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
     this.loop = loop;
-    this.pipelinedEpochs = pipelinedEpochs;
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
-    this.sequencedAppends = new SequencedAppends(loop);
+    this.yjsRequests = new YjsRequests(settings.get(HttpSettings.YJS_PREFIXES));
     this.listedPages = new PageFetcher(operationTimeoutNanos);
     this.readPacer = new ReadPacer(loop::getNanoTime, operationTimeoutNanos, memory);
     this.longPollTimeoutNanos = settings.get(HttpSettings.LONG_POLL_TIMEOUT);
@@ -112,7 +109,7 @@ public final class StreamApi {
   }
 
   private void resolveLog(Exchange exchange, String name) {
-    if (YjsRequests.isDisconnect(exchange, name)) {
+    if (yjsRequests.isDisconnect(exchange, name)) {
       YjsRequests.respondToDisconnect(client, exchange, name);
     } else {
       YjsRequests.resolveLog(client, exchange, name, log -> dispatchMethod(exchange, log));
@@ -144,7 +141,7 @@ public final class StreamApi {
   }
 
   /** Closing a log and setting its expiry also need {@link Operation#MANAGE}. */
-  private static Operation getRequiredOperation(Exchange exchange, String log) {
+  private Operation getRequiredOperation(Exchange exchange, String log) {
     return switch (exchange.getMethod().name()) {
       case "GET", "HEAD" -> Operation.READ;
       case "POST", "PUT" -> isViewerRequest(exchange, log) ? Operation.READ : Operation.APPEND;
@@ -154,10 +151,10 @@ public final class StreamApi {
   }
 
   /** The stock Yjs provider opens and leaves a document with requests that need not write. */
-  private static boolean isViewerRequest(Exchange exchange, String log) {
+  private boolean isViewerRequest(Exchange exchange, String log) {
     boolean opensLog =
         exchange.getMethod().equals(HttpMethod.PUT) && exchange.getBody().length == 0;
-    return (opensLog || YjsRequests.isDisconnect(exchange, log))
+    return (opensLog || yjsRequests.isDisconnect(exchange, log))
         && exchange.getAuthorization().permitsLog(Operation.READ, log);
   }
 
@@ -183,16 +180,15 @@ public final class StreamApi {
   }
 
   private void appendToLog(Exchange exchange, String log) {
-    Runnable append =
-        () ->
-            BodySplitter.prepareSplitter(
-                exchange, jsonWorker, splitter -> startAppend(exchange, log, splitter));
-    sequencedAppends.submitAppend(exchange, log, getTimeoutNanos(exchange), append);
+    BodySplitter.prepareSplitter(
+        exchange, jsonWorker, splitter -> startAppend(exchange, log, splitter));
   }
 
   private void startAppend(Exchange exchange, String log, BodySplitter splitter) {
-    var epochWait = new EpochWait(operationTimeoutNanos, sequencedAppends, pipelinedEpochs);
-    var request = new AppendRequest(selectClient(exchange), exchange, log, splitter, epochWait);
+    AppendRequest request =
+        yjsRequests.isUpdate(exchange, log)
+            ? new YjsAppendRequest(producerClient, exchange, log, splitter)
+            : new AppendRequest(selectClient(exchange), exchange, log, splitter);
     if (hasProducer(exchange) && !exchange.isOnWebSocket()) {
       request.startUnlessDisconnected();
     } else {
@@ -218,7 +214,7 @@ public final class StreamApi {
       return;
     }
     if (YjsRequests.isSnapshotRequest(exchange)) {
-      YjsRequests.redirectSnapshotRequest(client, exchange, log);
+      yjsRequests.redirectSnapshotRequest(client, exchange, log);
       return;
     }
     String live = exchange.findParameter("live");

@@ -48,11 +48,6 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
         });
   }
 
-  /** Returns the keys of the properties that {@link #handleState} needs. */
-  List<String> getPropertyKeys() {
-    return PropertySummary.KEYS;
-  }
-
   /** Responds, throws {@link HttpError} or starts another attempt. */
   abstract void handleState(LogState state);
 
@@ -82,17 +77,15 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
     exchange.await(attempt, this::handleAcknowledgment, this::handleFailure);
   }
 
-  final void readState() {
+  final void countAttempt() {
     StreamErrors.checkAttemptCount(log, ++attemptCount);
-    pollState();
   }
 
-  /** Reads the state like {@link #readState}, but not for another attempt. */
-  final void pollState() {
-    precondition.readState(
-        client,
-        () -> client.readWithProperties(log, 1, 0, 1, getPropertyKeys()),
-        this::handleState);
+  final void readState() {
+    countAttempt();
+    exchange.await(
+        client.readWithProperties(log, 1, 0, 1, PropertySummary.KEYS),
+        slice -> precondition.checkSlice(client, slice, this::handleState, this::readState));
   }
 
   /** Runs the {@code response} to a request that succeeds without a write, which restarts a TTL. */

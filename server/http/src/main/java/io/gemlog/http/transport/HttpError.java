@@ -60,6 +60,10 @@ public final class HttpError extends RuntimeException {
     return ofRetryable("unavailable", message);
   }
 
+  public static HttpError ofUnknownOutcome(String message) {
+    return new HttpError(GATEWAY_TIMEOUT, "outcome-unknown", message).withUnknownOutcome();
+  }
+
   private static HttpError ofRetryable(String code, String message) {
     return new HttpError(SERVICE_UNAVAILABLE, code, message)
         .withHeader(HttpHeaderNames.RETRY_AFTER, 1);
@@ -80,8 +84,7 @@ public final class HttpError extends RuntimeException {
       case HttpError error -> error;
       case CompletionException wrapper when wrapper.getCause() != null ->
           of(requireNonNull(wrapper.getCause()));
-      case OutcomeUnknownException _ ->
-          new HttpError(GATEWAY_TIMEOUT, "outcome-unknown", message).withUnknownOutcome();
+      case OutcomeUnknownException _ -> ofUnknownOutcome(message);
       case RejectedException rejection ->
           switch (rejection.getReason()) {
             case INVALID -> ofInvalid(message);

@@ -40,6 +40,12 @@ public final class HttpSettings {
           "",
           "Public DNS names by which clients address a server without credentials, separated by commas, or * for all.",
           HostPolicy::parseHosts);
+  public static final Setting<List<String>> YJS_PREFIXES =
+      new Setting<>(
+          "http-yjs-prefixes",
+          "yjs/",
+          "Prefixes of the logs that the stock Yjs provider edits, separated by commas, or * for all.",
+          HttpSettings::parsePrefixes);
   public static final Setting<Long> LONG_POLL_TIMEOUT =
       Setting.ofPositiveNanos(
           "long-poll-timeout", "20s", "How long a long-poll waits for an entry.");
@@ -107,6 +113,7 @@ public final class HttpSettings {
           PORT,
           CORS_ORIGINS,
           HOSTS,
+          YJS_PREFIXES,
           LONG_POLL_TIMEOUT,
           SSE_LIFETIME,
           OPERATION_TIMEOUT,
@@ -142,6 +149,14 @@ public final class HttpSettings {
   /** Bounds the requests to the cluster, which may outlive the HTTP requests that caused them. */
   public static int getMaxPendingRequests(Settings settings) {
     return 2 * Math.max(settings.get(MAX_CONNECTIONS), settings.get(MAX_STREAMS));
+  }
+
+  private static List<String> parsePrefixes(String text) {
+    return Arrays.stream(text.split(",", -1))
+        .map(String::strip)
+        .filter(prefix -> !prefix.isEmpty())
+        .map(prefix -> prefix.equals("*") ? "" : prefix)
+        .toList();
   }
 
   private static int parsePort(String text) {

@@ -29,6 +29,11 @@ public final class Append {
 
   boolean acknowledged;
 
+  /**
+   * The appends of one client, or of one producer, must take effect in the order of this number.
+   */
+  long rank;
+
   /** The conflict or rejection that the client reported, if any. */
   @Nullable Throwable definiteFailure;
 
@@ -43,6 +48,7 @@ public final class Append {
       long lastEntryNumberAtCall) {
     this.tag = ((long) logName.hashCode() << Integer.SIZE) | id;
     this.id = id;
+    this.rank = id;
     this.clientId = clientId;
     this.entryCount = entryCount;
     this.fillerBytes = fillerBytes;

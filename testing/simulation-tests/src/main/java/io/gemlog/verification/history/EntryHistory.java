@@ -30,7 +30,7 @@ final class EntryHistory {
   private final List<Append> appends = new ArrayList<>();
   private final Map<Long, Append> appendsByEntryNumber = new HashMap<>();
   private final Map<Long, Long> timestampsByEntryNumber = new HashMap<>();
-  private final Map<Integer, NavigableMap<Integer, Append>> appliedByClient = new HashMap<>();
+  private final Map<Integer, NavigableMap<Long, Append>> appliedByClient = new HashMap<>();
 
   /** The assignment since the latest salvage. */
   private final Map<Long, Append> survivorsByEntryNumber = new HashMap<>();
@@ -181,11 +181,11 @@ final class EntryHistory {
   }
 
   private void checkCallOrder(Append append) {
-    NavigableMap<Integer, Append> applied =
+    NavigableMap<Long, Append> applied =
         appliedByClient.computeIfAbsent(append.clientId, _ -> new TreeMap<>());
-    applied.put(append.id, append);
-    Map.Entry<Integer, Append> earlier = applied.lowerEntry(append.id);
-    Map.Entry<Integer, Append> later = applied.higherEntry(append.id);
+    applied.put(append.rank, append);
+    Map.Entry<Long, Append> earlier = applied.lowerEntry(append.rank);
+    Map.Entry<Long, Append> later = applied.higherEntry(append.rank);
     PIPELINE_ORDER.check(
         (earlier == null || earlier.getValue().firstEntryNumber < append.firstEntryNumber)
             && (later == null || later.getValue().firstEntryNumber > append.firstEntryNumber),

@@ -18,6 +18,8 @@ import io.gemlog.client.RejectedException;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.producer.Producer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +68,11 @@ public final class LogHistory {
 
   /** The entry numbers that a subscription has delivered together with the next one. */
   private final Set<Long> continuedEntryNumbers = new HashSet<>();
+
+  /**
+   * The first entry numbers that reads saw, which were called so recently that no TTL has passed.
+   */
+  private final List<Long> unexpiredReads = new ArrayList<>();
 
   private boolean expiryPossible;
   private long firstEntryNumber = 1;
@@ -129,6 +136,20 @@ public final class LogHistory {
     return entries.addAppend(clientId, entryCount, fillerBytes, expectedLast, predecessor);
   }
 
+  /** Records an append that must follow the lower epochs and sequences of {@code writerId}. */
+  public Append beginProducerAppend(
+      int writerId, Producer producer, int entryCount, int fillerBytes) {
+    Append append = beginAppend(writerId, entryCount, fillerBytes, WriteCondition.ANY_ENTRY_NUMBER);
+    append.rank = producer.epoch() << Integer.SIZE | producer.sequence();
+    return append;
+  }
+
+  /** Records that {@code append} has had no effect, and never will. */
+  public void recordDefiniteFailure(Append append, Throwable failure) {
+    append.definiteFailure = failure;
+    entries.checkOutcome(append);
+  }
+
   public void acknowledgeAppend(Append append, Acknowledgment result) {
 
     append.acknowledged = true;
@@ -144,8 +165,7 @@ public final class LogHistory {
   public void failAppend(Append append, Throwable failure) {
 
     if (!(failure instanceof OutcomeUnknownException)) {
-      append.definiteFailure = failure;
-      entries.checkOutcome(append);
+      recordDefiniteFailure(append, failure);
     }
     if (failure instanceof ConflictException conflict) {
       long last = conflict.getLastEntryNumber();
@@ -170,6 +190,16 @@ public final class LogHistory {
     unexpiredAppends.remove(append);
     expiryPossible = true;
     deletePossible = true;
+  }
+
+  /** Records that a read has restarted the TTL of the log in {@code state}. */
+  public void forbidExpiry(LogState state) {
+    unexpiredReads.add(state.firstEntryNumber());
+  }
+
+  /** Records that the TTL may have passed since the read that returned {@code state}. */
+  public void permitExpiry(LogState state) {
+    unexpiredReads.remove(Long.valueOf(state.firstEntryNumber()));
   }
 
   /** Records the call of a trim, or of a delete if {@code beforeEntryNumber} is {@link #DELETE}. */
@@ -357,6 +387,7 @@ public final class LogHistory {
 
   private boolean isExpiryPossible(long beforeEntryNumber) {
     return expiryPossible
+        && unexpiredReads.stream().noneMatch(first -> first < beforeEntryNumber)
         && unexpiredAppends.stream()
             .noneMatch(
                 append -> append.acknowledged && append.firstEntryNumber < beforeEntryNumber);

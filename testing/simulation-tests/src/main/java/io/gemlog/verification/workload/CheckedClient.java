@@ -13,6 +13,8 @@ import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.UnconfirmedLogNames;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.producer.AppendOrder;
+import io.gemlog.protocol.producer.Producer;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.durability.CopyLedger;
 import io.gemlog.verification.history.Append;
@@ -38,6 +40,9 @@ public final class CheckedClient {
 
   /** Every append to a log under this prefix sets {@link #TTL}. */
   static final String EXPIRING_LOG_PREFIX = "expiring/";
+
+  /** Logs under this prefix have producers. They are never deleted, which would forget those. */
+  static final String PRODUCER_LOG_PREFIX = "producer/";
 
   private static final Duration TTL = Duration.ofSeconds(2);
 
@@ -117,6 +122,33 @@ public final class CheckedClient {
         });
   }
 
+  /** Makes one of possibly several attempts to store {@code append}. */
+  void appendAsProducer(
+      LogHistory log,
+      Append append,
+      Producer producer,
+      Runnable onApplied,
+      Consumer<Throwable> onFailure) {
+    LOGGER.trace("Calling {} as {} on log={}", append, producer, log.getName());
+    check(
+        client.appendInOrder(
+            log.getName(),
+            new AppendOrder(producer, null),
+            WriteCondition.NONE,
+            append.createPayloads(),
+            LogProperties.EMPTY),
+        result -> {
+          log.acknowledgeAppend(append, result);
+          ledger.addAcknowledgment(log, append, result);
+          onApplied.run();
+        },
+        failure -> {
+          LOGGER.trace("Failed {} on log={}: {}", append, log.getName(), failure.toString());
+          log.observeFailure(failure);
+          onFailure.accept(failure);
+        });
+  }
+
   /** Trims, or deletes if {@code beforeEntryNumber} is {@link LogHistory#DELETE}. */
   void remove(LogHistory log, long beforeEntryNumber) {
     Removal removal = log.beginRemoval(beforeEntryNumber);
@@ -131,9 +163,17 @@ public final class CheckedClient {
 
   public CompletableFuture<LogSlice> read(LogHistory log, long fromEntryNumber, int maxEntries) {
     Bounds bounds = log.getBounds();
+    long minExpiryNanos = simulation.getNowNanos() + MIN_LIFETIME.toNanos();
     return check(
         client.read(log.getName(), fromEntryNumber, maxEntries),
-        slice -> log.observeSlice(slice, fromEntryNumber, maxEntries, bounds),
+        slice -> {
+          log.observeSlice(slice, fromEntryNumber, maxEntries, bounds);
+          long remainingNanos = minExpiryNanos - simulation.getNowNanos();
+          if (canExpire(log) && slice.state().exists() && maxEntries > 0 && remainingNanos > 0) {
+            log.forbidExpiry(slice.state());
+            simulation.schedule(remainingNanos, () -> log.permitExpiry(slice.state()));
+          }
+        },
         log::observeFailure);
   }
 

@@ -25,7 +25,11 @@ public final class Workload {
   private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final List<String> PREFIXES =
       List.of(
-          "doc/", "chat/", CheckedClient.PROPERTY_LOG_PREFIX, CheckedClient.EXPIRING_LOG_PREFIX);
+          "doc/",
+          "chat/",
+          CheckedClient.PROPERTY_LOG_PREFIX,
+          CheckedClient.EXPIRING_LOG_PREFIX,
+          CheckedClient.PRODUCER_LOG_PREFIX);
 
   private final Simulation simulation;
   private final Choices choices;
@@ -36,6 +40,7 @@ public final class Workload {
   private final List<CheckedClient> clients = new ArrayList<>();
   private final List<CheckedSubscriber> subscribers = new ArrayList<>();
   private final List<BiConsumer<CheckedClient, LogHistory>> operations = new ArrayList<>();
+  private final List<CheckedProducer> producers = new ArrayList<>();
   private final int maxFillerBytes;
   private final int maxIntervalMillis;
   private int createdClientCount;
@@ -62,7 +67,16 @@ public final class Workload {
     addOperation(2, (client, _) -> client.list(logs, choices.drawElement(PREFIXES)));
     addOperation(3, this::subscribe);
     addOperation(2, (client, log) -> client.remove(log, drawEntryNumber(log)));
-    addOperation(1, (client, log) -> client.remove(log, LogHistory.DELETE));
+    addOperation(1, this::deleteUnlessProducerLog);
+    logs.stream().filter(Workload::hasProducers).forEach(this::addProducers);
+    if (!producers.isEmpty()) {
+      addOperation(
+          20,
+          (_, _) ->
+              choices
+                  .drawSkewedElement(producers)
+                  .sendPipeline(choices.drawLogUniform(1, maxFillerBytes)));
+    }
     addOperation(1, (client, _) -> replaceOccasionally(client));
     operations.add((client, log) -> append(client, log, ANY_ENTRY_NUMBER));
   }
@@ -138,6 +152,28 @@ public final class Workload {
   private void addOperation(int maxWeight, BiConsumer<CheckedClient, LogHistory> operation) {
     if (choices.drawBoolean(0.75)) {
       operations.addAll(Collections.nCopies(choices.drawInt(1, maxWeight), operation));
+    }
+  }
+
+  private static boolean hasProducers(LogHistory log) {
+    return log.getName().startsWith(CheckedClient.PRODUCER_LOG_PREFIX);
+  }
+
+  private void addProducers(LogHistory log) {
+    for (int remaining = 2; remaining > 0; remaining--) {
+      producers.add(
+          new CheckedProducer(
+              simulation,
+              choices,
+              log,
+              /* writerId= */ -producers.size() - 1,
+              operation -> runOperation(choices.drawInt(0, clients.size() - 1), operation)));
+    }
+  }
+
+  private void deleteUnlessProducerLog(CheckedClient client, LogHistory log) {
+    if (!hasProducers(log)) {
+      client.remove(log, LogHistory.DELETE);
     }
   }
 
