@@ -308,7 +308,7 @@ describe("with single faults", () => {
     const errorMessages: unknown[] = [];
     client.addStatusListener(({ error }) => errorMessages.push(error?.message));
     proxy.injectFault("drop-request", (head) =>
-      head[":path"]!.endsWith("offset=now"),
+      head[":path"]!.includes("offset=now"),
     );
     recordSubscription(client, "idle");
     await pollValue(() => errorMessages.join()).toContain(
