@@ -94,20 +94,20 @@ final class UpgradeTest {
     release.runCommand(earlier, "append", "log", "a");
     LocalNode server = earlier.getServer(1);
     LocalNode controller = earlier.getNodes(Role.CONTROLLER).getFirst();
-    for (LocalNode node : List.of(server, controller)) {
-      node.stop();
-      assertRefusedWithoutChange(upgraded, node, MIXED_RELEASES);
-      earlier.startNode(node.getId());
-      release.runCommand(earlier, "admin", "wait");
-    }
+    List<LocalNode> nodes = List.of(server, controller);
+    LocalNode.stopAll(nodes);
+    assertRefusedWithoutChange(upgraded, server, MIXED_RELEASES);
+    assertRefusedWithoutChange(upgraded, controller, MIXED_RELEASES);
+    earlier.startNodes(nodes);
+    release.runCommand(earlier, "append", "log", "b");
 
     earlier.stop();
     upgraded.start();
-    assertThat(VERSION_0_2_0.runCommand(upgraded, "read", "log")).isEqualTo("a\n");
+    assertThat(VERSION_0_2_0.runCommand(upgraded, "read", "log")).isEqualTo("a\nb\n");
     Process refused = VERSION_0_1_0.createCommand(upgraded, "read", "log").start();
     assertThat(refused.inputReader(UTF_8).readAllAsString()).contains("upgrade the client");
 
-    LocalNode.stopAll(List.of(server, controller));
+    LocalNode.stopAll(nodes);
     assertRefusedWithoutChange(earlier, server, "the data directory has format-version=3");
     assertRefusedWithoutChange(earlier, controller, "the data directory has formatVersion=3");
 
