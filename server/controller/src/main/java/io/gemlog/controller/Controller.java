@@ -11,7 +11,6 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
-import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
@@ -222,10 +221,7 @@ public final class Controller implements Node {
     }
     connection.send(
         switch (request) {
-          case ForceRecovery recovery ->
-              formation.handleForceRecovery(recovery, /* serverCount= */ 0, rolledBack);
-          case CountedForceRecovery(ForceRecovery recovery, int serverCount) ->
-              formation.handleForceRecovery(recovery, serverCount, rolledBack);
+          case ForceRecovery recovery -> formation.handleForceRecovery(recovery, rolledBack);
           case AdminMessage _ when rolledBack ->
               AdminResult.ofRefusal(
                   "the configuration log, at viewIndex=%d, is behind a server at viewIndex=%d: run `gemlog admin force-recovery`"

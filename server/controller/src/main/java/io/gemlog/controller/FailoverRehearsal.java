@@ -42,7 +42,6 @@ final class FailoverRehearsal {
                         members,
                         Position.ZERO,
                         Proposal.Kind.MEMBERS,
-                        null,
                         "rehearsal",
                         witnesses,
                         null)));

@@ -13,7 +13,6 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.ControllerId;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
@@ -103,21 +102,15 @@ final class GroupFormation {
   /**
    * Handles a request to force recovery on a controller that is not a working leader.
    *
-   * @param serverCount how many servers have their disks, by the operator's statement, or 0
    * @param rolledBack whether this is the leader of a log that is behind the servers
    */
-  AdminResult handleForceRecovery(ForceRecovery request, int serverCount, boolean rolledBack) {
+  AdminResult handleForceRecovery(ForceRecovery request, boolean rolledBack) {
     boolean responsible =
         rolledBack
             || (group.getLeaderlessNanos() >= MIN_LEADERLESS_NANOS
                 && isCoordinator(group.getRespondingControllers()));
     if (responsible && collection == null && !fencing) {
-      collection =
-          new ViewCollection(
-              replayLog().getState().getView(),
-              !rolledBack && hasLogsOfMajority(),
-              request.lostServerIds(),
-              serverCount);
+      collection = new ViewCollection(replayLog().getState().getView(), request.lostServerIds());
       requestViews();
       loop.schedule(VIEW_COLLECTION_NANOS, () -> finishCollection(rolledBack));
     }
@@ -125,19 +118,6 @@ final class GroupFormation {
         responsible
             ? requireNonNullElse(obstacle, "collecting the servers' views")
             : group.describeRole());
-  }
-
-  /** Returns whether most voters respond, so that the highest log has every decision. */
-  private boolean hasLogsOfMajority() {
-    List<ProbeResult> controllers = group.getRespondingControllers();
-    List<ControllerId> voters = controllers.getFirst().voters();
-    return 2
-            * controllers.stream()
-                .map(ProbeResult::sender)
-                .distinct()
-                .filter(voters::contains)
-                .count()
-        > voters.size();
   }
 
   private ConfigurationLog replayLog() {

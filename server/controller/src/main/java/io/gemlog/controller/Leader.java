@@ -25,7 +25,6 @@ import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
-import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
@@ -212,7 +211,7 @@ final class Leader {
                       : AdminResult.ofRefusal(
                           "shardCount=%d does not match shardCount=%d of the existing cluster"
                               .formatted(bootstrap.shardCount(), state.getShardCount())));
-      case ForceRecovery _, CountedForceRecovery _ ->
+      case ForceRecovery _ ->
           respondAfterBarrier(
               connection,
               () ->

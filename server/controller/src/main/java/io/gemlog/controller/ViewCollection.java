@@ -3,8 +3,6 @@ package io.gemlog.controller;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.cluster.ShardConfiguration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +20,9 @@ final class ViewCollection {
   static final long RUNNING = Long.MAX_VALUE;
 
   private final ClusterView logView;
-  private final boolean logComplete;
+
   private final List<Integer> lostServerIds;
-  private final int serverCount;
+
   private final ClusterView serverView = new ClusterView();
   private final Map<Integer, Long> diskIncarnationsByServerId = new HashMap<>();
   private final Set<Integer> runningServerIds = new HashSet<>();
@@ -32,16 +30,7 @@ final class ViewCollection {
 
   private final SortedSet<Integer> foreignServerIds = new TreeSet<>();
 
-  /**
-   * Starts a collection.
-   *
-   * @param logComplete whether {@code logView} is known to reflect every decision
-   * @param serverCount how many servers have their disks, by the operator's statement, or 0
-   */
-  ViewCollection(
-      ClusterView logView, boolean logComplete, List<Integer> lostServerIds, int serverCount) {
-    this.logComplete = logComplete;
-    this.serverCount = serverCount;
+  ViewCollection(ClusterView logView, List<Integer> lostServerIds) {
     this.logView = logView;
     this.lostServerIds = lostServerIds;
   }
@@ -127,58 +116,20 @@ final class ViewCollection {
 
     String missing =
         formatIds(
-            selectAwaitedServerIds(view).stream()
+            selectInvolvedServerIds(view)
                 .filter(id -> !hasRespondedFromDisk(view, id) && !lostServerIds.contains(id))
                 .filter(id -> view.getServer(id).hasDiskOf(view.getServer(id).toMember())));
     return missing.isEmpty()
-        ? findUnknownServerObstacle(view)
+        ? null
         : "waiting for %s, which may know later configurations: start them with their latest disks, or name those whose disks are gone for good in --lost"
             .formatted(missing);
   }
 
-  /**
-   * A server without a view may have passed its shards to servers that {@code view} does not name.
-   * Only the operator knows whether all of those run.
-   */
-  private @Nullable String findUnknownServerObstacle(ClusterView view) {
-    List<Integer> responding =
-        diskIncarnationsByServerId.keySet().stream()
-            .filter(id -> hasRespondedFromDisk(view, id))
-            .toList();
-    if (responding.size() < serverCount) {
-      return "only %d of --servers=%d have responded from their disks (%s): start the others"
-          .formatted(responding.size(), serverCount, formatIds(responding.stream()));
-    }
-    boolean namesEveryServer =
-        logComplete && responding.stream().allMatch(id -> view.findServer(id) != null);
-    boolean lacksView =
-        selectShardsWithoutRunningServer(view)
-            .flatMap(shard -> shard.getServerIds().stream())
-            .anyMatch(id -> !serverIdsWithView.contains(id) && hasRespondedFromDisk(view, id));
-    return serverCount > 0 || namesEveryServer || !lacksView
-        ? null
-        : "shards may have moved to servers that no running node knows, and only %s have responded: start every data server of this cluster that still has its disk, and give their number in --servers"
-            .formatted(formatIds(responding.stream()));
-  }
-
-  private Stream<ShardConfiguration> selectShardsWithoutRunningServer(ClusterView view) {
+  private static Stream<Integer> selectInvolvedServerIds(ClusterView view) {
     return IntStream.range(0, view.getShardCount())
-        .mapToObj(view::getShard)
-        .filter(shard -> Collections.disjoint(runningServerIds, shard.getServerIds()));
-  }
-
-  /** A server without a view may have passed its shards to any other. */
-  private List<Integer> selectAwaitedServerIds(ClusterView view) {
-    List<Integer> involved =
-        IntStream.range(0, view.getShardCount())
-            .boxed()
-            .flatMap(shard -> view.getShard(shard).getServerIds().stream())
-            .distinct()
-            .toList();
-    return involved.stream()
-            .anyMatch(id -> hasRespondedFromDisk(view, id) && !serverIdsWithView.contains(id))
-        ? view.getServers().stream().map(ServerInfo::id).toList()
-        : involved;
+        .boxed()
+        .flatMap(shard -> view.getShard(shard).getServerIds().stream())
+        .distinct();
   }
 
   /**

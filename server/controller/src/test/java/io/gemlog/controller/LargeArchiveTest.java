@@ -92,7 +92,6 @@ class LargeArchiveTest {
             List.of(server.getMember()),
             tail,
             kind,
-            null,
             "",
             List.of(group.servers.getLast().getMember()),
             new RecoveryPoint(shard.epoch() + 1, tail, null, false));

@@ -125,7 +125,6 @@ final class SimulatedGroup {
         shard.members(),
         Position.ZERO,
         Proposal.Kind.MEMBERS,
-        null,
         reason,
         List.of(),
         null);

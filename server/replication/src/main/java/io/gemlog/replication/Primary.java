@@ -79,7 +79,6 @@ public final class Primary implements ReplicaRole {
   private long sliceRecords;
   private long backlogEndSequence;
   private long reportedSequence;
-  private boolean waitingForLease;
 
   /** The ticks in which records have waited, since the last commit. */
   private long stalledTickCount;
@@ -99,7 +98,6 @@ public final class Primary implements ReplicaRole {
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
     this.listener = context.listeners().createListener(this);
-    startReadLeaseWait();
     advanceCommit();
   }
 
@@ -112,24 +110,6 @@ public final class Primary implements ReplicaRole {
     }
     storage.appendRecord(new ShardRecord(epoch, storage.getLastSequence() + 1, null, Change.NONE));
     return storage.getLastSequence();
-  }
-
-  /** The previous primary may still answer reads on a confirmation that this server gave it. */
-  private void startReadLeaseWait() {
-    long leaseNanos = context.settings().readLeaseNanos();
-    waitingForLease = leaseNanos > 0;
-    if (waitingForLease) {
-      context
-          .loop()
-          .schedule(
-              leaseNanos,
-              () -> {
-                waitingForLease = false;
-                if (state != State.STOPPED) {
-                  advanceCommit();
-                }
-              });
-    }
   }
 
   public State getState() {
@@ -261,7 +241,7 @@ public final class Primary implements ReplicaRole {
     }
     long target = Math.min(replicaSet.getReplicatedSequence(), commitLimit);
     // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
-    if (target < epochStartSequence || waitingForLease) {
+    if (target < epochStartSequence) {
       return;
     }
     // In a short loop of their own, the cache misses of the records overlap.
@@ -305,7 +285,7 @@ public final class Primary implements ReplicaRole {
 
   /** An earlier primary may have committed the inherited records, but no other log is in doubt. */
   private void serveReadsOnly() {
-    if (state == State.STARTING && !waitingForLease) {
+    if (state == State.STARTING) {
       undecidedLogs = new HashSet<>();
       for (long sequence = storage.getCommitSequence() + 1;
           sequence < epochStartSequence;

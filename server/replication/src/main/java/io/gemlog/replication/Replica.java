@@ -441,7 +441,6 @@ final class Replica {
         members,
         getDurablePosition(),
         kind,
-        null,
         reason,
         witnesses,
         recovery);

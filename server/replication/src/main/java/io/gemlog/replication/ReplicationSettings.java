@@ -21,7 +21,6 @@ public record ReplicationSettings(
     long quarantineNanos,
     long handoffDelayNanos,
     long coldRecoveryWaitNanos,
-    long readLeaseNanos,
     long deduplicationHorizonMillis,
     int minReplicas,
     long maxPendingBytes,
@@ -81,15 +80,11 @@ public record ReplicationSettings(
           "3s",
           "Time for which a configuration must be stable before a planned change of primary.");
 
-  /**
-   * A primary of an earlier version answers reads for this long without a confirmation, so a
-   * rolling upgrade must keep the value.
-   */
   public static final Setting<Long> READ_LEASE =
       Setting.ofNanos(
           "read-lease",
           "0ms",
-          "Time for which a new primary waits for the read lease of an earlier version. Remove it once every server is upgraded.");
+          "Ignored. It is accepted so that configurations of earlier releases stay valid.");
 
   public static final Setting<Long> DEDUPLICATION_HORIZON =
       Setting.ofPositiveNanos(
@@ -170,7 +165,6 @@ public record ReplicationSettings(
         settings.get(QUARANTINE_TIME),
         settings.get(HANDOFF_DELAY),
         settings.get(NodeSettings.COLD_RECOVERY_WAIT),
-        settings.get(READ_LEASE),
         TimeUnit.NANOSECONDS.toMillis(settings.get(DEDUPLICATION_HORIZON)),
         settings.get(MIN_REPLICAS),
         settings.get(MAX_PENDING_BYTES),

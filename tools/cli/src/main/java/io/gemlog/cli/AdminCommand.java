@@ -214,12 +214,6 @@ final class AdminCommand {
         description = "Data servers whose disks are gone for good. It waits for all others.")
     private List<Integer> lostServerIds = new ArrayList<>();
 
-    @Option(
-        names = "--servers",
-        paramLabel = "COUNT",
-        description = "How many data servers still have their disks, if the controllers ask.")
-    private int serverCount;
-
     @Override
     void prepareChange(StandardStreams streams) throws IOException {
       confirmation.confirmConsequence(
@@ -231,7 +225,7 @@ final class AdminCommand {
 
     @Override
     CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
-      return admin.forceRecovery(lostServerIds, serverCount);
+      return admin.forceRecovery(lostServerIds);
     }
   }
 

@@ -14,7 +14,6 @@ import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
-import io.gemlog.protocol.message.AdminMessage.CountedForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
@@ -348,19 +347,8 @@ public final class AdminClient implements AutoCloseable {
 
   /** Does the same without the stopped {@code lostServerIds}, and declares their disks lost. */
   public CompletableFuture<String> forceRecovery(List<Integer> lostServerIds) {
-    return forceRecovery(lostServerIds, /* serverCount= */ 0);
-  }
-
-  /**
-   * Does the same once {@code serverCount} servers have responded from their disks; 0 states no
-   * count. The controllers ask for one if no node can know every server of the cluster.
-   */
-  public CompletableFuture<String> forceRecovery(List<Integer> lostServerIds, int serverCount) {
-    checkArgument(serverCount >= 0, "serverCount=%d must not be negative", serverCount);
     lostServerIds.forEach(id -> checkArgument(id >= 0, "serverId=%d must not be negative", id));
-    ForceRecovery recovery = new ForceRecovery(List.copyOf(lostServerIds));
-    return runCommand(
-        serverCount == 0 ? recovery : new CountedForceRecovery(recovery, serverCount));
+    return runCommand(new ForceRecovery(List.copyOf(lostServerIds)));
   }
 
   /** Fails the pending operations. */

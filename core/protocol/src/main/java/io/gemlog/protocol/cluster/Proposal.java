@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members the new primary, then the new backups
  * @param durablePosition the proposer's durable tail, which becomes the floor if one copy remains
- * @param comparedMember for {@code COLD_RECOVERY}, a restarted member whose tail is not higher
  * @param reason why the change is proposed, for operators
  * @param recovery for {@code REOPEN}, the point to record if committed records may be left out
  */
@@ -26,7 +25,6 @@ public record Proposal(
     List<Member> members,
     Position durablePosition,
     Kind kind,
-    @Nullable Member comparedMember,
     String reason,
     List<Member> witnesses,
     @Nullable RecoveryPoint recovery) {
@@ -34,8 +32,7 @@ public record Proposal(
   public enum Kind {
     /** A running member changes the members or witnesses. */
     MEMBERS,
-    /** At feature level 1, a restarted member continues alone. */
-    COLD_RECOVERY,
+
     /** No member responds, so a recovery must begin. */
     FENCE,
     /** No replica of the fenced shard is provably complete. */
@@ -59,7 +56,6 @@ public record Proposal(
         List.of(),
         Position.ZERO,
         kind,
-        null,
         reason,
         List.of(),
         null);
@@ -67,7 +63,7 @@ public record Proposal(
 
   /**
    * Returns a proposal that only carries the durable position of its server's write-ahead log.
-   * Peers relay no other command. It expects version 0, so an earlier leader drops it as decided.
+   * Peers relay no other command.
    */
   public static Proposal ofDiskPosition(long logPosition) {
     return new Proposal(
@@ -76,7 +72,6 @@ public record Proposal(
         List.of(),
         new Position(0, logPosition),
         Kind.MEMBERS,
-        /* comparedMember= */ null,
         "",
         /* witnesses= */ List.of(),
         /* recovery= */ null);
@@ -98,7 +93,6 @@ public record Proposal(
         List.of(member, member),
         durablePosition,
         kind,
-        /* comparedMember= */ null,
         dryRunReason,
         /* witnesses= */ List.of(),
         /* recovery= */ null);
@@ -116,23 +110,20 @@ public record Proposal(
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(shard).writeVarLong(expectedVersion).writeList(members, Member::writeTo);
     durablePosition.writeTo(writer);
-    writer.writeEnum(kind).writeNullable(comparedMember, Member::writeTo).writeString(reason);
-    if (writer.getVersion() >= 2) {
-      writer.writeList(witnesses, Member::writeTo).writeNullable(recovery, RecoveryPoint::writeTo);
-    }
+    writer.writeEnum(kind).writeString(reason);
+    writer.writeList(witnesses, Member::writeTo).writeNullable(recovery, RecoveryPoint::writeTo);
   }
 
   public static Proposal readFrom(ByteReader reader) {
-    boolean extended = reader.getVersion() >= 2;
+
     return new Proposal(
         reader.readVarInt(),
         reader.readVarLong(),
         Member.readList(reader),
         Position.readFrom(reader),
         reader.readEnum(Kind.values()),
-        reader.readNullable(Member::readFrom),
         reader.readString(),
-        extended ? Member.readList(reader) : List.of(),
-        extended ? reader.readNullable(RecoveryPoint::readFrom) : null);
+        Member.readList(reader),
+        reader.readNullable(RecoveryPoint::readFrom));
   }
 }

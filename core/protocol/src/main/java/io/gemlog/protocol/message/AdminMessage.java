@@ -171,19 +171,6 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
-  /** A {@code recovery} that also waits until {@code serverCount} servers with disks respond. */
-  record CountedForceRecovery(ForceRecovery recovery, int serverCount) implements AdminMessage {
-    @Override
-    public void writeTo(ByteWriter writer) {
-      recovery.writeTo(writer);
-      writer.writeVarLong(serverCount);
-    }
-
-    static CountedForceRecovery readFrom(ByteReader reader) {
-      return new CountedForceRecovery(ForceRecovery.readFrom(reader), reader.readVarInt());
-    }
-  }
-
   /** Removes a stopped controller from the Raft group. */
   record RemoveController(int controllerId) implements AdminMessage {
     @Override

@@ -64,7 +64,7 @@ public final class MessageCodec {
     registerType(54, PeerMessage.Replicate.class, PeerMessage.Replicate::readFrom);
     registerType(55, PeerMessage.Commit.class, PeerMessage.Commit::readFrom);
     registerType(56, PeerMessage.Acknowledge.class, PeerMessage.Acknowledge::readFrom);
-    registerType(57, PeerMessage.RecoveryTail.class, PeerMessage.RecoveryTail::readFrom);
+
     registerType(58, PeerMessage.FetchSnapshot.class, PeerMessage.FetchSnapshot::readFrom);
     registerType(59, PeerMessage.SnapshotResult.class, PeerMessage.SnapshotResult::readFrom);
     registerType(60, PeerMessage.FetchChanges.class, PeerMessage.FetchChanges::readFrom);
@@ -104,8 +104,7 @@ public final class MessageCodec {
     registerType(131, AdminMessage.DeclareLost.class, AdminMessage.DeclareLost::readFrom);
     registerType(132, AdminMessage.Salvage.class, AdminMessage.Salvage::readFrom);
     registerType(133, AdminMessage.ForceRecovery.class, AdminMessage.ForceRecovery::readFrom);
-    registerType(
-        152, AdminMessage.CountedForceRecovery.class, AdminMessage.CountedForceRecovery::readFrom);
+
     registerType(202, AdminMessage.AwaitCursorReset.class, AdminMessage.AwaitCursorReset::readFrom);
     registerType(153, AdminMessage.ImportLoss.class, AdminMessage.ImportLoss::readFrom);
     registerType(154, AdminMessage.Reopen.class, AdminMessage.Reopen::readFrom);

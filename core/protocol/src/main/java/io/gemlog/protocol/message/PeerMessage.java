@@ -270,20 +270,6 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /** A restarted member's tail, for the cold recovery of {@code version} at feature level 1. */
-  record RecoveryTail(int shard, long version, Position tail) implements ShardMessage {
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(shard).writeVarLong(version);
-      tail.writeTo(writer);
-    }
-
-    static RecoveryTail readFrom(ByteReader reader) {
-      return new RecoveryTail(reader.readVarInt(), reader.readVarLong(), Position.readFrom(reader));
-    }
-  }
-
   /** Asks for a {@link SnapshotResult}, which fixes the end of one round of a transfer. */
   record FetchSnapshot(int shard, long requestId) implements ShardMessage {
 

@@ -67,7 +67,6 @@ final class ShardRules {
     return switch (kind) {
       case MEMBERS -> !current.isFenced() && current.members().contains(proposer);
 
-      case COLD_RECOVERY -> false;
       case FENCE ->
           !current.isFenced()
               && (current.hasCopyOn(proposer.serverId())

@@ -1,6 +1,7 @@
 package io.gemlog.controller.level1;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -39,9 +41,10 @@ class ReleaseReplayTest {
     }
     try (var loader =
         new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-      for (int seed = 0; seed < SEED_COUNT; seed++) {
-        compareStates(loader.loadClass("io.gemlog.controller.state.ConfigurationLog"), seed);
-      }
+      Class<?> releaseClass = loader.loadClass("io.gemlog.controller.state.ConfigurationLog");
+      IntStream.range(0, SEED_COUNT)
+          .parallel()
+          .forEach(seed -> assertDoesNotThrow(() -> compareStates(releaseClass, seed)));
     }
   }
 

@@ -164,17 +164,9 @@ class RulesTest {
             FIRST,
             List.of(
                 new Proposal(
-                    0, 0, List.of(FIRST), TAIL, Proposal.Kind.MEMBERS, null, "", List.of(), null),
+                    0, 0, List.of(FIRST), TAIL, Proposal.Kind.MEMBERS, "", List.of(), null),
                 new Proposal(
-                    7,
-                    1,
-                    List.of(FIRST),
-                    TAIL,
-                    Proposal.Kind.MEMBERS,
-                    null,
-                    "",
-                    List.of(),
-                    null))));
+                    7, 1, List.of(FIRST), TAIL, Proposal.Kind.MEMBERS, "", List.of(), null))));
     propose(SPARE, SPARE);
     restartServer(1, false);
     propose(FIRST, FIRST);
@@ -365,15 +357,7 @@ class RulesTest {
             proposer,
             List.of(
                 new Proposal(
-                    0,
-                    getShard().version(),
-                    members,
-                    TAIL,
-                    kind,
-                    null,
-                    "test",
-                    witnesses,
-                    point))));
+                    0, getShard().version(), members, TAIL, kind, "test", witnesses, point))));
   }
 
   private void proposeFence(Member proposer, Proposal.Kind kind) {

@@ -34,7 +34,7 @@ public final class FaultInjector {
           ArbiterMessage.RecordLogEnd.class,
           PeerMessage.RequestStream.class,
           PeerMessage.StartStream.class,
-          PeerMessage.RecoveryTail.class,
+          PeerMessage.Inventory.class,
           PeerMessage.SnapshotResult.class,
           PeerMessage.ChangesResult.class,
           PeerMessage.ViewMarker.class);

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
-import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
@@ -15,16 +14,13 @@ import io.gemlog.verification.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ReadLeaseTest {
+class DeposedPrimaryReadTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          FailureDetectionTest.createTopology(
-              Settings.DEFAULTS.with(ReplicationSettings.READ_LEASE, "2s")));
+      new SimulatedCluster(simulation, FailureDetectionTest.createTopology(Settings.DEFAULTS));
 
   @Test
-  void deposedPrimaryAnswersNoReadAndItsSuccessorWaitsForTheLease() {
+  void deposedPrimaryAnswersNoRead() {
     cluster.start();
     SimulatedMachine readerMachine = simulation.addMachine("reader");
     GemlogClient reader = createClient(readerMachine);
@@ -43,7 +39,6 @@ class ReadLeaseTest {
     simulation.runFor(ofMillis(100));
     // Its clock may have stopped while its machine was suspended.
     assertThat(read).isNotDone();
-    assertThat(append).isNotDone();
 
     assertThat(simulation.awaitResult(append, ofSeconds(2)).lastEntryNumber()).isEqualTo(2);
     simulation.runFor(ofSeconds(1));
