@@ -24,6 +24,8 @@ A server fetches a history only when the summary is unfavorable to something on 
 
 While it waits, a server neither reports nor drops that shard's data, and sends no inventory. With only the summary it would have hidden a valid segment, and the status would have advised a needless salvage.
 
+The same limit hid a wrong answer. A disk that had missed a rollback was compared only with the branches in the view, so after that many further recoveries it joined with the entries of the replaced history. A server now repeats that comparison with the whole history before it registers. A process that stays paused through all of those recoveries is still tested only by its commit position.
+
 `forgetOldHistory` is gone. It let the HTTP API continue after a history that it could not judge.
 
 ## Limits
@@ -32,4 +34,4 @@ The archive is in every snapshot, so it is bounded: 32 MiB that the shards share
 
 ## Tests
 
-`CrashLoopScenarioTest`, `ReplacedHistoryScenarioTest`, `LogIdentityScenarioTest`, `RecoveryArchiveTest`, and `LargeArchiveTest` for a snapshot above one frame.
+`CrashLoopScenarioTest`, `ReplacedHistoryScenarioTest`, `LogIdentityScenarioTest`, `PartialRollbackScenarioTest`, `RecoveryArchiveTest`, and `LargeArchiveTest` for a snapshot above one frame.

@@ -9,6 +9,7 @@ import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps a disk without an intact stored view out, unless its records provably belong to the
@@ -19,21 +20,29 @@ import java.util.Map;
  * otherwise, since a rollback reuses those too.
  */
 final class MissingViewCheck {
-  /** The latest epoch in the replica and the segments of each shard. */
-  private final Map<Integer, Long> storedEpochsByShard = new HashMap<>();
+  private final Map<Integer, Long> storedEpochsByShard;
 
   /** The disk is known to have followed each branch that began by this epoch. */
   private final Map<Integer, Long> provenEpochsByShard = new HashMap<>();
 
   /** {@code partialView} precedes the damage in a file, and {@link RollbackCheck} compares it. */
   MissingViewCheck(Storage storage, ClusterView partialView) {
-    for (int key : storage.getShards()) {
-      int shard = Segment.getShardOfKey(key);
-      storedEpochsByShard.merge(shard, getLatestEpoch(storage.openShard(key)), Math::max);
+    storedEpochsByShard = findStoredEpochs(storage);
+    for (int shard : storedEpochsByShard.keySet()) {
       if (shard < partialView.getShardCount()) {
         provenEpochsByShard.put(shard, partialView.getShard(shard).epoch());
       }
     }
+  }
+
+  /** Returns the latest epoch in the replica and the segments of each shard. */
+  static Map<Integer, Long> findStoredEpochs(Storage storage) {
+    Map<Integer, Long> epochsByShard = new TreeMap<>();
+    for (int key : storage.getShards()) {
+      epochsByShard.merge(
+          Segment.getShardOfKey(key), getLatestEpoch(storage.openShard(key)), Math::max);
+    }
+    return epochsByShard;
   }
 
   private static long getLatestEpoch(ShardStorage records) {

@@ -95,7 +95,7 @@ public final class Registration {
   }
 
   private void sendCommand() {
-    if (state == State.REGISTERING) {
+    if (state == State.REGISTERING && viewStore.tryCheckEarlierHistories()) {
       controllers.send(
           new Register(
               self.serverId(),

@@ -3,6 +3,7 @@ package io.gemlog.replication.control;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.runtime.NodeContext;
@@ -10,6 +11,8 @@ import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public final class ViewStore {
   private static final long MIN_RECOVERY_EPOCH = 3;
 
   private final ViewTracker views;
+  private final RecoveryArchiveClient archive;
   private final ViewFile file;
   private final ViewFile copyFile;
   private final boolean needsFirstView;
@@ -38,10 +42,15 @@ public final class ViewStore {
   /** Takes the place of a stored view, until the controllers accept this server. */
   private @Nullable MissingViewCheck missingViewCheck;
 
+  /** The latest epoch on this disk of each shard that {@link #tryCheckEarlierHistories} awaits. */
+  private final Map<Integer, Long> uncheckedEpochsByShard;
+
   /** Loads the file, blocking. Create it before the {@link Registration}, which it must precede. */
   public ViewStore(
       NodeContext node, ViewTracker views, ControllerLink controllers, Storage storage) {
     this.views = views;
+    this.archive = controllers.getRecoveryArchive();
+    this.uncheckedEpochsByShard = MissingViewCheck.findStoredEpochs(storage);
     this.file = new ViewFile(node, views, FILE_NAME);
     this.copyFile = new ViewFile(node, views, COPY_FILE_NAME);
     ViewFile.Contents original = ViewFile.readContents(node.disk(), FILE_NAME);
@@ -73,6 +82,42 @@ public final class ViewStore {
             }
           });
     }
+  }
+
+  /**
+   * Repeats the checks with the whole history of each shard whose records on this disk are older
+   * than the branches in the view. Returns false while one is being fetched.
+   */
+  boolean tryCheckEarlierHistories() {
+    if (views.getView().getShardCount() == 0) {
+      return true;
+    }
+    uncheckedEpochsByShard
+        .entrySet()
+        .removeIf(stored -> tryCheckEarlierHistory(stored.getKey(), stored.getValue()));
+    return uncheckedEpochsByShard.isEmpty();
+  }
+
+  private boolean tryCheckEarlierHistory(int shard, long storedEpoch) {
+    ClusterView view = views.getView();
+    if (shard >= view.getShardCount()
+        || storedEpoch == 0
+        || !view.getShard(shard).recoveries().lineage().hasForgottenEpoch(storedEpoch)) {
+      return true;
+    }
+    RecoveryHistory whole = archive.findHistory(shard);
+    if (whole != null) {
+      checkHistory(
+          new ClusterDelta(
+              0,
+              view.getIndex(),
+              view.getMetadata(),
+              view.getShardCount(),
+              view.getControllers(),
+              List.of(),
+              List.of(view.getShard(shard).withWholeHistory(whole))));
+    }
+    return whole != null;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ViewStore;
@@ -34,6 +35,27 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
 
     assertPrimaryStaysOut();
     assertThat(process.getFailure()).hasMessageContaining("rolled back");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskWithReusedEpochsStaysOutAfterMoreRecoveriesThanTheViewLists(boolean viewsAreMissing) {
+    rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
+    passSequenceOfPrimary();
+    for (int count = 0; count < RecoveryHistory.getMaxLength(1) + 2; count++) {
+      crash(backup1, backup2);
+      restart(backup1, backup2);
+      awaitResult(client.append("other", encode("x")));
+    }
+    if (viewsAreMissing) {
+      deleteViewsOfPrimary();
+    }
+
+    var process = startPrimary();
+
+    assertPrimaryStaysOut();
+    assertThat(process.getFailure())
+        .hasMessageContaining(viewsAreMissing ? "no intact view" : "rolled back");
   }
 
   @Test
