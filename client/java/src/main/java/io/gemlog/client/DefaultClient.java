@@ -305,11 +305,6 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
-  public int getFeatureLevel() {
-    return engine.router.featureLevel;
-  }
-
-  @Override
   public long getBootstrapId() {
     return engine.router.bootstrapId;
   }

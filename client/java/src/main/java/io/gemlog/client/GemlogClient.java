@@ -254,12 +254,9 @@ public interface GemlogClient extends AutoCloseable {
    */
   GemlogClient withTimeout(Duration timeout);
 
-  /** Returns the cluster's feature level as far as this client has learned it, at first 0. */
-  int getFeatureLevel();
-
   /**
    * Returns the random id that tells this cluster from a recreated one of the same name. It is 0
-   * while {@link #getFeatureLevel} is below 2.
+   * until the client has a view of its cluster.
    */
   long getBootstrapId();
 

@@ -27,7 +27,6 @@ final class Router {
   private final List<ShardRoute> routes = new ArrayList<>();
 
   /** That of the view. Any thread may read it. */
-  volatile int featureLevel;
 
   /** That of the view. Any thread may read it. */
   volatile long bootstrapId;
@@ -97,7 +96,7 @@ final class Router {
   void handleViewChange(ClusterDelta delta) {
     awaitsCursorReset = view.getMetadata().awaitsCursorReset();
     bootstrapId = view.getMetadata().bootstrapId();
-    featureLevel = view.getFeatureLevel();
+
     if (getShardCount() == 0 && view.getShardCount() > 0) {
       routesByShard = new ShardRoute[view.getShardCount()];
       unrouted.forEach(

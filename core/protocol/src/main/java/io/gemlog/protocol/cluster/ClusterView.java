@@ -53,11 +53,6 @@ public final class ClusterView {
         : metadata.bootstrapId();
   }
 
-  /** Returns 2, or 1 for a view of release 0.1.0. No server is ready in such a view. */
-  public int getFeatureLevel() {
-    return metadata.hasBootstrapId() ? 2 : 1;
-  }
-
   /** Returns the number of shards, which is 0 until the cluster is bootstrapped. */
   public int getShardCount() {
     return shards.length;

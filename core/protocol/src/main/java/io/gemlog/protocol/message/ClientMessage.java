@@ -129,7 +129,7 @@ public sealed interface ClientMessage extends Message {
       HistoryMark mark,
       @Nullable OrderVerdict verdict)
       implements ClientMessage {
-    /** The credit that every result of version 1 stands for. */
+    /** The credit of a result that no primary has sized. */
     public static final int DEFAULT_CREDIT_BYTES = 1 << 20;
 
     public WriteResult(
@@ -144,9 +144,7 @@ public sealed interface ClientMessage extends Message {
         writer.writeBoolean(atLogStart);
       }
       writer.writeVarLong(copyCount);
-      if (writer.getVersion() >= 2) {
-        writer.writeVarLong(creditBytes);
-      }
+      writer.writeVarLong(creditBytes);
       mark.writeTo(writer);
       if (writer.getVersion() >= 3) {
         writer.writeNullable(verdict, OrderVerdict::writeTo);
@@ -160,7 +158,7 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           reader.getVersion() >= 3 && reader.readBoolean(),
           reader.readVarInt(),
-          reader.getVersion() >= 2 ? reader.readVarInt() : DEFAULT_CREDIT_BYTES,
+          reader.readVarInt(),
           HistoryMark.readFrom(reader),
           reader.getVersion() >= 3 ? reader.readNullable(OrderVerdict::readFrom) : null);
     }
@@ -386,9 +384,7 @@ public sealed interface ClientMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId).writeList(names, LogName::writeTo).writeBoolean(last);
-      if (writer.getVersion() >= 2) {
-        writer.writeBoolean(sorted);
-      }
+      writer.writeBoolean(sorted);
       if (writer.getVersion() >= 3) {
         writer.writeBoolean(sealed);
       }
@@ -399,7 +395,7 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           reader.readList(LogName::readFrom),
           reader.readBoolean(),
-          reader.getVersion() >= 2 && reader.readBoolean(),
+          reader.readBoolean(),
           reader.getVersion() >= 3 && reader.readBoolean());
     }
   }
@@ -512,7 +508,7 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Adds to the credit of a subscription. Clients ignore one from a primary of version 1. */
+  /** Adds to the credit of a subscription. */
   record GrantCredit(long requestId, int creditBytes) implements ClientMessage {
 
     @Override
@@ -542,7 +538,7 @@ public sealed interface ClientMessage extends Message {
    * The next entries of a subscription. In version 2, one that a delete would end starts with a
    * delivery of no entries, for its first {@link Subscribe.Observation}.
    *
-   * @param lastEntryNumber the end of the log when they were committed or later, or 0 in version 1
+   * @param lastEntryNumber the end of the log when they were committed or later
    */
   record Delivery(long requestId, List<Entry> entries, long lastEntryNumber, HistoryMark mark)
       implements ClientMessage {
@@ -550,9 +546,7 @@ public sealed interface ClientMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       EncodedEntries.writeList(entries, writer.writeVarLong(requestId));
-      if (writer.getVersion() >= 2) {
-        writer.writeVarLong(lastEntryNumber);
-      }
+      writer.writeVarLong(lastEntryNumber);
       mark.writeTo(writer);
     }
 
@@ -560,7 +554,7 @@ public sealed interface ClientMessage extends Message {
       return new Delivery(
           reader.readVarLong(),
           reader.readList(Entry::readFrom),
-          reader.getVersion() >= 2 ? reader.readVarLong() : 0,
+          reader.readVarLong(),
           HistoryMark.readFrom(reader));
     }
   }
@@ -608,8 +602,8 @@ public sealed interface ClientMessage extends Message {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      boolean unknownCode = code == RefusalCode.STORAGE_FULL && writer.getVersion() < 2;
-      writer.writeVarLong(requestId).writeEnum(unknownCode ? RefusalCode.INVALID : code);
+
+      writer.writeVarLong(requestId).writeEnum(code);
       writer.writeLong(value).writeString(message);
     }
 
