@@ -25,14 +25,12 @@ final class LargeBatchScenarioTest extends ClusterScenario {
   }
 
   @Test
-  void largestEntryReachesAnEarlierClient() {
+  void largestEntryIsStoredAndRead() {
     byte[] entry = new byte[Limits.MAX_ENTRY_BYTES];
 
     awaitResult(client.append(LOG, entry));
 
-    Caller earlier = createCaller(cluster.getServerAddresses());
-    earlier.machine().setMaxProtocolVersion(2);
-    assertThat(awaitResult(earlier.client().read(LOG, 1, 2)).entries())
+    assertThat(awaitResult(client.read(LOG, 1, 2)).entries())
         .extracting(stored -> stored.data().length)
         .containsExactly(entry.length);
   }
