@@ -1,5 +1,6 @@
 package io.gemlog.cli;
 
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.AdminException;
 import io.gemlog.protocol.cluster.ClusterStatus;
@@ -144,6 +145,12 @@ abstract class AdminShardCommand extends AdminCommand.ChangeCommand {
       name = "salvage",
       description = "Reopen a shard that has lost disks, with its logs sealed.")
   static final class SalvageCommand extends AdminShardCommand {
+ @Option(names = "--restored", description = "With --all, also the shards for which the status names 'admin reopen', since their last disk was restored to an earlier state.")
+ private boolean restored;
+
+ @Override
+ boolean needsChange(ShardConfiguration shard) { return restored && shard.hasFenceState(Fence.State.UNCONFIRMED); }
+
     @Override
     String describeConsequence() {
       return "reopens with the entries that survive. Its logs may lack their last entries, so they are sealed: they are read-only, and reads end with an error. This cannot be undone, so first put back every disk that still exists.";

@@ -55,7 +55,8 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     rollBackControllers(() -> backups.forEach(backup -> backup.getMachine().getProcess().pause()));
     backups.forEach(backup -> backup.getMachine().getProcess().resume());
 
-    assertUnavailable();
+ assertUnavailable();
+ assertThatThrownBy(() -> awaitResult(cluster.getAdmin().importLoss(0, 1_000_000_000_000L))).hasMessageContaining("has not shown its view");
   }
 
   @Test
@@ -92,9 +93,7 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     waitForMembers(primary);
     runFor(ofSeconds(1));
     rollBackControllers(() -> {});
-    var inventories = messages.select(Inventory.class).from(primary).drop();
-    startNodes(cluster.getServers());
-    inventories.stopDropping();
+    messages.select(Inventory.class).from(primary).drop(); selectProposals(primary).drop(); startNodes(cluster.getServers()); messages.stopDropping();
 
     assertEntries("a", "b");
   }
