@@ -9,6 +9,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Witnesses](witnesses.md)
 - [A spare server always means three copies](spare-servers.md)
 - [Recovery and salvage behind a fence](fenced-recovery.md)
+- [The boot marker, and waiting where disks prove nothing](boot-marker.md)
 - [Memory for inherited records](inherited-records.md)
 - [Trusting a disk that returns](returning-disks.md)
 - [Keeping a running client out of another history](replaced-history.md)

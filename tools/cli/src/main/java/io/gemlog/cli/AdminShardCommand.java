@@ -1,11 +1,11 @@
 package io.gemlog.cli;
 
-import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.AdminException;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.io.IOException;
 import java.time.Duration;
@@ -145,11 +145,16 @@ abstract class AdminShardCommand extends AdminCommand.ChangeCommand {
       name = "salvage",
       description = "Reopen a shard that has lost disks, with its logs sealed.")
   static final class SalvageCommand extends AdminShardCommand {
- @Option(names = "--restored", description = "With --all, also the shards for which the status names 'admin reopen', since their last disk was restored to an earlier state.")
- private boolean restored;
+    @Option(
+        names = "--restored",
+        description =
+            "With --all, also the shards for which the status names 'admin reopen', since their last disk was restored to an earlier state.")
+    private boolean restored;
 
- @Override
- boolean needsChange(ShardConfiguration shard) { return restored && shard.hasFenceState(Fence.State.UNCONFIRMED); }
+    @Override
+    boolean needsChange(ShardConfiguration shard) {
+      return restored && shard.hasFenceState(Fence.State.UNCONFIRMED);
+    }
 
     @Override
     String describeConsequence() {

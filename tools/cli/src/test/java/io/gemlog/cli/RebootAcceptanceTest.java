@@ -11,10 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
-import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -68,11 +68,11 @@ final class RebootAcceptanceTest {
   void lastDiskWaitsForTheOperatorAfterAReboot() throws IOException, InterruptedException {
     appendEntry("last", "a");
     rebootNodes(servers);
-startWithOnlyFirstDisk();
+    startWithOnlyFirstDisk();
 
     assertUnavailable("last");
     CLUSTER.runCommand("admin", "reopen", "0").assertFailure(1, "restored", "--yes");
-    
+
     assertThat(CLUSTER.runCommand("admin", "reopen", "--all", "--yes").assertSuccess())
         .endsWith("reopened 120 shards\n");
     assertNextEntryNumber("last", 2);
@@ -107,29 +107,37 @@ startWithOnlyFirstDisk();
   }
 
   /** It runs last, since it seals every shard. */
- @Test
- @Order(Integer.MAX_VALUE)
- void restoredLastDiskIsSalvagedInsteadOfReusingANumber() throws IOException, InterruptedException {
-   appendEntry("restored", "a");
-   LocalNode.killAll(controllers);
-   saveDisks(servers.subList(0, 1));
-   appendEntry("restored", "b");
-   rebootNodes(servers); restoreDisks(servers.subList(0, 1)); startWithOnlyFirstDisk();
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void restoredLastDiskIsSalvagedInsteadOfReusingANumber()
+      throws IOException, InterruptedException {
+    appendEntry("restored", "a");
+    LocalNode.killAll(controllers);
+    saveDisks(servers.subList(0, 1));
+    appendEntry("restored", "b");
+    rebootNodes(servers);
+    restoreDisks(servers.subList(0, 1));
+    startWithOnlyFirstDisk();
 
-   assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess()).isEqualTo("salvaged 0 shards\n");
-   assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--restored", "--yes").assertSuccess()).endsWith("salvaged 120 shards\n");
-   CLUSTER.waitForStatus(" 0 blocked");
-   CLUSTER.runCommand("append", "restored", "next").assertFailure(1, "is sealed");
- }
+    assertThat(CLUSTER.runCommand("admin", "salvage", "--all", "--yes").assertSuccess())
+        .isEqualTo("salvaged 0 shards\n");
+    assertThat(
+            CLUSTER.runCommand("admin", "salvage", "--all", "--restored", "--yes").assertSuccess())
+        .endsWith("salvaged 120 shards\n");
+    CLUSTER.waitForStatus(" 0 blocked");
+    CLUSTER.runCommand("append", "restored", "next").assertFailure(1, "is sealed");
+  }
 
- /** Starts every node, all servers but the first with an empty directory, until shards block. */
- private void startWithOnlyFirstDisk() throws IOException, InterruptedException {
-   for (LocalNode server : servers.subList(1, 3)) { deleteFiles(server); }
-   cluster.startNodes(cluster.getNodes());
-   CLUSTER.waitForStatus("(?s)(server-\\d +\\S+ +up .*){3}gemlog admin reopen ");
- }
+  /** Starts every node, all servers but the first with an empty directory, until shards block. */
+  private void startWithOnlyFirstDisk() throws IOException, InterruptedException {
+    for (LocalNode server : servers.subList(1, 3)) {
+      deleteFiles(server);
+    }
+    cluster.startNodes(cluster.getNodes());
+    CLUSTER.waitForStatus("(?s)(server-\\d +\\S+ +up .*){3}gemlog admin reopen ");
+  }
 
- private static void appendEntry(String log, String data) {
+  private static void appendEntry(String log, String data) {
     CLUSTER.runCommand("append", log, data).assertSuccess();
   }
 

@@ -1,12 +1,12 @@
 package io.gemlog.controller.state;
 
-import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.AcceptLoss;
+import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.AwaitCursorReset;
 import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
 import io.gemlog.protocol.message.AdminMessage.DeclareLost;
@@ -79,10 +79,12 @@ final class Rules {
   }
 
   private static Message applyRequestWithReply(ClusterState state, Message message) {
- ShardConfiguration changed = findChangedShard(state, message);
- if (changed != null && RebootRules.isFrozen(state, changed)) {
-   return AdminResult.ofRetry("a server of shard=%d has not shown its view since the controllers rebooted: check its status".formatted(changed.shard()));
- }
+    ShardConfiguration changed = findChangedShard(state, message);
+    if (changed != null && RebootRules.isFrozen(state, changed)) {
+      return AdminResult.ofRetry(
+          "a server of shard=%d has not shown its view since the controllers rebooted: check its status"
+              .formatted(changed.shard()));
+    }
     return switch (message) {
       case RaiseFloors request -> ShardRules.raiseFloors(state, request);
       case SetDrainState request -> OperatorRules.setDrainState(state, request);
@@ -99,17 +101,18 @@ final class Rules {
   }
 
   /** Returns the shard whose version an operator's command would raise, or null. */
- private static @Nullable ShardConfiguration findChangedShard(ClusterState state, Message message) {
-   return switch (message) {
-     case AcceptLoss request -> state.findShard(request.shard());
-     case ImportLoss request -> state.findShard(request.shard());
-     case Reopen request -> state.findShard(request.shard());
-     case Salvage request -> state.findShard(request.shard());
-     default -> null;
-   };
- }
+  private static @Nullable ShardConfiguration findChangedShard(
+      ClusterState state, Message message) {
+    return switch (message) {
+      case AcceptLoss request -> state.findShard(request.shard());
+      case ImportLoss request -> state.findShard(request.shard());
+      case Reopen request -> state.findShard(request.shard());
+      case Salvage request -> state.findShard(request.shard());
+      default -> null;
+    };
+  }
 
- /** Raises each version, so that a delayed proposal cannot add a learner that has been reset. */
+  /** Raises each version, so that a delayed proposal cannot add a learner that has been reset. */
   private static void setTargets(ClusterState state, List<Command.Assignment> assignments) {
     ClusterView view = state.getView();
     if (view.getShardCount() == 0) {

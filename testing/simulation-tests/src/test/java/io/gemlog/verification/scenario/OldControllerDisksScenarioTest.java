@@ -55,8 +55,9 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     rollBackControllers(() -> backups.forEach(backup -> backup.getMachine().getProcess().pause()));
     backups.forEach(backup -> backup.getMachine().getProcess().resume());
 
- assertUnavailable();
- assertThatThrownBy(() -> awaitResult(cluster.getAdmin().importLoss(0, 1_000_000_000_000L))).hasMessageContaining("has not shown its view");
+    assertUnavailable();
+    assertThatThrownBy(() -> awaitResult(cluster.getAdmin().importLoss(0, 1_000_000_000_000L)))
+        .hasMessageContaining("has not shown its view");
   }
 
   @Test
@@ -93,7 +94,10 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     waitForMembers(primary);
     runFor(ofSeconds(1));
     rollBackControllers(() -> {});
-    messages.select(Inventory.class).from(primary).drop(); selectProposals(primary).drop(); startNodes(cluster.getServers()); messages.stopDropping();
+    messages.select(Inventory.class).from(primary).drop();
+    selectProposals(primary).drop();
+    startNodes(cluster.getServers());
+    messages.stopDropping();
 
     assertEntries("a", "b");
   }
