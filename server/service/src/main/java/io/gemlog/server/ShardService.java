@@ -238,7 +238,7 @@ final class ShardService implements PrimaryListener {
           : null;
     }
     return LifecycleProperties.canExpire(state) && !sealedLogs.isSealed(name)
-        ? executor.findReadDelay(name, resetTtl)
+        ? executor.getTail().findReadDelay(name, resetTtl)
         : null;
   }
 
@@ -319,8 +319,8 @@ final class ShardService implements PrimaryListener {
       executor.expireHeldWrites(nowNanos);
     }
     if (executor != null && !primary.getConfiguration().isSealed()) {
-      executor.expireSessions(nowNanos);
-      executor.expireLogs(nowNanos);
+      executor.getSessionLimits().expireSessions(nowNanos);
+      executor.getTail().expireLogs(nowNanos);
     }
   }
 }

@@ -90,7 +90,7 @@ final class WriteQueues extends FairTask {
 
   private boolean needsLoad(Write write) {
     WriteExecutor current = executor.get();
-    return current != null && !current.isReady(write);
+    return current != null && !current.getTail().isReady(write);
   }
 
   private void processWrite(ClientSession session, Write write) {
@@ -191,7 +191,7 @@ final class WriteQueues extends FairTask {
 
     private void startLoad(Write write) {
       if (loadingNames.add(write.name())) {
-        requireNonNull(executor.get()).loadState(write, this);
+        requireNonNull(executor.get()).getTail().loadState(write, this);
       }
     }
 

@@ -1,0 +1,196 @@
+package io.gemlog.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.replication.Primary;
+import io.gemlog.storage.ClientSessions;
+import io.gemlog.storage.ShardStorage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logs of a primary with every uncommitted record applied. It appends the records that no
+ * client requests: for expiry, for TTLs, and before a log is recreated. Owned by the loop.
+ */
+final class PendingTail {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingTail.class);
+
+  private final Primary primary;
+  private final ShardStorage storage;
+  private final SealedLogs sealedLogs;
+  private final PendingLogs pendingLogs;
+  private final EntryClock entryClock;
+  private final TtlRecorder ttlRecorder;
+  private final LogExpiry expiry;
+
+  PendingTail(
+      ShardServices services,
+      Primary primary,
+      SealedLogs sealedLogs,
+      ClientSessions pendingSessions) {
+    this.primary = primary;
+    this.storage = primary.getStorage();
+    this.sealedLogs = sealedLogs;
+    this.pendingLogs = new PendingLogs(services.admission.pendingProperties);
+    this.entryClock = new EntryClock(services.clock, storage, pendingSessions);
+    this.ttlRecorder = new TtlRecorder(services.loop, primary, pendingLogs, entryClock);
+    this.expiry =
+        new LogExpiry(
+            services.loop, services.clock, ttlRecorder, storage, services.admission.expiryTimers);
+  }
+
+  /** Returns whether memory holds all that is needed to process {@code write}. */
+  boolean isReady(Write write) {
+    boolean needsLastEntry =
+        entryClock.readClock()
+            && write.operation().entries().count() > 0
+            && entryClock.needsLastEntry(write.name(), getPendingState(write.name()));
+    return !needsLastEntry && hasProperties(write);
+  }
+
+  /** Reads from the disk a part of what {@code write}, which is not ready, needs. */
+  void loadState(Write write, ShardStorage.Callback<LogName> callback) {
+    if (hasProperties(write)) {
+      entryClock.loadLastEntry(write.name(), callback);
+    } else {
+      storage.loadProperties(write.name(), callback);
+    }
+  }
+
+  private boolean hasProperties(Write write) {
+    return (!write.needsAllProperties() && write.condition().expectedProperties().isEmpty())
+        || findWriteState(write) != null;
+  }
+
+  /**
+   * Returns the pending state of the log with the properties that {@code write} needs, or null if
+   * they are on the disk. If it has a partial summary, no uncommitted change has altered them.
+   */
+  @Nullable LogState findWriteState(Write write) {
+    LogState state = getPendingState(write.name());
+    if (!PropertySummary.isPartial(state.properties())
+        || (!write.needsAllProperties()
+            && PropertySummary.coversCondition(state.properties(), write.condition()))) {
+      return state;
+    }
+    LogProperties committed = storage.findProperties(write.name());
+    return committed == null ? null : state.withProperties(committed);
+  }
+
+  LogState getPendingState(LogName name) {
+    LogState pendingState = pendingLogs.findState(name);
+    return pendingState == null ? sealedLogs.getLogState(name) : pendingState;
+  }
+
+  boolean isSealed(LogName name) {
+    return sealedLogs.isSealed(name) && pendingLogs.findState(name) == null;
+  }
+
+  boolean isExpired(LogName name, LogState state) {
+    return expiry.isExpired(name, state);
+  }
+
+  /** Returns the state against which to decide a write that {@link #isReady}. */
+  LogState prepareState(Write write) {
+    LogName name = write.name();
+    LogState state = isSealed(name) ? getPendingState(name) : deleteIfExpired(name);
+    return PropertySummary.isPartial(state.properties())
+        ? requireNonNull(findWriteState(write))
+        : state;
+  }
+
+  long getTimestampMillis(LogName name, LogState state) {
+    return entryClock.getTimestampMillis(name, state);
+  }
+
+  /** Returns why the properties of {@code state} cannot be retained now, or null. */
+  @Nullable String findOverload(LogName name, LogState state) {
+    return pendingLogs.findOverload(name, state);
+  }
+
+  /** The record that changes the log from {@code previous} to {@code state} must be the next. */
+  void recordChange(LogName name, LogState previous, LogState state, boolean resetTtl) {
+    ttlRecorder.prepareChange(state);
+    if (!previous.exists()) {
+      storeCreatedAfter(name, previous);
+    }
+    pendingLogs.putState(name, storage.getLastSequence() + 1, state);
+    updateExpiry(name, state, resetTtl);
+  }
+
+  /** Must precede the record of a write that leaves its log in {@code state}. */
+  void recordWriteWithoutChange(LogName name, LogState state, boolean resetTtl) {
+    if (resetTtl) {
+      ttlRecorder.recordWriteWithoutChange(name, state);
+    }
+    updateExpiry(name, state, resetTtl);
+  }
+
+  /**
+   * An append takes {@link LogState#createdAfter} from the stored delete. A name that an accepted
+   * loss or format 2 has deleted gets another delete first.
+   */
+  private void storeCreatedAfter(LogName name, LogState deleted) {
+    if (deleted.createdAfter() > 0
+        && pendingLogs.findState(name) == null
+        && !storage.getLogState(name).equals(deleted)) {
+      primary.appendRecord(null, new LogChange.Reset(name, deleted));
+    }
+  }
+
+  /** Returns the state of a log at the pending tail, after deleting the log if it has expired. */
+  private LogState deleteIfExpired(LogName name) {
+    LogState state = getPendingState(name);
+    if (expiry.isExpired(name, state)
+        && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
+      LOGGER.debug("Deleting the expired log={}", name);
+      state = deletion.applyTo(state);
+      long sequence = primary.appendRecord(null, deletion).sequence();
+      pendingLogs.putState(name, sequence, state);
+    }
+    return state;
+  }
+
+  /** Notes a read of a log that can expire. Returns why it must await a commit, or null. */
+  @Nullable String findReadDelay(LogName name, boolean resetTtl) {
+    LogState state = deleteIfExpired(name);
+    updateExpiry(name, state, resetTtl);
+    if (!state.exists()) {
+      return "log=" + name + " has expired, and its deletion is not yet committed";
+    }
+    return !resetTtl || ttlRecorder.recordRead(name, state)
+        ? null
+        : "the restart of the TTL of log=" + name + " is not yet committed";
+  }
+
+  private void updateExpiry(LogName name, LogState state, boolean resetTtl) {
+    if (resetTtl) {
+      expiry.recordAccess(name, state);
+    } else {
+      expiry.watchLog(name, state);
+    }
+  }
+
+  void expireLogs(long nowNanos) {
+    ttlRecorder.onTick();
+    expiry.runTimers(
+        nowNanos, name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name));
+  }
+
+  void dropCommitted() {
+    pendingLogs.dropCommitted(storage.getCommitSequence());
+  }
+
+  void releaseMemory() {
+    expiry.releaseTimers();
+    pendingLogs.dropCommitted(Long.MAX_VALUE);
+  }
+}
