@@ -79,10 +79,11 @@ class SimulatedNetworkTest {
 
   @Test
   void queuesBytesWhileReceiverDoesNotRead() {
-    network.setSocketBufferBytes(2);
+    int pongBytes = 2 + Long.BYTES;
+    network.setSocketBufferBytes(pongBytes);
     accepted.setReadEnabled(false);
     sendMessages(1, 2);
-    assertThat(connection.getQueuedBytes()).isEqualTo(2);
+    assertThat(connection.getQueuedBytes()).isEqualTo(pongBytes);
 
     accepted.setReadEnabled(true);
     runOneSecond();
