@@ -57,3 +57,21 @@ The old sweep decoded and sorted all properties, which the primary's loop cannot
 I assumed that an error for `offset=snapshot` would stop a provider on an undeclared log. Its source ignores that error. It does report a snapshot that it cannot load, so the request now redirects to one.
 
 An update that the primary refuses as a gap, or as a duplicate with other content, is stored with a new position. A reconnected provider thus pays for the comparison once, and no longer until it passes its old sequence.
+
+## Measurements
+
+Three servers on eight cores of a busy machine. Twenty producers sent 150 appends of 100 bytes each over HTTP/1.1. Three alternating runs of release 0.2.0 and this design gave, for each append:
+
+| Traffic | Reads before | Reads after | Gaps (409) before | Gaps after |
+|---|---|---|---|---|
+| One at a time | 0.01 | 0.00 | 0 | 0 |
+| Each through two servers at once | 1.01 | 0.00 to 0.01 | 0 | 0 |
+| Five in flight, over three servers | 0.72 to 0.76 | 0.00 to 0.01 | 0.51 to 0.55 | 0 |
+
+The servers' CPU time fell by about 40% in the pipelined runs. In the others, warm-up and the machine's load varied more than the versions did, so they show nothing.
+
+The change did not save code. The HTTP server's part went from 1,021 lines in nine files to 558 in four. The primary gained 614, and the protocol and the client 232. The fences, the ranges and the holding are new.
+
+## Tests
+
+`OrderRulesTest`, `ProducerScenarioTest` and `HttpProducerAcceptanceTest`. The simulation's `CheckedProducer` sends hedged and reordered pipelines through random clients. The Spin model has no receipts or conditions, so it is unchanged.
