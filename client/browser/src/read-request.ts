@@ -14,12 +14,11 @@ export function createReadRequest(
   live?: "sse",
 ): HttpRequest {
   const parameters = formatParameters(options);
-  // A reader that pages backwards would skip what the end of a page had cut off.
-  const complete = !live && (parameters.last ?? parameters.limit) !== undefined;
-  const query = Object.entries({
-    ...parameters,
-    ...(live ? { live } : { paged: !complete }),
-  })
+  const { before, until, last, limit } = parameters;
+  // With last or limit, the result is complete. A reader that pages backwards would skip a cut-off end.
+  const paged =
+    (before ?? until) !== undefined && (last ?? limit) === undefined ? true : undefined;
+  const query = Object.entries({ ...parameters, paged, live })
     .filter(([, value]) => value !== undefined)
     .map(([name, value]) => `&${name}=${value}`)
     .join("");

@@ -2,11 +2,13 @@ package io.gemlog.check.checker;
 
 import io.gemlog.check.history.ObservedEntry;
 import io.gemlog.check.history.Operation;
+import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Outcome.Acknowledged;
 import io.gemlog.check.history.Request.Append;
 import io.gemlog.check.history.SubscriptionTrace;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -38,6 +40,11 @@ final class EntryAssignment {
     EntryAssignment assignment = new EntryAssignment(log);
     log.operations().forEach(assignment::addAppend);
     log.forEachSlice((_, slice) -> slice.entries().forEach(assignment::addEntry));
+    for (Operation operation : log.operations()) {
+      if (operation.outcome() instanceof Outcome.Entries(List<ObservedEntry> entries)) {
+        entries.forEach(assignment::addEntry);
+      }
+    }
     for (SubscriptionTrace subscription : log.subscriptions()) {
       subscription.deliveries().forEach(delivery -> assignment.addEntry(delivery.entry()));
     }
@@ -50,6 +57,10 @@ final class EntryAssignment {
 
   @Nullable AppliedAppend findByEntryNumber(long entryNumber) {
     return appendsByEntryNumber.get(entryNumber);
+  }
+
+  @Nullable ObservedEntry findObservedEntry(long entryNumber) {
+    return observedEntries.get(entryNumber);
   }
 
   private void addAppend(Operation operation) {

@@ -14,13 +14,15 @@ import java.util.stream.LongStream;
 record ReadCheck(LogHistory log, EntryAssignment assignment) {
   void checkReads() {
     log.forEachSlice(this::checkSlice);
+    new BoundedReadCheck(log, assignment).checkReads();
     long lastEntryNumber = log.findFinalState().map(Slice::lastEntryNumber).orElse(0L);
     log.subscriptions().forEach(subscription -> checkSubscription(subscription, lastEntryNumber));
   }
 
   private void checkSlice(Operation read, Slice slice) {
     List<Long> numbers = slice.entries().stream().map(ObservedEntry::number).toList();
-    if (!numbers.equals(getExpectedNumbers(read.request(), slice).boxed().toList())) {
+    if (!(read.request() instanceof Request.ReadBounded)
+        && !numbers.equals(getExpectedNumbers(read.request(), slice).boxed().toList())) {
       log.addViolation(Promise.READ_RANGE, "wrong entry numbers in %s", read);
     }
     AppliedAppend last = assignment.findByEntryNumber(slice.lastEntryNumber());

@@ -30,6 +30,9 @@ public sealed interface Outcome {
       boolean exists, long firstEntryNumber, long lastEntryNumber, List<ObservedEntry> entries)
       implements Outcome {}
 
+  /** The result of an HTTP read that ends before the last entry of a log that was never trimmed. */
+  record Entries(List<ObservedEntry> entries) implements Outcome {}
+
   /** The state of a log and the value of its property, or {@link #ABSENT}. */
   record Property(boolean exists, long firstEntryNumber, long lastEntryNumber, long value)
       implements Outcome {

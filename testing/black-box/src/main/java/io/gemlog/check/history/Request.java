@@ -1,5 +1,7 @@
 package io.gemlog.check.history;
 
+import io.gemlog.protocol.ReadRange;
+
 /** What a client sent. */
 public sealed interface Request {
   /** A request that may change its log. */
@@ -48,6 +50,8 @@ public sealed interface Request {
   record Read(long fromEntryNumber, int maxEntries) implements Request {}
 
   record ReadLast(int maxEntries) implements Request {}
+
+  record ReadBounded(ReadRange range, int maxEntries) implements Request {}
 
   /** A listing, whose prefix is the operation's log name. */
   record ListLogs() implements Request {}

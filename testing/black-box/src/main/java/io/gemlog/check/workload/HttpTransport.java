@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gemlog.check.history.Outcome;
+import io.gemlog.check.history.Request;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.ReadRange;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -131,10 +133,35 @@ final class HttpTransport implements AutoCloseable {
   Outcome sendRead(String log, int entryCount, RandomGenerator random) {
     try {
       return HttpTailRead.readLast(
-          parameter -> fetchPage(log + "?format=entries&" + parameter, random), entryCount);
+          parameter -> fetchPage(log + "?format=entries&paged=true&" + parameter, random),
+          entryCount);
     } catch (IOException lostConnection) {
       return new Outcome.Rejected(lostConnection.toString());
     }
+  }
+
+  /** The range must end at an entry that exists, in a log that is not trimmed or deleted. */
+  Outcome sendBoundedRead(String log, Request.ReadBounded read, RandomGenerator random) {
+    ReadRange range = read.range();
+    String query =
+        "?format=entries&before=%d&limit=%d"
+                .formatted(range.beforeEntryNumber() - 1, read.maxEntries())
+            + formatBound("since", range.sinceMillis(), ReadRange.ALL.sinceMillis())
+            + formatBound("until", range.untilMillis(), ReadRange.ALL.untilMillis())
+            + formatBound("last", range.lastCount(), ReadRange.ALL.lastCount());
+    try {
+      return switch (fetchPage(log + query, random)) {
+        case HttpTailRead.Page page ->
+            new Outcome.Entries(page.entries().stream().map(JavaTransport::convertEntry).toList());
+        case HttpTailRead.Failure failure -> failure.outcome();
+      };
+    } catch (IOException lostConnection) {
+      return new Outcome.Rejected(lostConnection.toString());
+    }
+  }
+
+  private static String formatBound(String parameter, long value, long unbounded) {
+    return value == unbounded ? "" : "&" + parameter + "=" + value;
   }
 
   private HttpTailRead.Response fetchPage(String logAndQuery, RandomGenerator random)

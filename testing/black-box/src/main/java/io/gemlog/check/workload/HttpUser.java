@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  */
 final class HttpUser {
   private static final int MAX_READ_SIZE = 8;
+  private static final int APPENDS_PER_BOUNDED_READ = 4;
   private static final int MAX_ATTEMPTS = 20;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
@@ -24,6 +25,7 @@ final class HttpUser {
   private final String log;
   private final EntrySizes sizes;
   private final RandomGenerator random;
+  private final BoundedReads boundedReads;
   private long lastEntryNumber;
   private long sentEntryCount;
   private long producerEpoch;
@@ -40,6 +42,7 @@ final class HttpUser {
     this.log = log;
     this.sizes = sizes;
     this.random = random;
+    this.boundedReads = new BoundedReads(random);
   }
 
   long getSentEntryCount() {
@@ -54,6 +57,7 @@ final class HttpUser {
         instanceof Outcome.Slice slice) {
       lastEntryNumber = Math.max(lastEntryNumber, slice.lastEntryNumber());
       expected = random.nextBoolean() ? slice.lastEntryNumber() : UNCONDITIONAL;
+      boundedReads.recordOutcome(slice);
     }
     Request.Append append = recorder.createAppend(sizes, 1, expected, false);
     sentEntryCount++;
@@ -61,6 +65,10 @@ final class HttpUser {
     recordCall(
         append,
         () -> asProducer ? appendAsProducer(append) : sendAppend(createPost(append), append));
+    if (lastEntryNumber > 0 && random.nextInt(APPENDS_PER_BOUNDED_READ) == 0) {
+      var read = boundedReads.drawRead(2 + random.nextLong(lastEntryNumber), MAX_READ_SIZE);
+      recordCall(read, () -> transport.sendBoundedRead(log, read, random));
+    }
   }
 
   /** A read that may exceed one response must ask for no more entries than the log has. */

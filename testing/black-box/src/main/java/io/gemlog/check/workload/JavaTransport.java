@@ -12,6 +12,7 @@ import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,8 @@ final class JavaTransport {
           convertResult(client.read(log, from, maxEntries), JavaTransport::convertSlice);
       case Request.ReadLast(int maxEntries) ->
           convertResult(client.readLast(log, maxEntries), JavaTransport::convertSlice);
+      case Request.ReadBounded(ReadRange range, int maxEntries) ->
+          convertResult(client.read(log, range, maxEntries), JavaTransport::convertSlice);
       case Request.ListLogs() -> convertResult(client.list(log), Outcome.Names::new);
     };
   }

@@ -25,6 +25,7 @@ final class LogUser {
     READ_LAST,
     READ_RANGE,
     READ_LONG_RANGE,
+    READ_BOUNDED,
     READ_TWICE,
     READ_PROPERTY,
     TRIM,
@@ -51,6 +52,7 @@ final class LogUser {
   private final String log;
   private final EntrySizes sizes;
   private final RandomGenerator random;
+  private final BoundedReads boundedReads;
   private long sentEntryCount;
   private long lastEntryNumber;
   private @Nullable RecordingSubscriber subscriber;
@@ -64,6 +66,7 @@ final class LogUser {
     this.log = log;
     this.sizes = sizes;
     this.random = random;
+    this.boundedReads = new BoundedReads(random);
   }
 
   long getSentEntryCount() {
@@ -88,6 +91,10 @@ final class LogUser {
       case READ_LAST -> runRequest(client, new Request.ReadLast(random.nextInt(MAX_READ_SIZE)));
       case READ_RANGE -> runRequest(client, pickRange(MAX_READ_SIZE));
       case READ_LONG_RANGE -> runRequest(client, pickRange(MAX_LONG_READ_SIZE));
+      case READ_BOUNDED -> {
+        long before = random.nextBoolean() ? Long.MAX_VALUE : pickEntryNumber(Long.MAX_VALUE);
+        runRequest(client, boundedReads.drawRead(before, MAX_READ_SIZE));
+      }
       case READ_TWICE -> { // The second answer can come from a server's read cache.
         runRequest(client, new Request.ReadLast(MAX_READ_SIZE));
         runRequest(client, new Request.ReadLast(MAX_READ_SIZE));
@@ -192,6 +199,7 @@ final class LogUser {
 
   private void awaitOutcome(CompletableFuture<Operation> call) {
     Operation operation = call.join();
+    boundedReads.recordOutcome(operation.outcome());
     long observed =
         switch (operation.outcome()) {
           case Outcome.Acknowledged(_, long last, _) -> last;

@@ -13,6 +13,7 @@ import io.gemlog.check.history.Outcome.Slice;
 import io.gemlog.check.history.Request;
 import io.gemlog.check.history.Request.Append;
 import io.gemlog.check.history.SubscriptionTrace;
+import io.gemlog.protocol.ReadRange;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,27 @@ final class HistoryCheckerTest {
   void detectsDeliveredEntryThatDisappears() {
     history.addAppend(1, UNKNOWN).addSubscription(OPEN, 1);
     assertThat(history.checkWithFinalValues()).containsExactly(Promise.LINEARIZABILITY);
+  }
+
+  @Test
+  void detectsFallingTimestamp() {
+    history.addAppend(1, 1).addAppend(2, 2);
+    var entries = List.of(new ObservedEntry(1, 20, 1), new ObservedEntry(2, 10, 2));
+    assertThat(history.checkWithFinalRead(new Slice(true, 1, 2, entries)))
+        .containsExactly(Promise.TIMESTAMP_ORDER);
+  }
+
+  @Test
+  void detectsWrongResultOfReadByTime() {
+    var entries = List.of(new ObservedEntry(1, 10, 1), new ObservedEntry(2, 20, 2));
+    var whole = new Slice(true, 1, 2, entries);
+    var read = new Request.ReadBounded(ReadRange.ALL.withBefore(3).withSince(20), 5);
+    history.addAppend(1, 1).addAppend(2, 2);
+    history.addOperation(read, new Slice(true, 1, 2, entries.subList(1, 2)));
+    assertThat(history.checkWithFinalRead(whole)).isEmpty();
+
+    history.addOperation(read, new Outcome.Entries(List.of()));
+    assertThat(history.checkWithFinalRead(whole)).containsExactly(Promise.READ_RANGE);
   }
 
   @Test
