@@ -4,11 +4,13 @@ import io.gemlog.protocol.LogName;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Iterates over one log's changes in a {@link ChangeBuffer}, by the pointers that link them. It
- * omits the copies that a repair has added.
- */
-final class ChainCursor implements ChangeCursor {
+/** Finds a log's changes in a buffer by the pointers that link them. */
+final class ChainCursor implements BufferedLogCursor {
+  private static final int MIN_SCANNED_CHANGES = 32;
+
+  /** A log with a larger share of the rows gets a {@link RowScanCursor}. */
+  private static final int ROWS_PER_SCANNED_CHANGE = 128;
+
   private final ChangeBuffer.Snapshot buffer;
   private final LogName name;
   private final int newestRow;
@@ -21,21 +23,32 @@ final class ChainCursor implements ChangeCursor {
   private int @Nullable [] rows;
 
   /** Starts from {@code pointer}, which is to the log's last change in or before {@code buffer}. */
-  ChainCursor(ChangeBuffer.Snapshot buffer, LogName name, int pointer) {
+  static BufferedLogCursor open(ChangeBuffer.Snapshot buffer, LogName name, int pointer) {
+    int maxCount = Math.max(MIN_SCANNED_CHANGES, buffer.count() / ROWS_PER_SCANNED_CHANGE);
+    ChainCursor chain = new ChainCursor(buffer, name, pointer, maxCount);
+    return chain.remainingCount < maxCount
+        ? chain
+        : new RowScanCursor(buffer, name, chain.newestRow);
+  }
+
+  private ChainCursor(ChangeBuffer.Snapshot buffer, LogName name, int pointer, int maxCount) {
     this.buffer = buffer;
     this.name = name;
     newestRow = buffer.getRow(pointer);
     oldestRow = buffer.count();
     for (int row = newestRow;
-        row >= 0 && row < oldestRow && buffer.table().getHash(row) == name.getHash();
+        row >= 0
+            && row < oldestRow
+            && remainingCount < maxCount
+            && buffer.table().getHash(row) == name.getHash();
         row = buffer.getPreviousRow(row)) {
       oldestRow = row;
       remainingCount++;
     }
   }
 
-  /** Returns the pointer to the log's last change before the buffer. */
-  int getOlderPointer() {
+  @Override
+  public int getOlderPointer() {
     return buffer.getPointer(
         oldestRow == buffer.count() ? newestRow : buffer.getPreviousRow(oldestRow));
   }

@@ -60,7 +60,7 @@ final class EntrySearch {
   private boolean findStartInBuffers(int lastPointer) throws DamagedChunkException {
     int pointer = lastPointer;
     for (ChangeBuffer.Snapshot buffer : view.buffers()) {
-      ChainCursor cursor = new ChainCursor(buffer, request.name(), pointer);
+      BufferedLogCursor cursor = ChainCursor.open(buffer, request.name(), pointer);
       newestFirst.add(cursor);
       if (probeForStart(cursor)) {
         return true;

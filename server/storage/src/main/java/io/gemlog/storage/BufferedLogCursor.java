@@ -1,0 +1,10 @@
+package io.gemlog.storage;
+
+/**
+ * Iterates over one log's changes in a {@link ChangeBuffer}. It omits the copies that a repair has
+ * added.
+ */
+interface BufferedLogCursor extends ChangeCursor {
+  /** Returns the pointer to the log's last change before the buffer. */
+  int getOlderPointer();
+}
