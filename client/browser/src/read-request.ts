@@ -17,7 +17,9 @@ export function createReadRequest(
   const { before, until, last, limit } = parameters;
   // With last or limit, the result is complete. A reader that pages backwards would skip a cut-off end.
   const paged =
-    (before ?? until) !== undefined && (last ?? limit) === undefined ? true : undefined;
+    (before ?? until) !== undefined && (last ?? limit) === undefined
+      ? true
+      : undefined;
   const query = Object.entries({ ...parameters, paged, live })
     .filter(([, value]) => value !== undefined)
     .map(([name, value]) => `&${name}=${value}`)

@@ -20,9 +20,9 @@ final class VerifyCommandTest {
 
     assertThat(result.output())
         .asString()
-        .contains("PASSED", "Checked 23 of 23 promises")
+        .contains("PASSED", "Checked 24 of 24 promises")
         .containsPattern("[1-9]\\d* entries above 100 kB")
-        .containsPattern("(59\\d|60\\d) s ahead");
+        .containsPattern("up to [0-2] s behind and [0-2] s ahead");
     result.assertSuccess();
   }
 
