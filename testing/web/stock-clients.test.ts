@@ -139,7 +139,9 @@ describe.each(["http", "https"] as const)("behind nginx with %s", (scheme) => {
 
     const stored: unknown[] = [];
     const response = await stream.stream({ live: "long-poll" });
-    response.subscribeJson((batch) => void stored.push(...batch.items));
+    response.subscribeJson(({ items }) =>
+      items.forEach((item) => stored.push(item)),
+    );
     await pollValue(() => stored.length).toBe(values.length);
     expect(JSON.stringify(stored) === JSON.stringify(values)).toBe(true);
   });
@@ -297,16 +299,18 @@ test("the Yjs provider fails to connect outside http-yjs-prefixes", async () => 
 
 describe("a late sequence 0 of a new epoch", () => {
   /** Sends `maxInFlight` batches, of which the first `lateCount` arrive after the others have a response. */
-  async function expectAllBatchesStored(maxInFlight: number, lateCount = 1) {
+  async function sendLateBatches(maxInFlight: number, lateCount: number) {
     const [{ httpUrl }] = await cluster.getServers();
     const stream = await DurableStream.create({
       url: `${httpUrl}/v1/stream/${randomUUID()}`,
       contentType: "application/json",
     });
     let responseCount = 0;
+    const errors: Error[] = [];
     const producer = new IdempotentProducer(stream, "writer", {
       maxInFlight,
       maxBatchBytes: 1,
+      onError: (error) => errors.push(error),
       fetch: async (url, options) => {
         const headers = new Headers(options?.headers);
         if (
@@ -327,7 +331,12 @@ describe("a late sequence 0 of a new epoch", () => {
     values.forEach((value) => producer.append(String(value)));
     await producer.flush();
 
-    expect(await (await stream.stream()).json()).toEqual([-1, ...values]);
+    return { stored: await (await stream.stream()).json(), values, errors };
+  }
+
+  async function expectAllBatchesStored(maxInFlight: number) {
+    const { stored, values } = await sendLateBatches(maxInFlight, 1);
+    expect(stored).toEqual([-1, ...values]);
   }
 
   test("loses no batch with the default maxInFlight", () =>
@@ -337,9 +346,11 @@ describe("a late sequence 0 of a new epoch", () => {
     expectAllBatchesStored(20));
 
   // The protocol's conformance suite requires a final 400 for this request of sequence 5.
-  test.fails("loses no batch if sequences 1 to 4 are late too", () =>
-    expectAllBatchesStored(6, 5),
-  );
+  test("makes the producer report the sixth batch if sequences 1 to 4 are late too", async () => {
+    const { stored, errors } = await sendLateBatches(6, 5);
+    expect(stored).toEqual([-1, 0, 1, 2, 3, 4]);
+    expect(errors).toHaveLength(1);
+  });
 });
 
 describe("a read of 25,000 messages", () => {

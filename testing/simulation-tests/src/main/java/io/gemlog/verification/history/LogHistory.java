@@ -18,6 +18,7 @@ import io.gemlog.client.RejectedException;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.producer.Producer;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class LogHistory {
 
   private final String name;
   private final EntryHistory entries;
+  private final TimeHistory times;
   private final List<Removal> removals = new ArrayList<>();
 
   /** The appends with a TTL that were called so recently that it cannot have passed. */
@@ -83,6 +85,7 @@ public final class LogHistory {
   public LogHistory(String name) {
     this.name = name;
     this.entries = new EntryHistory(name);
+    this.times = new TimeHistory(name);
   }
 
   public String getName() {
@@ -345,8 +348,35 @@ public final class LogHistory {
         from,
         maxEntries,
         state);
-    long expectedNumber = first;
-    for (Entry entry : slice.entries()) {
+    observeConsecutiveEntries(slice.entries(), first);
+  }
+
+  public void observeBoundedSlice(
+      LogSlice slice, ReadRange request, int maxEntries, Bounds boundsAtCall) {
+    observeState(slice.state(), boundsAtCall);
+    P2_DENSITY.check(
+        slice.entries().size() == Math.min(maxEntries, slice.range().getEntryCount()),
+        "log=%s returned entryCount=%d of %s with maxEntries=%d",
+        name,
+        slice.entries().size(),
+        slice.range(),
+        maxEntries);
+    observeConsecutiveEntries(slice.entries(), slice.range().firstEntryNumber());
+    if (!salvaged) {
+      times.observeRange(slice, request);
+    }
+  }
+
+  /**
+   * Returns the timestamp of the entry if a read has returned it, and otherwise an earlier time.
+   */
+  public long estimateTimestampMillis(long entryNumber) {
+    return times.getMinTimestampMillis(entryNumber);
+  }
+
+  private void observeConsecutiveEntries(List<Entry> page, long firstNumber) {
+    long expectedNumber = firstNumber;
+    for (Entry entry : page) {
       P2_DENSITY.check(
           entry.number() == expectedNumber,
           "log=%s returned entry=%d in place of entry=%d",
@@ -355,6 +385,9 @@ public final class LogHistory {
           expectedNumber);
       observeEntry(entry);
       expectedNumber++;
+    }
+    if (!salvaged) {
+      times.observeEntries(page);
     }
   }
 

@@ -11,6 +11,7 @@ import io.gemlog.client.IncompleteListingException;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.UnconfirmedLogNames;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.producer.AppendOrder;
@@ -182,6 +183,14 @@ public final class CheckedClient {
     check(
         client.readLast(log.getName(), maxEntries),
         slice -> log.observeSlice(slice, null, maxEntries, bounds),
+        log::observeFailure);
+  }
+
+  void readBounded(LogHistory log, ReadRange range, int maxEntries) {
+    Bounds bounds = log.getBounds();
+    check(
+        client.read(log.getName(), range, maxEntries),
+        slice -> log.observeBoundedSlice(slice, range, maxEntries, bounds),
         log::observeFailure);
   }
 

@@ -4,6 +4,7 @@ import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.ReadRange;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
@@ -62,6 +63,7 @@ public final class Workload {
     addOperation(20, this::appendConditionalPipeline);
     addOperation(5, this::appendPipeline);
     addOperation(10, this::readRange);
+    addOperation(10, this::readBounded);
     addOperation(10, (client, log) -> client.readLast(log, choices.drawInt(0, 5)));
     addOperation(10, CheckedClient::readState);
     addOperation(2, (client, _) -> client.list(logs, choices.drawElement(PREFIXES)));
@@ -228,6 +230,22 @@ public final class Workload {
 
   private void readRange(CheckedClient client, LogHistory log) {
     client.read(log, drawEntryNumber(log), choices.drawLogUniform(1, 100));
+  }
+
+  private void readBounded(CheckedClient client, LogHistory log) {
+    ReadRange all = ReadRange.ALL;
+    var range =
+        new ReadRange(
+            choices.drawBoolean(0.3) ? drawEntryNumber(log) : all.fromEntryNumber(),
+            choices.drawBoolean(0.3) ? drawEntryNumber(log) : all.beforeEntryNumber(),
+            choices.drawBoolean(0.5) ? drawTime(log) : all.sinceMillis(),
+            choices.drawBoolean(0.5) ? drawTime(log) : all.untilMillis(),
+            choices.drawBoolean(0.3) ? choices.drawInt(0, 5) : all.lastCount());
+    client.readBounded(log, range, choices.drawInt(0, 20));
+  }
+
+  private long drawTime(LogHistory log) {
+    return log.estimateTimestampMillis(drawEntryNumber(log)) + choices.drawInt(0, 1);
   }
 
   private void subscribe(CheckedClient client, LogHistory log) {
