@@ -80,12 +80,36 @@ paths:
           in: query
           description: >-
             Read after this offset or entry number. -1, the default, is the start, and now is the
-            end. A position beyond the end is refused. A live read needs offset or last.
+            end. A position beyond the end is refused. A live read needs offset, last or since.
           schema: { type: string }
         - name: last
           in: query
-          description: Start at the last N entries. Excludes offset.
+          description: Only the last N entries within the other bounds. Excludes offset.
           schema: { type: integer, minimum: 0, maximum: 10000 }
+        - name: before
+          in: query
+          description: >-
+            End at this offset or entry number, which includes that entry, or at now. A position
+            beyond the end is refused. Not in a live read.
+          schema: { type: string }
+        - name: since
+          in: query
+          description: Start at the first entry stamped at or after this time, in Unix milliseconds.
+          schema: { type: integer, minimum: 0 }
+        - name: until
+          in: query
+          description: End before the first entry stamped at or after this time. Not in a live read.
+          schema: { type: integer, minimum: 0 }
+        - name: limit
+          in: query
+          description: Only the first N of the selected entries. At least 1 in a long-poll, and not in SSE.
+          schema: { type: integer, minimum: 0 }
+        - name: paged
+          in: query
+          description: >-
+            End the response at 1 MiB or 10,000 entries. The default is true only for format=entries
+            without limit, last, before or until. A live read is always paged.
+          schema: { type: boolean }
         - name: live
           in: query
           schema: { type: string, enum: [long-poll, sse] }
@@ -108,7 +132,9 @@ paths:
           schema: { type: string }
       responses:
         "200":
-          description: Consecutive entries, or server-sent events of the types data and control.
+          description: >-
+            Consecutive entries, or server-sent events of the types data and control. A failure
+            while entries are streamed aborts the response.
           headers: &readHeaders
             Gemlog-Created-After: { $ref: "#/components/headers/Gemlog-Created-After" }
             Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
@@ -116,8 +142,11 @@ paths:
             Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
             Gemlog-Last-Entry: { $ref: "#/components/headers/EntryNumber" }
             Stream-Up-To-Date:
-              description: Present if no entry followed these.
+              description: Present at the end of the log, or if the requested range is empty.
               schema: { type: boolean }
+            Gemlog-Previous-Offset:
+              description: With last, the offset before these entries, if the log retains earlier ones.
+              schema: { type: string }
             Stream-Cursor:
               description: Present in a long-poll response.
               schema: { type: string }

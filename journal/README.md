@@ -88,6 +88,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Retries and failover in the browser client](browser-failover.md)
 - [A Yjs provider of our own](yjs-provider.md)
 - [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
+- [A read that is not live returns everything](complete-reads.md)
+- [Bounded, backward and timed reads](reads-by-time.md)
 - [Where security lives](security.md)
 - [The command line and the local cluster](command-line.md)
 - [Metrics and status](observability.md)

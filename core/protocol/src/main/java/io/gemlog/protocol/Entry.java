@@ -8,7 +8,8 @@ import java.util.List;
  * One committed entry of a log.
  *
  * @param number the entry number, from 1
- * @param timestampMillis the primary's clock when it accepted the append, in Unix milliseconds
+ * @param timestampMillis the cluster's clock at the append, in Unix milliseconds, but never below
+ *     that of the previous entry
  * @param data the appended bytes
  */
 public record Entry(long number, long timestampMillis, byte[] data) {
