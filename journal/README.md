@@ -24,6 +24,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Restart of the whole cluster](cluster-restart.md)
 - [One wrong clock](cluster-clock.md)
 - [A protocol that can change](protocol-versions.md)
+- [Upgrading by stop-all, start-all](offline-upgrade.md)
 
 ## Controllers and placement
 
