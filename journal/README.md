@@ -15,6 +15,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Keeping a running client out of another history](replaced-history.md)
 - [The identity of a log in offsets and cursors](log-identity.md)
 - [Recovery points and damage repair](recovery-points.md)
+- [The whole recovery history](recovery-archive.md)
+- [Records that a salvage can neither prove nor refute](unconfirmed-records.md)
 - [The exceptions to P1 and P2](cold-recovery-and-salvage-limits.md)
 - [Repair from partial copies](repair-from-partial-copies.md)
 - [Blocks that are corrupt on every replica](overlapping-corrupt-blocks.md)
