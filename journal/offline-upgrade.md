@@ -40,11 +40,11 @@ A connecting side used to write version 1 until the other `Hello` arrived, which
 
 | From | Stop | Java client of 0.2.0, s | Its browser client, s |
 |---|---|---|---|
-| 0.1.0 | SIGKILL | 4.5, 4.8, 4.6, 6.5, 11.1, 8.0 | No WebSocket |
-| 0.2.0 | SIGKILL | 4.4, 7.4, 5.0, 6.2, 10.4, 6.6 | 7.5, 5.8, 8.8, 12.0, 7.0 |
-| 0.2.0 | SIGTERM | 15.4, 8.6, 10.6, 9.2, 10.4, 13.5 | 9.7, 12.5, 9.8, 15.1, 14.0 |
+| 0.1.0 | SIGKILL | 4.5, 4.8, 4.6, 6.5, 11.1, 8.0, 3.8 | No WebSocket |
+| 0.2.0 | SIGKILL | 4.4, 7.4, 5.0, 6.2, 10.4, 6.6, 4.1 | 7.5, 5.8, 8.8, 12.0, 7.0, 4.8 |
+| 0.2.0 | SIGTERM | 15.4, 8.6, 10.6, 9.2, 10.4, 13.5, 8.7 | 9.7, 12.5, 9.8, 15.1, 14.0, 9.3 |
 
-The last two runs of each row had a load average of 100 or more. Nearly all of the time goes to starting seven JVMs and opening the storage: a server was ready within 0.5 s of listening.
+The last run of each row is of the final code, and the two before it had a load average of 100 or more. Nearly all of the time goes to starting seven JVMs and opening the storage: a server was ready within 0.5 s of listening.
 
 The guess that a clean stop is faster was wrong. Servers without HTTP clients exit at once, the others drain for at least 5 s, and without controllers the shards wait from the first exit. The earlier release does that, so no change here can shorten it, and the runbook names SIGKILL for the shortest outage.
 

@@ -27,8 +27,6 @@ final class Router {
   private final List<ShardRoute> routes = new ArrayList<>();
 
   /** That of the view. Any thread may read it. */
-
-  /** That of the view. Any thread may read it. */
   volatile long bootstrapId;
 
   /** That of the view. Any thread may read it. */
