@@ -44,9 +44,7 @@ record DocumentReaders(GemlogClient client, String httpUrl) {
               .toURL()
               .openConnection();
       try (InputStream input = connection.getInputStream()) {
-        byte[] body = new byte[connection.getContentLength()];
-        input.readNBytes(body, 0, body.length);
-        bodies.add(body);
+        bodies.add(input.readAllBytes());
       }
       boolean atEnd = connection.getHeaderField("Stream-Up-To-Date") != null;
       offset = atEnd ? null : connection.getHeaderField("Stream-Next-Offset");
