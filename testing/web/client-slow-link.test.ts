@@ -2,54 +2,17 @@ import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Connection } from "../../client/browser/src/connection.js";
 import type { Connector } from "../../client/browser/src/connector.js";
 import {
-  decodeMessage,
-  encodeMessage,
   encodeText,
   MAX_PART_BYTES,
   MessageKind,
-  type Message,
 } from "../../client/browser/src/messages.js";
 import { Requester } from "../../client/browser/src/requester.js";
 import { TokenCache } from "../../client/browser/src/token-cache.js";
+import { FakeSocket } from "./fake-socket.js";
 
 const LARGE_BODY_BYTES = 1 << 20;
 const WINDOW_BYTES = 256 << 10;
 const PARTS_PER_BODY = LARGE_BODY_BYTES / MAX_PART_BYTES;
-
-/** A WebSocket whose server is the test. */
-class FakeSocket {
-  onmessage: ((event: { data: ArrayBufferLike }) => void) | null = null;
-  sentBodyBytes = 0;
-  bufferedAmount = 0;
-  private readonly undeliveredMessages: Message[] = [];
-
-  send(bytes: Uint8Array<ArrayBuffer>): void {
-    const message = decodeMessage(bytes.buffer);
-    this.sentBodyBytes += message.body.length;
-    this.bufferedAmount += bytes.length;
-    this.undeliveredMessages.push(message);
-  }
-
-  close(): void {}
-
-  emitMessage(...parameters: Parameters<typeof encodeMessage>): void {
-    this.onmessage?.({ data: encodeMessage(...parameters).buffer });
-  }
-
-  /** Delivers up to `partCount` parts of bodies, and answers the pings that precede the next. */
-  deliverParts(partCount: number): void {
-    while (this.undeliveredMessages.length > 0) {
-      const [{ kind, body }] = this.undeliveredMessages;
-      if (body.length > 0 && partCount-- === 0) {
-        return;
-      }
-      this.undeliveredMessages.shift();
-      if (kind === MessageKind.Ping) {
-        this.emitMessage(MessageKind.Ping);
-      }
-    }
-  }
-}
 
 let socket: FakeSocket;
 let connection: Connection;

@@ -22,6 +22,9 @@ export interface Hello {
 export type ChunkHandler = (chunk: Uint8Array) => void;
 
 interface OpenRequest {
+  startMillis: number;
+  /** The position after its first message, which any response acknowledges. */
+  position?: number;
   head?: Head;
   parts: Uint8Array[];
   onChunk?: ChunkHandler;
@@ -96,10 +99,21 @@ export class Connection implements MonitoredConnection {
       this.uploadingIds.add(requestId);
     }
     const response = new Promise<HttpResponse | undefined>((resolve) =>
-      this.requests.set(requestId, { parts: [], onChunk, resolve }),
+      this.requests.set(requestId, {
+        startMillis: performance.now(),
+        parts: [],
+        onChunk,
+        resolve,
+      }),
     );
     for (const message of messages) {
-      this.sendWindow.sendMessage(message, () => this.requests.has(requestId));
+      this.sendWindow.sendMessage(message, (position) => {
+        const openRequest = this.requests.get(requestId);
+        if (openRequest) {
+          openRequest.position ??= position;
+        }
+        return openRequest !== undefined;
+      });
     }
     return raceAbort(response, signal).finally(() => {
       this.unansweredIds.delete(requestId);
@@ -169,7 +183,10 @@ export class Connection implements MonitoredConnection {
     if (!request) {
       return;
     }
-    this.unansweredIds.delete(requestId);
+    if (this.unansweredIds.delete(requestId)) {
+      this.monitor.recordResponse(performance.now() - request.startMillis);
+      this.sendWindow.acknowledgeBytes(request.position ?? 0);
+    }
     request.head ??= head;
     request.parts.push(body);
     if (kind === MessageKind.Part) {

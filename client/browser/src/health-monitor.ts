@@ -56,6 +56,11 @@ export class HealthMonitor {
     this.silentTickCount = 0;
   }
 
+  /** A busy connection has no silence in which a ping would correct a sample that was too slow. */
+  recordResponse(elapsedMillis: number): void {
+    this.roundTripMillis = Math.min(this.roundTripMillis, elapsedMillis);
+  }
+
   restartResponseTimeout(): void {
     this.oldestReceivedMillis = undefined;
   }

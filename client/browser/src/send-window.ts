@@ -5,28 +5,31 @@ const MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
 const MAX_BYTES_BETWEEN_PONGS = 64 << 10;
 
 interface SentPing {
-  /** The bytes that were sent between the previous ping and this one. */
-  precedingBytes: number;
+  /** The bytes that were sent before this ping. */
+  position: number;
   onPong?: () => void;
 }
 
 /**
- * Sends messages in order, and no faster than pongs acknowledge them. A browser keeps sending what
+ * Sends messages in order, and no faster than pongs and responses acknowledge them. A browser keeps sending what
  * a closed WebSocket has buffered, which on a slow link would starve the next connection.
  */
 export class SendWindow {
   private readonly queuedSends = new Set<() => void>();
   private readonly sentPings: SentPing[] = [];
-  private bytesSincePing = 0;
-  private unacknowledgedBytes = 0;
+  private sentBytes = 0;
+  private acknowledgedBytes = 0;
   private bytesSincePong = 0;
 
   constructor(private readonly socket: WebSocket) {}
 
-  /** Skips `message` if `isNeeded` returns false at its turn. */
-  sendMessage(message: Uint8Array, isNeeded = () => true): void {
+  /** At the turn of `message`, `onTurn` gets the position after it, and may return false to skip it. */
+  sendMessage(
+    message: Uint8Array,
+    onTurn?: (position: number) => boolean,
+  ): void {
     this.queueSend(() => {
-      if (isNeeded()) {
+      if (onTurn?.(this.sentBytes + message.length) ?? true) {
         this.writeMessage(message);
       }
     });
@@ -38,10 +41,15 @@ export class SendWindow {
 
   handlePong(): void {
     const ping = this.sentPings.shift();
-    this.unacknowledgedBytes -= ping?.precedingBytes ?? 0;
     this.bytesSincePong = 0;
+    this.acknowledgeBytes(ping?.position ?? 0);
     this.runQueuedSends();
     ping?.onPong?.();
+  }
+
+  /** Records that the server has received everything before `position`. */
+  acknowledgeBytes(position: number): void {
+    this.acknowledgedBytes = Math.max(this.acknowledgedBytes, position);
   }
 
   recordDownload(bytes: number): void {
@@ -50,12 +58,15 @@ export class SendWindow {
   }
 
   isUploading(): boolean {
-    return this.unacknowledgedBytes >= MAX_PART_BYTES;
+    return this.sentBytes - this.acknowledgedBytes >= MAX_PART_BYTES;
   }
 
   /** Returns how many bytes the server must receive before it can send the next pong. */
   getBytesBeforePing(): number {
-    return this.sentPings[0]?.precedingBytes ?? 0;
+    return Math.max(
+      0,
+      (this.sentPings[0]?.position ?? 0) - this.acknowledgedBytes,
+    );
   }
 
   private queueSend(send: () => void): void {
@@ -67,7 +78,7 @@ export class SendWindow {
     for (const send of this.queuedSends) {
       const pendingBytes =
         this.bytesSincePong < MAX_BYTES_BETWEEN_PONGS
-          ? this.unacknowledgedBytes
+          ? this.sentBytes - this.acknowledgedBytes
           : this.socket.bufferedAmount;
       if (pendingBytes >= MAX_UNACKNOWLEDGED_BYTES) {
         return;
@@ -79,16 +90,18 @@ export class SendWindow {
 
   private writeMessage(message: Uint8Array): void {
     this.socket.send(message);
-    this.unacknowledgedBytes += message.length;
-    this.bytesSincePing += message.length;
-    if (this.bytesSincePing >= MAX_PART_BYTES) {
+    this.sentBytes += message.length;
+    const coveredBytes = Math.max(
+      this.acknowledgedBytes,
+      this.sentPings.at(-1)?.position ?? 0,
+    );
+    if (this.sentBytes - coveredBytes >= MAX_PART_BYTES) {
       this.writePing();
     }
   }
 
   private writePing(onPong?: () => void): void {
-    this.sentPings.push({ precedingBytes: this.bytesSincePing, onPong });
-    this.bytesSincePing = 0;
+    this.sentPings.push({ position: this.sentBytes, onPong });
     this.socket.send(encodeMessage(MessageKind.Ping));
   }
 }

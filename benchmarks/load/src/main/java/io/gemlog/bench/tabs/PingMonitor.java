@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * Pings a socket's server, and closes the socket if it is silent, when the browser client's
@@ -22,17 +22,18 @@ final class PingMonitor {
   private static final int MIN_TRANSFER_BYTES_PER_MILLI = 4;
   private static final long NOT_RECEIVED = -1;
 
-  private record Ping(int precedingBytes, boolean probes, long sentMillis, int requestId) {}
+  private record Ping(long position, boolean probes, long sentMillis, int requestId) {}
 
   private final EventLoop loop;
   private final TabSocket socket;
   private final int timeoutFactor;
   private final long createdMillis;
-  private final Queue<Ping> pings = new ArrayDeque<>(2);
+  private final Deque<Ping> pings = new ArrayDeque<>(2);
 
   /** Identifies the latest timer, since the loop cancels none. It is 0 unless the monitor runs. */
   private int timerId;
 
+  private long acknowledgedBytes;
   private long activeUntilMillis;
   private long roundTripMillis;
   private boolean awaitingPong;
@@ -70,8 +71,19 @@ final class PingMonitor {
     }
   }
 
-  void recordPing(int precedingBytes, boolean probes) {
-    pings.add(new Ping(precedingBytes, probes, getMillis(), oldestRequestId));
+  /** {@code position} counts the sent bytes that the response acknowledges. */
+  void recordResponse(long elapsedMillis, long position) {
+    roundTripMillis = Math.min(roundTripMillis, elapsedMillis);
+    acknowledgedBytes = Math.max(acknowledgedBytes, position);
+  }
+
+  /** Returns the sent bytes that are acknowledged, or that a ping follows. */
+  long getCoveredBytes() {
+    return Math.max(acknowledgedBytes, pings.isEmpty() ? 0 : pings.getLast().position);
+  }
+
+  void recordPing(long position, boolean probes) {
+    pings.add(new Ping(position, probes, getMillis(), oldestRequestId));
     if (probes) {
       awaitingPong = true;
       silentTickCount = 0;
@@ -81,6 +93,7 @@ final class PingMonitor {
 
   void handlePong() {
     Ping ping = pings.remove();
+    acknowledgedBytes = Math.max(acknowledgedBytes, ping.position);
     if (!ping.probes) {
       return;
     }
@@ -124,8 +137,8 @@ final class PingMonitor {
     }
     scheduleTick();
     if (awaitingPong) {
-      int transferMillis =
-          Math.max(0, pings.element().precedingBytes - PACKET_BYTES) / MIN_TRANSFER_BYTES_PER_MILLI;
+      long transferMillis =
+          Math.max(0, pings.element().position - acknowledgedBytes - PACKET_BYTES) / MIN_TRANSFER_BYTES_PER_MILLI;
       if ((long) silentTickCount * TICK_MILLIS
           >= scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis) {
         socket.close("the server did not answer a ping");

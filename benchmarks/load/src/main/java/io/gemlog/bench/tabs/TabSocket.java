@@ -51,11 +51,17 @@ final class TabSocket {
 
   private static final class OpenRequest {
     final ResponseHandler handler;
+    final long startNanos = System.nanoTime();
+
+    /** The sent bytes that a response acknowledges, apart from the head. */
+    final long position;
+
     Map<String, String> head = Map.of();
     @Nullable ByteArrayOutputStream parts;
     boolean answered;
 
-    OpenRequest(ResponseHandler handler) {
+    OpenRequest(ResponseHandler handler, long position) {
+      this.position = position;
       this.handler = handler;
     }
   }
@@ -67,7 +73,7 @@ final class TabSocket {
   private final PingMonitor monitor;
   private final Map<Integer, OpenRequest> requests = new LinkedHashMap<>(4);
   private int lastRequestId;
-  private int bytesSincePing;
+  private long sentBytes;
 
   /** Why the socket takes no further request, or null. */
   private @Nullable String lossReason;
@@ -95,7 +101,7 @@ final class TabSocket {
   }
 
   void sendRequest(Message request, ResponseHandler handler) {
-    requests.put(++lastRequestId, new OpenRequest(handler));
+    requests.put(++lastRequestId, new OpenRequest(handler, sentBytes + Math.min(request.body.length, MAX_PART_BYTES)));
     byte[] body = request.body;
     if (body.length > MAX_PART_BYTES) {
       request.head.put("content-length", Integer.toString(body.length));
@@ -113,7 +119,7 @@ final class TabSocket {
       int kind = offset + length < body.length ? PART : END;
       sendMessage(kind, requestId, offset == 0 ? head : NO_BYTES, body, offset, length);
       offset += length;
-      if (bytesSincePing >= MAX_PART_BYTES) {
+      if (sentBytes - monitor.getCoveredBytes() >= MAX_PART_BYTES) {
         sendPing(/* probes= */ false);
       }
     } while (offset < body.length);
@@ -121,15 +127,14 @@ final class TabSocket {
 
   /** A ping either probes the server, or acknowledges the bytes before it. */
   void sendPing(boolean probes) {
-    monitor.recordPing(bytesSincePing, probes);
+    monitor.recordPing(sentBytes, probes);
     sendMessage(PING, 0, NO_BYTES, NO_BYTES, 0, 0);
-    bytesSincePing = 0;
   }
 
   private void sendMessage(
       int kind, int requestId, byte[] head, byte[] body, int offset, int length) {
     int sizeBytes = PREFIX_BYTES + head.length + length;
-    bytesSincePing += sizeBytes;
+    sentBytes += sizeBytes;
     channel.sendMessage(
         channel
             .allocateBuffer(sizeBytes)
@@ -175,7 +180,10 @@ final class TabSocket {
     if (request == null) {
       return;
     }
-    request.answered = true;
+    if (!request.answered) {
+      request.answered = true;
+      monitor.recordResponse((System.nanoTime() - request.startNanos) / 1_000_000, request.position);
+    }
     if (head.isReadable()) {
       try {
         request.head = HEAD_READER.readValue(ByteBufUtil.getBytes(head));

@@ -1,0 +1,64 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Connection } from "../../client/browser/src/connection.js";
+import { MessageKind } from "../../client/browser/src/messages.js";
+import { FakeSocket } from "./fake-socket.js";
+
+/** A tick, the silence before a ping, and the ping's timeout. */
+const DETECTION_MILLIS = 350;
+
+let socket: FakeSocket;
+let connection: Connection;
+let lastRequestId: number;
+
+beforeEach(() => {
+  vi.useFakeTimers();
+  socket = new FakeSocket();
+  connection = new Connection("fake", socket as unknown as WebSocket, 1);
+  lastRequestId = 0;
+  socket.emitMessage(MessageKind.Hello);
+  connection.recordActivity();
+});
+
+afterEach(() => {
+  connection.close("the test has ended");
+  vi.useRealTimers();
+});
+
+function sendSave(): number {
+  void connection.sendRequest(
+    { method: "POST", target: "/", body: new Uint8Array(200) },
+    new AbortController().signal,
+  );
+  return ++lastRequestId;
+}
+
+/** The responses leave no silence in which the client would ping. */
+async function saveContinuously(saveCount: number): Promise<void> {
+  for (let index = 0; index < saveCount; index++) {
+    const requestId = sendSave();
+    socket.deliverParts(Infinity);
+    socket.emitMessage(MessageKind.End, requestId, { ":status": "200" });
+    await vi.advanceTimersByTimeAsync(33);
+  }
+}
+
+async function expectSaveToDetectPause(): Promise<void> {
+  expect(connection.isOpen()).toBe(true);
+  sendSave();
+  await vi.advanceTimersByTimeAsync(DETECTION_MILLIS);
+  expect(connection.isOpen()).toBe(false);
+}
+
+test("the bytes of answered requests do not extend a ping's timeout", async () => {
+  socket.deliverParts(0);
+  await saveContinuously(50);
+  await expectSaveToDetectPause();
+});
+
+test("quick responses replace the round trip of a slow pong", async () => {
+  await vi.advanceTimersByTimeAsync(0);
+  vi.spyOn(performance, "now").mockReturnValueOnce(performance.now() + 900);
+  socket.deliverParts(0);
+  await saveContinuously(1);
+  await expectSaveToDetectPause();
+});
