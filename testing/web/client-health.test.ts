@@ -16,7 +16,6 @@ beforeEach(() => {
   connection = new Connection("fake", socket as unknown as WebSocket, 1);
   lastRequestId = 0;
   socket.emitMessage(MessageKind.Hello);
-  connection.recordActivity();
 });
 
 afterEach(() => {
@@ -42,6 +41,16 @@ async function saveContinuously(saveCount: number): Promise<void> {
   }
 }
 
+/** Returns the pings of a period in which the server answers only those. */
+async function countPings(seconds: number): Promise<number> {
+  const initialCount = socket.pingCount;
+  for (let millis = 0; millis < seconds * 1000; millis += 10) {
+    socket.deliverParts(0);
+    await vi.advanceTimersByTimeAsync(10);
+  }
+  return socket.pingCount - initialCount;
+}
+
 async function expectSaveToDetectPause(): Promise<void> {
   expect(connection.isOpen()).toBe(true);
   sendSave();
@@ -61,4 +70,22 @@ test("quick responses replace the round trip of a slow pong", async () => {
   socket.deliverParts(0);
   await saveContinuously(1);
   await expectSaveToDetectPause();
+});
+
+test("an idle connection pings twice a minute, and a save on it notices a pause", async () => {
+  expect(await countPings(60)).toBe(2);
+  await expectSaveToDetectPause();
+});
+
+test("an idle connection notices a pause within 30 s", async () => {
+  await countPings(1);
+  await vi.advanceTimersByTimeAsync(29_000);
+  expect(connection.isOpen()).toBe(false);
+});
+
+test("a viewer of an active log pings every 750 ms, and notices a pause within a second", async () => {
+  connection.recordActivity();
+  expect(await countPings(15.1)).toBe(20);
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(connection.isOpen()).toBe(false);
 });

@@ -8,10 +8,13 @@ import {
 /** A WebSocket whose server is the test. */
 export class FakeSocket {
   onmessage: ((event: { data: ArrayBufferLike }) => void) | null = null;
+  onclose?: (event: { code: number }) => void;
   sentBodyBytes = 0;
   pingCount = 0;
   bufferedAmount = 0;
   private readonly undeliveredMessages: Message[] = [];
+
+  constructor(private readonly onSend?: (message: Message) => void) {}
 
   send(bytes: Uint8Array<ArrayBuffer>): void {
     const message = decodeMessage(bytes.buffer);
@@ -19,6 +22,7 @@ export class FakeSocket {
     this.pingCount += message.kind === MessageKind.Ping ? 1 : 0;
     this.bufferedAmount += bytes.length;
     this.undeliveredMessages.push(message);
+    this.onSend?.(message);
   }
 
   close(): void {}

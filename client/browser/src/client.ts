@@ -71,7 +71,7 @@ const READ_OPTIONS = [
 export class GemlogClient {
   private readonly lifetime = new AbortController();
   private readonly statusTracker = new StatusTracker();
-  private readonly followedLogs = new Map<AbortSignal, LogAddress>();
+  private readonly followers = new Map<LogFollower, AbortSignal>();
   private readonly requests: Operations;
   private readonly subscriptions: Operations;
   private readonly requester: Requester;
@@ -331,10 +331,10 @@ export class GemlogClient {
     const controller = new AbortController();
     const follower = new LogFollower(this.requester, log, options);
     const cancel = () => {
-      this.followedLogs.delete(controller.signal);
+      this.followers.delete(follower);
       controller.abort();
     };
-    this.followedLogs.set(controller.signal, log);
+    this.followers.set(follower, controller.signal);
     void this.subscriptions
       .runOperation((signal) => follower.followLog(signal), controller.signal)
       .catch((error) => controller.signal.aborted || onError(toError(error)))
@@ -342,25 +342,17 @@ export class GemlogClient {
     return { cancel };
   }
 
-  /**
-   * A server that is cut off from its cluster answers pings, and its subscriptions look idle. It
-   * cannot answer a read, which makes the connection's monitor leave it.
-   */
+  /** Probes one silent subscription at a time. */
   private async probeCluster(): Promise<void> {
     while (!this.lifetime.signal.aborted) {
       await sleep(PROBE_INTERVAL_MILLIS, this.lifetime.signal);
-      const followed = [...this.followedLogs][
-        Math.floor(Math.random() * this.followedLogs.size)
-      ];
-      if (followed) {
-        const [signal, log] = followed;
-        await this.requester
-          .fetchResponse({
-            createRequest: () => createReadRequest(log, { from: "end" }),
-            signal,
-            background: true,
-          })
-          .catch(() => undefined); // The subscription has ended.
+      const silent = [...this.followers].filter(([follower]) =>
+        follower.needsProbe(),
+      );
+      const selected = silent[Math.floor(Math.random() * silent.length)];
+      if (selected) {
+        const [follower, signal] = selected;
+        await follower.probeLog(signal);
       }
     }
   }

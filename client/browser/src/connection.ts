@@ -98,6 +98,7 @@ export class Connection implements MonitoredConnection {
     if (messages.length > 1) {
       this.uploadingIds.add(requestId);
     }
+    this.monitor.resumeQuickTicks();
     const response = new Promise<HttpResponse | undefined>((resolve) =>
       this.requests.set(requestId, {
         startMillis: performance.now(),
@@ -153,7 +154,7 @@ export class Connection implements MonitoredConnection {
     return requestId;
   }
 
-  /** Marks the connection as one that a user is waiting on. */
+  /** Marks the connection as one on which a user is watching a log change. */
   recordActivity(): void {
     this.monitor.recordActivity();
   }
@@ -191,6 +192,7 @@ export class Connection implements MonitoredConnection {
     request.parts.push(body);
     if (kind === MessageKind.Part) {
       this.downloadingIds.add(requestId);
+      this.monitor.resumeQuickTicks();
       this.sendWindow.recordDownload(body.length);
       return;
     }

@@ -2,13 +2,18 @@ export interface MonitoredConnection {
   sendPing(onPong: () => void): void;
   getBytesBeforeInput(): number;
   findOldestUnansweredId(): number | undefined;
+  isTransferring(): boolean;
   close(reason: string): void;
 }
 
 const TICK_MILLIS = 50;
 const IDLE_TICK_MILLIS = 1500;
-const ACTIVITY_WINDOW_MILLIS = 30_000;
+export const ACTIVITY_WINDOW_MILLIS = 30_000;
+/** While a request waits for its response. */
 const SILENT_TICKS_BEFORE_PING = 2;
+const ACTIVE_SILENT_TICKS_BEFORE_PING = 15;
+/** 28.5 s, which is below the idle timeouts of common proxies. */
+const IDLE_SILENT_TICKS_BEFORE_PING = 19;
 const PING_TIMEOUT_MILLIS = 200;
 const RESPONSE_TIMEOUT_MILLIS = 750;
 const MAX_ROUND_TRIP_MILLIS = 1000;
@@ -25,6 +30,7 @@ const MIN_TRANSFER_BYTES_PER_MILLI = 4;
 export class HealthMonitor {
   private readonly createdMillis = performance.now();
   private timer?: ReturnType<typeof setTimeout>;
+  private tickingSlowly = false;
   private activeUntilMillis = 0;
   private roundTripMillis = 0;
   private awaitingPong = false;
@@ -66,27 +72,42 @@ export class HealthMonitor {
   }
 
   recordActivity(): void {
-    const wasIdle = this.isIdle();
     this.activeUntilMillis = performance.now() + ACTIVITY_WINDOW_MILLIS;
-    if (wasIdle && this.timer !== undefined) {
+    this.resumeQuickTicks();
+  }
+
+  /** Must follow the start of a request or a download. */
+  resumeQuickTicks(): void {
+    if (this.tickingSlowly && this.timer !== undefined) {
       this.scheduleTick();
     }
   }
 
-  private isIdle(): boolean {
+  private isWaiting(): boolean {
     return (
-      !this.awaitingPong &&
-      this.oldestRequestId === undefined &&
-      performance.now() >= this.activeUntilMillis
+      this.awaitingPong ||
+      this.connection.findOldestUnansweredId() !== undefined ||
+      this.connection.isTransferring()
     );
   }
 
   private scheduleTick(): void {
     clearTimeout(this.timer);
+    this.tickingSlowly =
+      !this.isWaiting() && performance.now() >= this.activeUntilMillis;
     this.timer = setTimeout(
       () => this.handleTick(),
-      this.isIdle() ? IDLE_TICK_MILLIS : TICK_MILLIS,
+      this.tickingSlowly ? IDLE_TICK_MILLIS : TICK_MILLIS,
     );
+  }
+
+  private getTicksBeforePing(): number {
+    if (this.isWaiting()) {
+      return SILENT_TICKS_BEFORE_PING;
+    }
+    return this.tickingSlowly
+      ? IDLE_SILENT_TICKS_BEFORE_PING
+      : ACTIVE_SILENT_TICKS_BEFORE_PING;
   }
 
   private handleTick(): void {
@@ -107,7 +128,7 @@ export class HealthMonitor {
       }
     } else if (
       Math.max(this.silentTickCount, this.oldestRequestTickCount) >=
-      SILENT_TICKS_BEFORE_PING
+      this.getTicksBeforePing()
     ) {
       this.sendPing();
     }

@@ -1,4 +1,5 @@
 import { hasCode } from "./errors.js";
+import { ACTIVITY_WINDOW_MILLIS } from "./health-monitor.js";
 import { parseEvents } from "./http-api.js";
 import { checkOptions } from "./options.js";
 import { createReadRequest } from "./read-request.js";
@@ -14,6 +15,8 @@ import type {
 
 /** Limits the rate of live reads that the server ends at once. */
 const MIN_READ_INTERVAL_MILLIS = 50;
+const ACTIVE_SILENCE_MILLIS = 2500;
+const IDLE_SILENCE_MILLIS = 22_500;
 
 /** Follows one log through consecutive live reads, each from the cursor of the previous page. */
 export class LogFollower {
@@ -26,6 +29,10 @@ export class LogFollower {
   private position: StartPosition;
   /** Applies until the first entry. */
   private since?: number;
+  /** When the server last showed that it reaches the log. */
+  private confirmedMillis = performance.now();
+  /** When the subscription started, or last had an entry that a user is watching. */
+  private activeMillis = performance.now();
 
   constructor(
     private readonly requester: Requester,
@@ -54,6 +61,28 @@ export class LogFollower {
     }
   }
 
+  needsProbe(): boolean {
+    const nowMillis = performance.now();
+    const inactiveMillis = nowMillis - this.activeMillis;
+    return inactiveMillis < ACTIVITY_WINDOW_MILLIS
+      ? inactiveMillis >= ACTIVE_SILENCE_MILLIS
+      : nowMillis - this.confirmedMillis >= IDLE_SILENCE_MILLIS;
+  }
+
+  /**
+   * A server that is cut off from its cluster answers pings, and its subscriptions look idle. It
+   * cannot answer a read, which makes the connection's monitor leave it.
+   */
+  async probeLog(signal: AbortSignal): Promise<void> {
+    await this.requester
+      .fetchResponse({
+        createRequest: () => createReadRequest(this.log, { from: "end" }),
+        signal,
+      })
+      .catch(() => undefined); // The subscription has ended.
+    this.confirmedMillis = performance.now();
+  }
+
   private async readLive(): Promise<void> {
     try {
       await this.requester.fetchSuccess({
@@ -71,7 +100,6 @@ export class LogFollower {
         },
         onChunk: (chunk) => this.handleChunk(chunk),
         signal: this.controller.signal,
-        background: this.upToDate !== undefined,
       });
     } catch (error) {
       throw hasCode(error, "history-changed", "offset-beyond-end") &&
@@ -94,8 +122,13 @@ export class LogFollower {
 
   private handlePage(page: Page): void {
     const hasEntries = page.entries.length > 0;
+    this.confirmedMillis = performance.now();
     if (hasEntries) {
       this.since = undefined;
+    }
+    // Every open tab renews its awareness state, so that is no sign of a user.
+    if (hasEntries && typeof this.log === "string") {
+      this.activeMillis = this.confirmedMillis;
       this.connection?.recordActivity();
     }
     const flagsChanged =

@@ -30,8 +30,6 @@ export interface Call {
   signal: AbortSignal;
   attempts?: Attempts;
   onChunk?: ChunkHandler;
-  /** Whether no user waits for the response, so that the connection may stay idle. */
-  background?: boolean;
 }
 
 /** Repeats requests through lost connections, overload and expired tokens. */
@@ -105,20 +103,11 @@ function refusesToken(response: HttpResponse): boolean {
 async function sendAttempt(
   connection: Connection,
   token: string | undefined,
-  {
-    createRequest,
-    signal,
-    attempts = new Attempts(),
-    onChunk,
-    background,
-  }: Call,
+  { createRequest, signal, attempts = new Attempts(), onChunk }: Call,
 ): Promise<HttpResponse | undefined> {
   signal.throwIfAborted();
   if (!connection.isOpen()) {
     return undefined;
-  }
-  if (!background) {
-    connection.recordActivity();
   }
   const request = createRequest(connection);
   const headers = {

@@ -13,8 +13,10 @@ import java.util.Deque;
 final class PingMonitor {
   private static final int TICK_MILLIS = 50;
   private static final int IDLE_TICK_MILLIS = 1500;
-  private static final int ACTIVITY_WINDOW_MILLIS = 30_000;
+  static final int ACTIVITY_WINDOW_MILLIS = 30_000;
   private static final int SILENT_TICKS_BEFORE_PING = 2;
+  private static final int ACTIVE_SILENT_TICKS_BEFORE_PING = 15;
+  private static final int IDLE_SILENT_TICKS_BEFORE_PING = 19;
   private static final int PING_TIMEOUT_MILLIS = 200;
   private static final int RESPONSE_TIMEOUT_MILLIS = 750;
   private static final int MAX_ROUND_TRIP_MILLIS = 1000;
@@ -33,6 +35,7 @@ final class PingMonitor {
   /** Identifies the latest timer, since the loop cancels none. It is 0 unless the monitor runs. */
   private int timerId;
 
+  private boolean tickingSlowly;
   private long acknowledgedBytes;
   private long activeUntilMillis;
   private long roundTripMillis;
@@ -64,9 +67,12 @@ final class PingMonitor {
   }
 
   void recordActivity() {
-    boolean wasIdle = isIdle();
     activeUntilMillis = getMillis() + ACTIVITY_WINDOW_MILLIS;
-    if (wasIdle && timerId != 0) {
+    resumeQuickTicks();
+  }
+
+  void resumeQuickTicks() {
+    if (tickingSlowly && timerId != 0) {
       scheduleTick();
     }
   }
@@ -108,14 +114,18 @@ final class PingMonitor {
     }
   }
 
-  private boolean isIdle() {
-    return !awaitingPong && oldestRequestId == 0 && getMillis() >= activeUntilMillis;
+  private int getTicksBeforePing() {
+    if (oldestRequestId != 0) {
+      return SILENT_TICKS_BEFORE_PING;
+    }
+    return tickingSlowly ? IDLE_SILENT_TICKS_BEFORE_PING : ACTIVE_SILENT_TICKS_BEFORE_PING;
   }
 
   /** The ticks of one millisecond share a wake-up of the loop. */
   private void scheduleTick() {
     int id = ++timerId;
-    long dueMillis = getMillis() + (isIdle() ? IDLE_TICK_MILLIS : TICK_MILLIS);
+    tickingSlowly = !awaitingPong && socket.findOldestUnansweredId() == 0 && getMillis() >= activeUntilMillis;
+    long dueMillis = getMillis() + (tickingSlowly ? IDLE_TICK_MILLIS : TICK_MILLIS);
     loop.schedule(
         MILLISECONDS.toNanos(dueMillis) - loop.getNanoTime(),
         () -> {
@@ -135,17 +145,18 @@ final class PingMonitor {
       oldestRequestTickCount = 0;
       oldestReceivedMillis = NOT_RECEIVED;
     }
-    scheduleTick();
     if (awaitingPong) {
       long transferMillis =
           Math.max(0, pings.element().position - acknowledgedBytes - PACKET_BYTES) / MIN_TRANSFER_BYTES_PER_MILLI;
       if ((long) silentTickCount * TICK_MILLIS
           >= scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis) {
         socket.close("the server did not answer a ping");
+        return;
       }
-    } else if (Math.max(silentTickCount, oldestRequestTickCount) >= SILENT_TICKS_BEFORE_PING) {
+    } else if (Math.max(silentTickCount, oldestRequestTickCount) >= getTicksBeforePing()) {
       socket.sendPing(/* probes= */ true);
     }
+    scheduleTick();
   }
 
   private long scaleTimeout(long baseMillis) {

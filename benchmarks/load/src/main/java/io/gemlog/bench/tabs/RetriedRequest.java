@@ -24,7 +24,6 @@ final class RetriedRequest implements TabSocket.ResponseHandler {
   private final Supplier<Message> requestFactory;
   private final FinalResponseHandler responseHandler;
   private Consumer<byte[]> chunkHandler = _ -> {};
-  private boolean background;
   private @Nullable TabSocket socket;
   private int failureCount;
   private int refusalCount;
@@ -44,19 +43,10 @@ final class RetriedRequest implements TabSocket.ResponseHandler {
     return this;
   }
 
-  /** No user waits for a request in the background, so its socket may stay idle. */
-  RetriedRequest setBackground(boolean isBackground) {
-    background = isBackground;
-    return this;
-  }
-
   void sendAttempt() {
     connector.runWithSocket(
         openSocket -> {
           socket = openSocket;
-          if (!background) {
-            openSocket.recordActivity();
-          }
           unrejectedCount++;
           openSocket.sendRequest(requestFactory.get(), this);
         });

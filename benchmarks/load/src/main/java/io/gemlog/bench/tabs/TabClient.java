@@ -23,6 +23,9 @@ import java.util.function.Consumer;
  */
 final class TabClient {
   private static final int PROBE_INTERVAL_MILLIS = 5000;
+  private static final long ACTIVE_SILENCE_MILLIS = 2500;
+  private static final long IDLE_SILENCE_MILLIS = 22_500;
+  private static final String AWARENESS_PARAMETER = "&awareness=default";
   private static final int MIN_READ_INTERVAL_MILLIS = 50;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_BATCH_ENTRIES = 10_000;
@@ -34,7 +37,7 @@ final class TabClient {
   private final TabConnector connector;
   private final String producerId;
   private final String token;
-  private final List<String> followedTargets = new ArrayList<>(2);
+  private final List<Follower> followers = new ArrayList<>(2);
   private int lastEpoch;
 
   TabClient(TabContext context, NettyRuntime loop) {
@@ -53,7 +56,7 @@ final class TabClient {
   }
 
   static String formatAwarenessTarget(String log) {
-    return formatTarget(log) + "&awareness=default";
+    return formatTarget(log) + AWARENESS_PARAMETER;
   }
 
   /** Runs {@code task} after {@code delayMillis}, unless the tab has closed by then. */
@@ -67,8 +70,8 @@ final class TabClient {
 
   /** Follows a log through consecutive live reads. {@code position} is a query parameter. */
   void subscribe(String target, String position, Consumer<LivePage> pageHandler) {
-    followedTargets.add(target);
-    new Follower(target, position, pageHandler).readLive();
+    followers.add(new Follower(target, position, pageHandler));
+    followers.getLast().readLive();
   }
 
   /** Sends the request with which the Yjs provider detects the deletion of its log. */
@@ -79,12 +82,19 @@ final class TabClient {
   }
 
   private void probeCluster() {
-    String target = followedTargets.get(loop.getRandom().nextInt(followedTargets.size()));
+    List<Follower> silent = followers.stream().filter(Follower::needsProbe).toList();
+    if (silent.isEmpty()) {
+      scheduleTask(PROBE_INTERVAL_MILLIS, this::probeCluster);
+      return;
+    }
+    Follower follower = silent.get(loop.getRandom().nextInt(silent.size()));
     new RetriedRequest(
             connector,
-            () -> createRequest("GET", target + "&format=entries&offset=now", NO_BODY),
-            (_, _) -> connector.scheduleTask(PROBE_INTERVAL_MILLIS, this::probeCluster))
-        .setBackground(true)
+            () -> createRequest("GET", follower.target + "&format=entries&offset=now", NO_BODY),
+            (_, _) -> {
+              follower.confirmedMillis = loop.getClockMillis();
+              scheduleTask(PROBE_INTERVAL_MILLIS, this::probeCluster);
+            })
         .sendAttempt();
   }
 
@@ -108,11 +118,21 @@ final class TabClient {
     private final Consumer<LivePage> pageHandler;
     private final String startPosition;
     private String nextOffset = "";
+    private long confirmedMillis = loop.getClockMillis();
+    private long activeMillis = confirmedMillis;
 
     Follower(String target, String startPosition, Consumer<LivePage> pageHandler) {
       this.target = target;
       this.startPosition = startPosition;
       this.pageHandler = pageHandler;
+    }
+
+    boolean needsProbe() {
+      long nowMillis = loop.getClockMillis();
+      long inactiveMillis = nowMillis - activeMillis;
+      return inactiveMillis < PingMonitor.ACTIVITY_WINDOW_MILLIS
+          ? inactiveMillis >= ACTIVE_SILENCE_MILLIS
+          : nowMillis - confirmedMillis >= IDLE_SILENCE_MILLIS;
     }
 
     void readLive() {
@@ -135,7 +155,6 @@ final class TabClient {
                 }
               })
           .setChunkHandler(this::handleChunk)
-          .setBackground(!nextOffset.isEmpty())
           .sendAttempt();
     }
 
@@ -148,7 +167,9 @@ final class TabClient {
         return;
       }
       nextOffset = page.nextOffset();
-      if (!page.entries().isEmpty()) {
+      confirmedMillis = loop.getClockMillis();
+      if (!page.entries().isEmpty() && !target.endsWith(AWARENESS_PARAMETER)) {
+        activeMillis = confirmedMillis;
         connector.recordActivity();
       }
       pageHandler.accept(page);

@@ -102,6 +102,7 @@ final class TabSocket {
 
   void sendRequest(Message request, ResponseHandler handler) {
     requests.put(++lastRequestId, new OpenRequest(handler, sentBytes + Math.min(request.body.length, MAX_PART_BYTES)));
+    monitor.resumeQuickTicks();
     byte[] body = request.body;
     if (body.length > MAX_PART_BYTES) {
       request.head.put("content-length", Integer.toString(body.length));

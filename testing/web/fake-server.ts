@@ -1,0 +1,72 @@
+import { vi } from "vitest";
+import {
+  encodeText,
+  MessageKind,
+  type Message,
+} from "../../client/browser/src/messages.js";
+import { FakeSocket } from "./fake-socket.js";
+
+/** Answers the WebSockets of the current test like a server whose logs are empty. */
+export class FakeServer {
+  static readonly CONTROL_EVENT = `data:{"streamNextOffset":"${"0".repeat(16)}_${"0".repeat(16)}","upToDate":true}\n`;
+  readonly sockets: FakeSocket[] = [];
+  /** Those of all requests so far. */
+  readonly targets: string[] = [];
+  running = true;
+  ready = true;
+  answersRequests = true;
+
+  /** Replaces the global WebSocket, until `vi.unstubAllGlobals`. */
+  static install(urls: string[]): FakeServer[] {
+    const servers = new Map(
+      urls.map((url) => [new URL(url).host, new FakeServer()]),
+    );
+    vi.stubGlobal("WebSocket", function (url: string) {
+      return servers.get(new URL(url).host)!.acceptSocket();
+    });
+    return [...servers.values()];
+  }
+
+  countOpenSockets(): number {
+    return this.sockets.filter(({ onmessage }) => onmessage).length;
+  }
+
+  crash(): void {
+    this.running = false;
+    this.sockets.forEach((socket) => socket.onclose?.({ code: 1006 }));
+  }
+
+  private acceptSocket(): FakeSocket {
+    const socket = new FakeSocket((message) =>
+      setTimeout(() => this.answerMessage(socket, message), 1),
+    );
+    this.sockets.push(socket);
+    setTimeout(
+      () =>
+        this.running
+          ? socket.emitMessage(MessageKind.Hello)
+          : socket.onclose?.({ code: 1006 }),
+      1,
+    );
+    return socket;
+  }
+
+  private answerMessage(
+    socket: FakeSocket,
+    { kind, requestId, head }: Message,
+  ): void {
+    const target = head?.[":path"];
+    if (kind === MessageKind.Ping) {
+      socket.emitMessage(MessageKind.Ping);
+    } else if (target && this.answersRequests) {
+      this.targets.push(target);
+      const status = target === "/ready" && !this.ready ? "503" : "200";
+      socket.emitMessage(
+        target.includes("live=sse") ? MessageKind.ChunkEnd : MessageKind.End,
+        requestId,
+        { ":status": status },
+        encodeText(FakeServer.CONTROL_EVENT),
+      );
+    }
+  }
+}
