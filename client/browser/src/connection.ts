@@ -39,6 +39,8 @@ export class Connection implements MonitoredConnection {
   readonly hello: Promise<Hello>;
   readonly closed: Promise<Error>;
   private readonly lifetime = new AbortController();
+  /** Aborts when the connection takes no further request. */
+  readonly signal = this.lifetime.signal;
   private readonly requests = new Map<number, OpenRequest>();
   private readonly unansweredIds = new Set<number>();
   /** The requests whose response body or chunk has arrived only in part. */
@@ -55,7 +57,7 @@ export class Connection implements MonitoredConnection {
     private readonly socket: WebSocket & { terminate?(): void },
     timeoutFactor: number,
   ) {
-    const { signal } = this.lifetime;
+    const { signal } = this;
     this.sendWindow = new SendWindow(socket);
     this.monitor = new HealthMonitor(this, timeoutFactor);
     this.hello = raceAbort(
@@ -171,9 +173,7 @@ export class Connection implements MonitoredConnection {
         }
         return this.sendWindow.handlePong();
       case MessageKind.Draining:
-        // The open requests complete here, while the client connects to another server.
-        this.endLifetime("the server is stopping");
-        return this.closeIfDrained();
+        return this.closeGracefully("the server is stopping");
       default:
         return this.handleResponsePart(message);
     }
@@ -218,6 +218,12 @@ export class Connection implements MonitoredConnection {
     if (!this.isOpen() && this.unansweredIds.size === 0) {
       this.closeSocket();
     }
+  }
+
+  /** The unanswered requests complete here, while the client continues on another connection. */
+  closeGracefully(reason: string): void {
+    this.endLifetime(reason);
+    this.closeIfDrained();
   }
 
   close(reason: string): void {

@@ -1,6 +1,7 @@
 import type { Connection, Hello } from "./connection.js";
 import { dialServers, formatSocketUrl } from "./dial.js";
 import { checkInteger, RejectedError, toError } from "./errors.js";
+import { HomeServer } from "./home-server.js";
 import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
 import type { ClientStatus } from "./types.js";
 
@@ -15,8 +16,9 @@ const MIN_DIAL_INTERVAL_MILLIS = 25;
 
 /** Keeps one connection open, to whichever server of the original cluster works, until `lifetime` aborts. */
 export class Connector {
-  /** In the order of the next attempts. */
+  /** In the order of the next attempts, which is random so that the clients of a failed server spread. */
   private urls: readonly string[];
+  private readonly home: HomeServer;
   private connection?: Connection;
   private readonly waiters = new Set<(connection: Connection) => void>();
   private knownCluster: Hello = {};
@@ -29,7 +31,8 @@ export class Connector {
   ) {
     checkInteger("urls.length", urls.length, 1);
     urls.forEach(formatSocketUrl);
-    this.urls = rotateLeft(urls, Math.floor(Math.random() * urls.length));
+    this.urls = shuffle(urls);
+    this.home = new HomeServer(this.urls[0]!);
     lifetime.signal.addEventListener("abort", () =>
       this.connection?.close("the client is closed"),
     );
@@ -86,7 +89,7 @@ export class Connector {
     }
   }
 
-  /** Resolves when `connection` has closed. */
+  /** Resolves when `connection`, or one that has replaced it, is lost. */
   private async useConnection(connection: Connection): Promise<void> {
     this.checkCluster(connection.url, await connection.hello);
     if (this.lifetime.signal.aborted) {
@@ -97,6 +100,11 @@ export class Connector {
     this.waiters.forEach((resolve) => resolve(connection));
     this.onStatus({ state: "connected", url: connection.url });
     connection.recordActivity();
+    const homeConnection = await this.home.awaitReturn(connection);
+    if (homeConnection) {
+      connection.closeGracefully("the client has returned to its first server");
+      return this.useConnection(homeConnection);
+    }
     const error = await connection.closed;
     this.lossTimesMillis.push(performance.now());
     this.onStatus({ state: "connecting", error });
@@ -124,6 +132,13 @@ export class Connector {
     );
     return Math.min(2 ** excessCount, MAX_TIMEOUT_FACTOR);
   }
+}
+
+function shuffle<T>(elements: readonly T[]): T[] {
+  return elements
+    .map((element) => ({ element, key: Math.random() }))
+    .sort((first, second) => first.key - second.key)
+    .map(({ element }) => element);
 }
 
 function rotateLeft<T>(elements: readonly T[], count: number): T[] {

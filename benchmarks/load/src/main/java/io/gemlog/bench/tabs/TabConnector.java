@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one socket open to any server, like the browser client's Connector. Owned by the loop. */
+/** Keeps one socket open to any server, like the browser client's Connector. It omits the return to the first server, which follows a failover by 30 s or more. Owned by the loop. */
 final class TabConnector {
   private static final long FIRST_DIAL_TIMEOUT_MILLIS = 1000;
   private static final int MAX_DIAL_TIMEOUT_DOUBLINGS = 3;
@@ -43,7 +43,7 @@ final class TabConnector {
     this.context = context;
     this.loop = loop;
     servers = new ArrayList<>(context.endpoints.servers());
-    Collections.rotate(servers, loop.getRandom().nextInt(servers.size()));
+    Collections.shuffle(servers, loop.getRandom());
     dialServers();
   }
 

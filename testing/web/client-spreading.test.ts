@@ -1,0 +1,79 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { GemlogClient } from "../../client/browser/src/client.js";
+import { FakeServer } from "./fake-server.js";
+
+const URLS = ["http://first", "http://second", "http://third", "http://fourth"];
+const CLIENT_COUNT = 48;
+
+let servers: FakeServer[];
+let clients: GemlogClient[];
+
+beforeEach(async () => {
+  vi.useFakeTimers();
+  let seed = 1;
+  vi.spyOn(Math, "random").mockImplementation(
+    () => (seed = (seed * 48_271) % (2 ** 31 - 1)) / 2 ** 31,
+  );
+  servers = FakeServer.install(URLS);
+  clients = Array.from(
+    { length: CLIENT_COUNT },
+    () => new GemlogClient({ urls: URLS }),
+  );
+  clients.forEach((client) =>
+    client.subscribe("document", { onPage() {}, onError() {} }),
+  );
+  await vi.advanceTimersByTimeAsync(100);
+});
+
+afterEach(() => {
+  clients.forEach((client) => client.close());
+  vi.restoreAllMocks();
+  vi.unstubAllGlobals();
+  vi.useRealTimers();
+});
+
+function listUrls(): (string | undefined)[] {
+  return clients.map((client) => client.getStatus().url);
+}
+
+test("the clients of a failed server spread over all others", async () => {
+  const movedClients = clients.filter(
+    (client) => client.getStatus().url === URLS[0],
+  );
+
+  servers[0].crash();
+  await vi.advanceTimersByTimeAsync(100);
+
+  expect(new Set(movedClients.map((client) => client.getStatus().url))).toEqual(
+    new Set(URLS.slice(1)),
+  );
+});
+
+test("clients return with their subscriptions once their server is ready, and stay connected meanwhile", async () => {
+  const [home] = servers;
+  const initialUrls = listUrls();
+  const initialCounts = servers.map((server) => server.countOpenSockets());
+  home.crash();
+  await vi.advanceTimersByTimeAsync(100);
+  const states = new Set<string>();
+  clients.forEach((client) =>
+    client.addStatusListener(({ state }) => states.add(state)),
+  );
+
+  Object.assign(home, { running: true, ready: false });
+  await vi.advanceTimersByTimeAsync(61_000);
+  expect(home.countOpenSockets()).toBe(0);
+  home.ready = true;
+  home.targets.length = 0;
+  await vi.advanceTimersByTimeAsync(121_000);
+
+  expect(initialUrls).toContain(URLS[0]);
+  expect(listUrls()).toEqual(initialUrls);
+  expect(servers.map((server) => server.countOpenSockets())).toEqual(
+    initialCounts,
+  );
+  expect(
+    home.targets.filter((target) => target.includes("live=sse")),
+  ).toHaveLength(initialCounts[0]);
+  expect([...states]).toEqual(["connected"]);
+});
