@@ -124,7 +124,8 @@ final class PingMonitor {
   /** The ticks of one millisecond share a wake-up of the loop. */
   private void scheduleTick() {
     int id = ++timerId;
-    tickingSlowly = !awaitingPong && socket.findOldestUnansweredId() == 0 && getMillis() >= activeUntilMillis;
+    tickingSlowly =
+        !awaitingPong && socket.findOldestUnansweredId() == 0 && getMillis() >= activeUntilMillis;
     long dueMillis = getMillis() + (tickingSlowly ? IDLE_TICK_MILLIS : TICK_MILLIS);
     loop.schedule(
         MILLISECONDS.toNanos(dueMillis) - loop.getNanoTime(),
@@ -147,7 +148,8 @@ final class PingMonitor {
     }
     if (awaitingPong) {
       long transferMillis =
-          Math.max(0, pings.element().position - acknowledgedBytes - PACKET_BYTES) / MIN_TRANSFER_BYTES_PER_MILLI;
+          Math.max(0, pings.element().position - acknowledgedBytes - PACKET_BYTES)
+              / MIN_TRANSFER_BYTES_PER_MILLI;
       if ((long) silentTickCount * TICK_MILLIS
           >= scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis) {
         socket.close("the server did not answer a ping");

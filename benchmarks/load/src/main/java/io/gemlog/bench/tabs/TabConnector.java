@@ -12,7 +12,10 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one socket open to any server, like the browser client's Connector. It omits the return to the first server, which follows a failover by 30 s or more. Owned by the loop. */
+/**
+ * Keeps one socket open to any server, like the browser client's Connector. It omits the return to
+ * the first server, which follows a failover by 30 s or more. Owned by the loop.
+ */
 final class TabConnector {
   private static final long FIRST_DIAL_TIMEOUT_MILLIS = 1000;
   private static final int MAX_DIAL_TIMEOUT_DOUBLINGS = 3;

@@ -101,7 +101,9 @@ final class TabSocket {
   }
 
   void sendRequest(Message request, ResponseHandler handler) {
-    requests.put(++lastRequestId, new OpenRequest(handler, sentBytes + Math.min(request.body.length, MAX_PART_BYTES)));
+    requests.put(
+        ++lastRequestId,
+        new OpenRequest(handler, sentBytes + Math.min(request.body.length, MAX_PART_BYTES)));
     monitor.resumeQuickTicks();
     byte[] body = request.body;
     if (body.length > MAX_PART_BYTES) {
@@ -183,7 +185,8 @@ final class TabSocket {
     }
     if (!request.answered) {
       request.answered = true;
-      monitor.recordResponse((System.nanoTime() - request.startNanos) / 1_000_000, request.position);
+      monitor.recordResponse(
+          (System.nanoTime() - request.startNanos) / 1_000_000, request.position);
     }
     if (head.isReadable()) {
       try {

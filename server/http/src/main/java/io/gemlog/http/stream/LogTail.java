@@ -18,20 +18,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One subscription to a log, shared by the live readers at its end. The entries that arrive while
- * one page is being sent form the next. When the log is closed, deleted or trimmed past the tail,
- * the subscription ends and each reader finds out why with a read. The readers also continue with
- * reads, which can wait, when the backlog has no memory. Owned by the loop.
+ * one page is being sent, and during a pause that grows with its readers, form the next. When the
+ * log is closed, deleted or trimmed past the tail, the subscription ends and each reader finds out
+ * why with a read. The readers also continue with reads, which can wait, when the backlog has no
+ * memory. Owned by the loop.
  */
 final class LogTail extends FairTask implements TailSubscriber {
   /** The limit on live readers covers a backlog of this size. */
   private static final int MAX_UNRESERVED_BYTES = 4 << 10;
 
   private static final int MAX_UNPUBLISHED_BYTES = 1 << 20;
+
+  /**
+   * Several times the cost of a write to a socket, so that a large room leaves most of the loop to
+   * the other logs. See journal/browser-tabs.md.
+   */
+  private static final long PAUSE_NANOS_PER_READER = TimeUnit.MICROSECONDS.toNanos(80);
+
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A page of this size gains nothing from more entries, so it ends the pause. */
+  private static final int FULL_PAGE_BYTES = 64 << 10;
 
   private final LiveReaders owner;
   private final String log;
@@ -48,6 +62,8 @@ final class LogTail extends FairTask implements TailSubscriber {
   private @Nullable Page page;
 
   private Iterator<LiveReader> recipients = Collections.emptyIterator();
+
+  private boolean paused;
 
   /** The number of the last entry of the latest page. */
   private long position;
@@ -173,13 +189,17 @@ final class LogTail extends FairTask implements TailSubscriber {
   protected boolean runStep() {
     if (page != null) {
       sendToNextRecipient(page);
-    } else if (!unpublished.isEmpty()) {
-
+    } else if (isPageDue()) {
       startPage();
     } else if (continuation != null && !readers.isEmpty()) {
       readers.iterator().next().handleTailEnd(continuation);
     }
-    return page != null || !unpublished.isEmpty() || (continuation != null && !readers.isEmpty());
+    return page != null || isPageDue() || (continuation != null && !readers.isEmpty());
+  }
+
+  private boolean isPageDue() {
+    return !unpublished.isEmpty()
+        && (!paused || continuation != null || unpublishedBytes >= FULL_PAGE_BYTES);
   }
 
   private void startPage() {
@@ -211,6 +231,20 @@ final class LogTail extends FairTask implements TailSubscriber {
     if (!recipients.hasNext()) {
       page = null;
       mergeIntoPeer();
+      startPause();
+    }
+  }
+
+  private void startPause() {
+    long pauseNanos = Math.min(readers.size() * PAUSE_NANOS_PER_READER, MAX_PAUSE_NANOS);
+    if (pauseNanos >= MIN_PAUSE_NANOS && !paused) {
+      paused = true;
+      owner.loop.schedule(
+          pauseNanos,
+          () -> {
+            paused = false;
+            requestSteps();
+          });
     }
   }
 
