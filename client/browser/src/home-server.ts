@@ -8,7 +8,7 @@ const DIAL_TIMEOUT_MILLIS = 8000;
 
 /**
  * The server that a client chose at random. Returning to it after a failover keeps the servers' loads
- * even. See journal/browser-failover.md.
+ * even. See journal/browser-tabs.md.
  */
 export class HomeServer {
   private delayMillis = FIRST_DELAY_MILLIS;
