@@ -89,6 +89,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Serving the stock HTTP clients without loss](stock-clients.md)
 - [Many logs on one browser connection](browser-transport.md)
 - [Retries and failover in the browser client](browser-failover.md)
+- [The cost of a browser tab](browser-tabs.md)
+- [A benchmark with one socket per tab](tabs-benchmark.md)
 - [A Yjs provider of our own](yjs-provider.md)
 - [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
 - [A read that is not live returns everything](complete-reads.md)

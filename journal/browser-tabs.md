@@ -1,6 +1,6 @@
 # The cost of a browser tab
 
-The figures are from [`gemlog bench tabs`](tabs-benchmark.md) on a VM with 32 AMD EPYC vCPUs, where up to five clusters ran side by side on separate cores. No run lists an error or a wrong answer unless it says so. Profiles are from a busy machine.
+The figures are from [`gemlog bench tabs`](tabs-benchmark.md) on a VM with 32 AMD EPYC vCPUs, where up to five clusters ran side by side on separate cores. No run had an error or a wrong answer, apart from the overloaded one of 6,000 tabs, whose counts were not kept. Profiles are from a busy machine.
 
 ## The profile
 

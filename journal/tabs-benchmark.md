@@ -20,7 +20,7 @@ Most of the difference in latency is Node's timers and collector. The generator 
 ## The shape of the load
 
 - **Room sizes are quantiles of the power law, not samples.** The few largest rooms make most deliveries, so samples would make the load depend on the seed. The largest room still grows with the tab count, so the load is somewhat superlinear: from 1,000 to 6,000 tabs, awareness deliveries grow tenfold.
-- **Yjs is never idle.** Every tab repeats its awareness state each 15 s, to its whole room. That alone is as many deliveries as all edits, and 66,000 a second in a room of 1,000. `idle-tabs` therefore runs without Yjs.
+- **Yjs is never idle.** Every tab repeats its awareness state each 15 s, to its whole room. In a room of 1,000 that is 66,000 deliveries a second. `idle-tabs` therefore runs without Yjs.
 - **Bursts are Poisson processes that may overlap.** Alternating bursts and pauses could not have reached a given `--rate`.
 - **A room's real tabs are spread over all threads.** Hocuspocus's provider lists all awareness states on every update, so one thread would have been the limit for a large room. Client ids and clocks follow from the schedule, which tells every thread when each edit was due.
 - **A repeated append is acknowledged without its number.** The checker then requires it exactly once in the read-back.
