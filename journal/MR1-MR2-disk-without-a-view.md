@@ -8,6 +8,6 @@
 | MR2: it passed for a current member, with the same result. | Membership counted as proof, but a rollback reuses incarnations. | Membership no longer counts. | `diskWithoutViewsStaysOutIfAMemberHasItsIncarnation` |
 | A new disk was full at its first write of the view, stored records, and halted at its next start. | Nothing ordered that write before the records. | A disk without records stores a view before its incarnation. | `newDiskStoresItsViewBeforeItIsReady` |
 
-**Cost.** A member that has lost both files halts too. A new disk in a running cluster needs one more synced file before it is ready.
+**Cost.** A new disk in a running cluster needs one more synced file before it is ready.
 
 **What remains.** [ML1](ML1-first-view-of-an-upgraded-disk.md) extended the last fix to disks of 0.1.0. One that registered before the first placement stores its first view in the background. If every such write fails until after a recovery and a restart, it halts, and the message names the remedy.

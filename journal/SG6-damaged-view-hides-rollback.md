@@ -14,5 +14,21 @@
 - **Fix:** `MissingViewCheck` compares the epochs of the disk's records with the cluster's branches. Records that precede every recovery are tested by their position, as before. For later ones, the server halts and keeps its files. So it does if its records are ahead of the controllers.
 - **Failed attempt:** The first version had [two gaps and a false alarm](MR1-MR2-disk-without-a-view.md).
 - **Rejected:** Joining as an empty learner. That sets aside what may be the last copy, without an operator.
-- **Cost:** Such a server also halts if it missed no rollback, once one of its shards has had a recovery. An operator who knows that gives it another server's `view`. One of 20,000 seeds on `06a03a8`, 41012722, corrupts both files and fails at that halt; the simulator does not excuse it. `serverWithoutViewsJoinsIfItMissedNoRollback` is expected to fail.
-- **Tests:** `diskWithReusedEpochsAndNoIntactViewStaysOut` and `removedServerWithoutViewsJoinsWithTheViewOfAnother` in that class, and the model's rule `MISSING_VIEW`.
+- **Tests:** `diskWithReusedEpochsAndNoIntactViewStaysOut` in that class, and the model's rule `MISSING_VIEW`.
+
+## Without a view, and without a rollback
+
+That check also halted a server that had missed no rollback, once one of its shards had had a recovery. Seeds that flip a bit in both files failed, such as 41012722 of `06a03a8` and 7300612 of `746ab072`. It was taken for undecidable, but the disk only lacked the evidence: the branch of its records was stored apart from them.
+
+| Evidence | Verdict |
+|---|---|
+| The boot marker | Shows that the disk is complete, not which history it has, and a reboot clears it. |
+| The random process id of the disk's last incarnation | A snapshot from that process's lifetime has the same id. |
+| A third file | Only makes the halt rarer. |
+| One digest of all branches | The cluster cannot tell which of its earlier views to compare it with. |
+| **Each shard's branch id in the write-ahead log** (chosen) | It precedes that branch's records, and is lost only together with them. |
+
+- **Cost:** One id per recovered shard in each checkpoint. It starts no sync, so a recovery waits for none.
+- **Failed attempt:** The ids were appended to the checkpoint, whose last field was already optional. They were then read as that field, which the test with a restart showed.
+- **What remains:** A disk that only an earlier release has written has no ids. `view-copy` stays, since a forced recovery needs a whole view.
+- **Tests:** `serverWithoutViewsJoinsIfItMissedNoRollback`, `diskWithoutViewsStaysOutIfBothHistoriesRecoveredInTheSameEpoch`, and the model's rule `BRANCH_ID`.

@@ -8,6 +8,7 @@
 #define STORED_BRANCHES 1
 #define MISSING_VIEW 2
 #define EPOCH_AHEAD 3
+#define BRANCH_ID 4
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -22,13 +23,14 @@ typedef History {
 History cluster, snapshot, stored_view;
 byte timeline = 1;
 byte disk_epoch;
+byte logged_epoch, logged_timeline; /* The id of the branch in the write-ahead log. */
 bool is_running = true, needs_recovery;
 
 /* History: the property reads it, and the server does not. */
 byte disk_timeline;
 byte reused_epoch; /* The first epoch of the recovery after the rollback. */
 
-hidden byte i, branch_epoch, is_admitted, history_holds;
+hidden byte i, branch_epoch, is_admitted, history_holds, joins_holds;
 
 inline copy_history(source, target) {
   target.epoch = source.epoch;
@@ -47,6 +49,13 @@ inline find_branch(last_epoch) {
   skip
 }
 
+inline follow_view() {
+  copy_history(cluster, stored_view);
+  find_branch(cluster.epoch);
+  logged_epoch = branch_epoch;
+  logged_timeline = cluster.branches[branch_epoch]
+}
+
 inline start_server() {
   if
   :: stored_view.epoch > 0 ->
@@ -56,7 +65,10 @@ inline start_server() {
       && (!HAS(STORED_BRANCHES) || cluster.branches[branch_epoch] == stored_view.branches[branch_epoch]))
   :: else ->
     find_branch(disk_epoch);
-    is_admitted = !HAS(MISSING_VIEW) || (branch_epoch == 0 && (!HAS(EPOCH_AHEAD) || disk_epoch <= cluster.epoch))
+    is_admitted = !HAS(MISSING_VIEW) ||
+      ((branch_epoch == 0 || (branch_epoch <= logged_epoch
+        && (!HAS(BRANCH_ID) || cluster.branches[logged_epoch] == logged_timeline)))
+      && (!HAS(EPOCH_AHEAD) || disk_epoch <= cluster.epoch))
   fi;
 #ifdef REPLAY
   printf("> disk_epoch=%d view_epoch=%d reused_epoch=%d admitted=%d\n",
@@ -64,9 +76,11 @@ inline start_server() {
 #endif
   history_holds = !is_admitted || disk_timeline == timeline || needs_recovery || disk_epoch < reused_epoch;
   assert(history_holds);
+  joins_holds = is_admitted || timeline == 2;
+  assert(joins_holds);
   is_running = is_admitted;
   if
-  :: is_admitted -> copy_history(cluster, stored_view)
+  :: is_admitted -> follow_view()
   :: else
   fi;
   skip
@@ -89,7 +103,7 @@ end:
       is_running && !needs_recovery ->
       disk_epoch = cluster.epoch;
       disk_timeline = timeline;
-      copy_history(cluster, stored_view)
+      follow_view()
     }
   :: d_step { is_running = false }
   :: d_step { !is_running -> stored_view.epoch = 0 }

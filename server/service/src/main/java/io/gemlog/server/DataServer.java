@@ -119,6 +119,7 @@ public final class DataServer implements Node {
 
   private void close(Runnable onStopped) {
     registration.cancel();
+    viewStore.releaseStorage();
     if (replicator != null) {
       replicator.close();
       replicator = null;

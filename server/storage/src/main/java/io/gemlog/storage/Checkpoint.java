@@ -25,12 +25,17 @@ record Checkpoint(
   static Checkpoint load(DataDirectory directory) throws IOException {
     ByteReader reader = directory.readFile(DataDirectory.CHECKPOINT);
     ServerImage image = ServerImage.readFrom(reader);
-    List<Run> runs = Run.openAll(directory, reader);
+    List<Run> runs = Run.openAll(directory, reader.readList(Run.Reference::readFrom));
     List<IndexFile> indexFiles = new ArrayList<>();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       indexFiles.add(IndexFile.open(directory, reader));
     }
-    return new Checkpoint(image, runs, indexFiles, PropertyRuns.open(directory, reader));
+    PropertyRuns propertyRuns = PropertyRuns.open(directory, reader);
+    // A checkpoint of version 1 or 2 has no branches.
+    if (reader.hasRemaining()) {
+      image = image.withBranches(BranchTable.readFrom(reader));
+    }
+    return new Checkpoint(image, runs, indexFiles, propertyRuns);
   }
 
   /** Makes this the durable checkpoint. The contents of its files must have been synced. */
@@ -43,6 +48,7 @@ record Checkpoint(
     writer.writeList(runs, Run::writeReference);
     writer.writeList(indexFiles, IndexFile::writeReference);
     propertyRuns.writeReferences(writer);
+    image.branches().writeTo(writer);
   }
 
   /** Returns a copy that cannot be saved, and keeps no records or sessions in memory. */

@@ -145,6 +145,19 @@ public final class DiskStorage implements Storage {
   }
 
   @Override
+  public void writeBranchId(int shard, long branchId) {
+    if (branchId != getBranchId(shard)) {
+      groupCommit.logBranchId(shard, branchId);
+      state.branches.setBranchId(shard, branchId);
+    }
+  }
+
+  @Override
+  public long getBranchId(int shard) {
+    return state.branches.getBranchId(shard);
+  }
+
+  @Override
   public ShardStorage openShard(int shard) {
     DiskShard storage = shards.get(shard);
     if (storage == null) {

@@ -45,6 +45,7 @@ final class GroupCommit {
 
   private List<Runnable> syncCallbacks = new ArrayList<>();
   private boolean syncRequested;
+  private boolean hasUnsubmittedBranchId;
   private boolean checkpointRequested;
   private long checkpointPosition;
   private long checkpointNanos;
@@ -92,6 +93,12 @@ final class GroupCommit {
     wal.beginEntry(WalEntryType.COMMIT).writeVarLong(shard).writeVarLong(sequence);
   }
 
+  /** Adds a branch id, which also waits for a sync that something else requests. */
+  void logBranchId(int shard, long branchId) {
+    wal.beginEntry(WalEntryType.BRANCH).writeVarLong(shard).writeVarLong(branchId);
+    hasUnsubmittedBranchId = true;
+  }
+
   void addChangedShard(DiskShard shard) {
     changedShards.add(shard);
   }
@@ -102,7 +109,7 @@ final class GroupCommit {
   }
 
   void syncCommitPoints() {
-    if (!changedShards.isEmpty()) {
+    if (!changedShards.isEmpty() || hasUnsubmittedBranchId) {
       requestSync();
     }
   }
@@ -161,6 +168,7 @@ final class GroupCommit {
       return;
     }
     syncRequested = false;
+    hasUnsubmittedBranchId = false;
     List<DiskShard> shards = changedShards;
     List<Runnable> callbacks = syncCallbacks;
     changedShards = new ArrayList<>(shards.size());

@@ -23,28 +23,27 @@ record PropertyRuns(List<Run> runs, boolean complete, long reservedBytes) {
   static final PropertyRuns EMPTY = new PropertyRuns(List.of(), true, 0);
 
   /**
-   * Opens what {@link #writeReferences} wrote, as the last field of a checkpoint. The result is
+   * Opens what {@link #writeReferences} wrote. The result is
    * incomplete if a run is damaged, or if the checkpoint has format 1 and so ends before it.
    */
   static PropertyRuns open(DataDirectory directory, ByteReader reader) {
-    try {
-      if (reader.hasRemaining()) {
-        return new PropertyRuns(
-            Run.openAll(directory, reader),
-            reader.readBoolean(),
-            reader.hasRemaining() ? reader.readVarLong() : 0);
+    if (reader.hasRemaining()) {
+      List<Run.Reference> references = reader.readList(Run.Reference::readFrom);
+      boolean complete = reader.readBoolean();
+      // Format 2 omits this field if it is 0.
+      long reservedBytes = reader.hasRemaining() ? reader.readVarLong() : 0;
+      try {
+        return new PropertyRuns(Run.openAll(directory, references), complete, reservedBytes);
+      } catch (IOException e) {
+        LOG.warn("Rebuilding the property runs: {}", e.getMessage());
       }
-    } catch (IOException e) {
-      LOG.warn("Rebuilding the property runs: {}", e.getMessage());
     }
     return new PropertyRuns(List.of(), false, 0);
   }
 
   void writeReferences(ByteWriter writer) {
     writer.writeList(runs, Run::writeReference).writeBoolean(complete);
-    if (reservedBytes > 0) {
-      writer.writeVarLong(reservedBytes);
-    }
+    writer.writeVarLong(reservedBytes);
   }
 
   PropertyRuns addRuns(List<Run> newest) {

@@ -54,19 +54,22 @@ record Run(
     footer.extent.writeTo(writer.writeString(name));
   }
 
-  /** Opens the runs of a list of references. */
-  static List<Run> openAll(DataDirectory directory, ByteReader references) throws IOException {
+  /** What {@link #writeReference} wrote. */
+  record Reference(String name, Extent footer) {
+    static Reference readFrom(ByteReader reader) {
+      return new Reference(reader.readString(), Extent.readFrom(reader));
+    }
+  }
+
+  static List<Run> openAll(DataDirectory directory, List<Reference> references) throws IOException {
     List<Run> runs = new ArrayList<>();
-    for (int remaining = references.readCount(); remaining > 0; remaining--) {
-      runs.add(open(directory, references));
+    for (Reference reference : references) {
+      runs.add(open(directory, reference.name(), reference.footer()));
     }
     return runs;
   }
 
-  /** Opens the run whose reference {@link #writeReference} wrote. */
-  static Run open(DataDirectory directory, ByteReader reference) throws IOException {
-    String name = reference.readString();
-    Extent footer = Extent.readFrom(reference);
+  private static Run open(DataDirectory directory, String name, Extent footer) throws IOException {
     DiskFile file = directory.openFile(name);
     return new Run(
         name, file, new RunFooter(footer, footer.readBytes(name, file, /* cached= */ true)));

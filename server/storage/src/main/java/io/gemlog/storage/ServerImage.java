@@ -13,13 +13,15 @@ import java.util.stream.Collectors;
  *
  * @param walNonce marks the batches that continue from that position; each start draws a new one
  * @param repairedChunks the damaged chunks whose changes are stored again elsewhere
+ * @param branches a copy that nothing changes, which the {@link Checkpoint} stores at its end
  */
 record ServerImage(
     DiskState disk,
     long walNonce,
     long lastReplicaId,
     List<ShardImage> shards,
-    List<ChunkId> repairedChunks) {
+    List<ChunkId> repairedChunks,
+    BranchTable branches) {
 
   SortedSet<Long> getReplicaIds() {
     return shards.stream()
@@ -32,7 +34,11 @@ record ServerImage(
   }
 
   ServerImage withShards(List<ShardImage> replacement) {
-    return new ServerImage(disk, walNonce, lastReplicaId, replacement, repairedChunks);
+    return new ServerImage(disk, walNonce, lastReplicaId, replacement, repairedChunks, branches);
+  }
+
+  ServerImage withBranches(BranchTable replacement) {
+    return new ServerImage(disk, walNonce, lastReplicaId, shards, repairedChunks, replacement);
   }
 
   void writeTo(ByteWriter writer) {
@@ -47,6 +53,7 @@ record ServerImage(
         reader.readLong(),
         reader.readVarLong(),
         reader.readList(ShardImage::readFrom),
-        reader.readList(ChunkId::readFrom));
+        reader.readList(ChunkId::readFrom),
+        new BranchTable());
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 final class ServerState {
   final LogMemory logMemory;
   final Identity identity;
+  final BranchTable branches;
   private final Memtables memtables;
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
   private long lastReplicaId;
@@ -27,6 +28,7 @@ final class ServerState {
     this.memtables = memtables;
     this.logMemory = logMemory;
     ServerImage image = checkpoint.image();
+    branches = new BranchTable(image.branches());
     lastReplicaId = image.lastReplicaId();
     incarnation = image.disk().incarnation();
     cleanShutdown = image.disk().cleanShutdown();
@@ -83,7 +85,8 @@ final class ServerState {
             walNonce,
             lastReplicaId,
             shards.values().stream().map(ShardState::takeImageWithoutSessions).toList(),
-            repairedChunks);
+            repairedChunks,
+            new BranchTable(branches));
     return new ImageCapture(
         image, shards.values().stream().map(shard -> shard.getSessions().beginSnapshot()).toList());
   }

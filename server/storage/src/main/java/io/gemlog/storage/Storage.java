@@ -60,6 +60,15 @@ public interface Storage {
   /** Writes the incarnation, which also clears the clean-shutdown and damaged marks. */
   void writeIncarnation(long incarnation);
 
+  /**
+   * Records the branch of the history of {@code shard} that this server follows, whether or not it
+   * holds a replica. That starts no sync, but is durable no later than the next change.
+   */
+  void writeBranchId(int shard, long branchId);
+
+  /** Returns the last id that {@link #writeBranchId} got for {@code shard}, or 0. */
+  long getBranchId(int shard);
+
   /** Returns the storage of {@code shard}, which is empty if the server holds nothing of it. */
   ShardStorage openShard(int shard);
 
@@ -78,7 +87,7 @@ public interface Storage {
   /** Runs {@code callback} after a sync, begun after this call, that covers all earlier changes. */
   void sync(Runnable callback);
 
-  /** Starts a sync if a commit point has risen since the last one. */
+  /** Starts a sync if a commit point or a branch id has changed since the last one. */
   void syncCommitPoints();
 
   /**

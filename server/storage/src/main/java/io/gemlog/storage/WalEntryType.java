@@ -15,7 +15,8 @@ enum WalEntryType {
   DROP_SHARD,
   INCARNATION,
   CLEAN_SHUTDOWN,
-  SWAP_LOGS;
+  SWAP_LOGS,
+  BRANCH;
 
   private static final WalEntryType[] TYPES = values();
 
@@ -36,6 +37,7 @@ enum WalEntryType {
       case INCARNATION -> state.beginIncarnation(reader.readVarLong());
       case CLEAN_SHUTDOWN -> state.markCleanShutdown();
       case SWAP_LOGS -> readShard(reader, state).swapLogs(readShard(reader, state));
+      case BRANCH -> state.branches.readEntry(reader);
     }
   }
 

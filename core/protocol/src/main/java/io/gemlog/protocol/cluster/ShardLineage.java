@@ -149,6 +149,12 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors, long unnamed
     return false;
   }
 
+  /** Returns the first epoch of the branch {@code otherBranchId}, or 0 if it is not listed. */
+  public long findStartOf(long otherBranchId) {
+    long epoch = otherBranchId >>> Integer.SIZE;
+    return findBranchAt(epoch).equals(OptionalLong.of(otherBranchId)) ? epoch : 0;
+  }
+
   /** Returns the first epoch of the branch that contains {@code epoch}, or 0 if it is forgotten. */
   public long findBranchStart(long epoch) {
     return findBranchAt(epoch).orElse(0) >>> Integer.SIZE;

@@ -3,6 +3,7 @@ package io.gemlog.replication.control;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.ShardStorage;
@@ -17,9 +18,11 @@ import java.util.TreeMap;
  *
  * <p>Records that precede every recovery are tested by their position. Later ones may be from
  * before a rollback that has reused their epochs, or will reuse them. No incarnation proves
- * otherwise, since a rollback reuses those too.
+ * otherwise, since a rollback reuses those too. The random branch id that the storage has written
+ * ahead of the records does.
  */
 final class MissingViewCheck {
+  private final Storage storage;
   private final Map<Integer, Long> storedEpochsByShard;
 
   /** The disk is known to have followed each branch that began by this epoch. */
@@ -27,6 +30,7 @@ final class MissingViewCheck {
 
   /** {@code partialView} precedes the damage in a file, and {@link RollbackCheck} compares it. */
   MissingViewCheck(Storage storage, ClusterView partialView) {
+    this.storage = storage;
     storedEpochsByShard = findStoredEpochs(storage);
     for (int shard : storedEpochsByShard.keySet()) {
       if (shard < partialView.getShardCount()) {
@@ -56,9 +60,13 @@ final class MissingViewCheck {
   void checkHistory(ClusterDelta delta) {
     for (ShardConfiguration current : delta.shards()) {
       long storedEpoch = storedEpochsByShard.getOrDefault(current.shard(), 0L);
-      long branchEpoch = current.recoveries().lineage().findBranchStart(storedEpoch);
+      ShardLineage lineage = current.recoveries().lineage();
+      long provenEpoch =
+          Math.max(
+              provenEpochsByShard.getOrDefault(current.shard(), 0L),
+              lineage.findStartOf(storage.getBranchId(current.shard())));
       boolean ahead = storedEpoch > current.epoch();
-      if (ahead || branchEpoch > provenEpochsByShard.getOrDefault(current.shard(), 0L)) {
+      if (ahead || lineage.findBranchStart(storedEpoch) > provenEpoch) {
         throw new NodeFailureException(
             "the disk has no intact view in file=%s or file=%s, so its records of epoch=%d in shard=%d may be from a history that a rollback has replaced: keep this data directory, and start with an empty one. If the cluster was not rolled back without this disk, you may instead replace file=%s with that of a running server"
                 .formatted(

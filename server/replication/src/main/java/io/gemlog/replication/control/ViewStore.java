@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
@@ -30,11 +31,13 @@ public final class ViewStore {
   private static final long MIN_RECOVERY_EPOCH = 3;
 
   private final ViewTracker views;
+  private final Storage storage;
   private final RecoveryArchiveClient archive;
   private final ViewFile file;
   private final ViewFile copyFile;
   private final boolean needsFirstView;
   private boolean needsCopy;
+  private boolean storageReleased;
 
   /** The stored view, if it has a bootstrap id, until the controllers accept this server. */
   private @Nullable ClusterView unconfirmedView;
@@ -49,6 +52,7 @@ public final class ViewStore {
   public ViewStore(
       NodeContext node, ViewTracker views, ControllerLink controllers, Storage storage) {
     this.views = views;
+    this.storage = storage;
     this.archive = controllers.getRecoveryArchive();
     this.uncheckedEpochsByShard = MissingViewCheck.findStoredEpochs(storage);
     this.file = new ViewFile(node, views, FILE_NAME);
@@ -143,7 +147,17 @@ public final class ViewStore {
     writeChanges(views.getView().getDeltaAfter(0));
   }
 
+  /** Stops all further use of the storage. */
+  public void releaseStorage() {
+    storageReleased = true;
+  }
+
   private void writeChanges(ClusterDelta delta) {
+    if (!storageReleased) {
+      for (ShardConfiguration shard : delta.shards()) {
+        storage.writeBranchId(shard.shard(), shard.recoveries().lineage().branchId());
+      }
+    }
     file.writeChanges();
     needsCopy =
         needsCopy || delta.shards().stream().anyMatch(shard -> shard.epoch() >= MIN_RECOVERY_EPOCH);

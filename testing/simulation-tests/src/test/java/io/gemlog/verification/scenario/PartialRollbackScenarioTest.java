@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every disk but the primary's returns to a snapshot, and the cluster continues without it. */
 final class PartialRollbackScenarioTest extends DiskExchangeScenario {
@@ -158,29 +157,47 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     assertThat(primary.getDisk().listFiles()).contains(ViewStore.FILE_NAME);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nothing tells its disk from one that missed a rollback",
-      withExceptions = AssertionError.class)
-  void serverWithoutViewsJoinsIfItMissedNoRollback() {
-    deleteViewsOfPrimaryAfterARecovery();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverWithoutViewsJoinsIfItMissedNoRollback(boolean branchIsInCheckpoint) {
+    cluster.getServers().forEach(this::powerOff);
+    recoverCluster();
+    append("b");
+    if (branchIsInCheckpoint) {
+      powerOff(primary);
+      startPrimary();
+    }
+    powerOff(primary);
+    append("c");
+    runFor(ofSeconds(1));
+    deleteViewsOfPrimary();
 
     assertThat(startPrimary().getFailure()).isNull();
+    assertThat(getMembers()).contains(primary);
+    assertEntries("a", "b", "c");
   }
 
-  private void deleteViewsOfPrimaryAfterARecovery() {
+  @Test
+  void diskWithoutViewsStaysOutIfBothHistoriesRecoveredInTheSameEpoch() {
+    rollBackWithoutPrimary(cluster.getServers(), () -> powerOff(primary));
+    passViewIndexOfPrimary();
+    passSequenceOfPrimary();
+    deleteViewsOfPrimary();
+
+    assertThat(startPrimary().getFailure()).hasMessageContaining("no intact view");
+    assertPrimaryStaysOut();
+  }
+
+  @Test
+  void serverWithUnreadableViewsJoinsWithTheViewOfAnother() {
     cluster.getServers().forEach(this::powerOff);
     recoverCluster();
     powerOff(primary);
     append("b");
     runFor(ofSeconds(1));
-    deleteViewsOfPrimary();
-  }
-
-  @Test
-  void removedServerWithoutViewsJoinsWithTheViewOfAnother() {
-    deleteViewsOfPrimaryAfterARecovery();
-    assertThat(startPrimary().getFailure()).hasMessageContaining("no intact view");
+    primary.getDisk().failReads(ViewStore.FILE_NAME);
+    primary.getDisk().failReads(ViewStore.COPY_FILE_NAME);
+    assertThat(startPrimary().getFailure()).hasMessageContaining("can read neither");
 
     replaceFileOfPrimary(ViewStore.FILE_NAME, backup1.getDisk().takeSnapshot());
 
