@@ -46,6 +46,8 @@ Floors are in no view. With an old floor, a removed member passed for complete a
 
 After a power cut, a server that stays down blocks its shards until `declare-lost`. In a [staggered cut](staggered-power-cuts.md) with two last servers and one lost disk, the operator now runs `admin reopen --all`. Tests of the withdrawn promise failed in about 20 classes. They now run the advised command, or set `cold-recovery-wait` where the old behavior is their precondition.
 
+A salvage can now replace a confirmation although every copy set has a disk left. If the salvaging member then loses its disk before another has joined, the seal is gone and the shard needs a second salvage, which finds the former holders' records again. The simulator reported that as a needless command (seed 75 of `6292ca45`, 53126403 of `a72291db`), since every earlier salvage had implied a lost copy set. It now counts such a shard as stranded.
+
 One more random number in the controllers also broke two unrelated scenarios. One allowed 600 ms for a takeover that is documented to take up to 625 ms, and failed for 4 of 6 seeds. The other depended on a race in its setup.
 
 **Tests.** `RebootScenarioTest`, `OldControllerDisksScenarioTest`, `RebootAcceptanceTest`, `WalMarkerTest`, `MappedBootMarkerTest`; the models `recovery.pml` and `reboots.pml`.

@@ -23,8 +23,8 @@ record PropertyRuns(List<Run> runs, boolean complete, long reservedBytes) {
   static final PropertyRuns EMPTY = new PropertyRuns(List.of(), true, 0);
 
   /**
-   * Opens what {@link #writeReferences} wrote. The result is
-   * incomplete if a run is damaged, or if the checkpoint has format 1 and so ends before it.
+   * Opens what {@link #writeReferences} wrote. The result is incomplete if a run is damaged, or if
+   * the checkpoint has format 1 and so ends before it.
    */
   static PropertyRuns open(DataDirectory directory, ByteReader reader) {
     if (reader.hasRemaining()) {

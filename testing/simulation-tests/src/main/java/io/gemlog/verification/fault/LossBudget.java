@@ -3,6 +3,7 @@ package io.gemlog.verification.fault;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.control.Arbiter;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.ConfigurationMonitor;
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The fault model: which losses of synced data are permitted now, and which shards they excuse.
  *
  * <p>A shard is <i>stranded</i> once its members have all lost data, and so have all members and
- * witnesses of one configuration since it was last at full strength. Only then may it need an
- * operator. An empty disk is always detected, so it may strand a shard. An old or corrupt disk may
- * go unnoticed, so it needs an intact fellow member, an intact server in each of its
- * configurations, or the floor of a sole member.
+ * witnesses of one configuration since it was last at full strength, or all members since a salvage
+ * in that time. Only then may it need an operator. An empty disk is always detected, so it may
+ * strand a shard. An old or corrupt disk may go unnoticed, so it needs an intact fellow member, an
+ * intact server in each of its configurations, or the floor of a sole member.
  *
  * <p>The configuration log tolerates one old disk among controllers and arbiters together. Any
  * server may be an arbiter, so no controller is rolled back after a server, and a server that is
@@ -56,7 +57,19 @@ public final class LossBudget {
 
   public boolean isStranded(int shard) {
     return monitor.getView().getShard(shard).members().stream().allMatch(this::isLost)
-        && streamCopySets(shard).anyMatch(copySet -> copySet.stream().allMatch(this::isLost));
+        && (streamCopySets(shard).anyMatch(copySet -> copySet.stream().allMatch(this::isLost))
+            || hasLostSeal(shard));
+  }
+
+  /** Only members store the result of a salvage, since a witness's segment starts at the seal. */
+  private boolean hasLostSeal(int shard) {
+    List<ShardConfiguration> configurations = monitor.listConfigurationsSinceFullStrength(shard);
+    Position seal = configurations.getLast().recoveries().getSeal();
+    return !configurations.getFirst().recoveries().getSeal().equals(seal)
+        && configurations.stream()
+            .filter(configuration -> configuration.recoveries().getSeal().equals(seal))
+            .flatMap(configuration -> configuration.members().stream())
+            .allMatch(this::isLost);
   }
 
   public boolean hasControllerLostData() {

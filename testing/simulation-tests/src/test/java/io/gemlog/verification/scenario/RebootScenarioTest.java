@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.fault.LossBudget;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +127,38 @@ final class RebootScenarioTest extends DiskExchangeScenario {
 
     reopenAsAdvised();
     assertEveryReplicaHolds("a", "b");
+  }
+
+  @Test
+  void lossOfTheOnlySalvagedReplicaStrandsTheShard() {
+    LossBudget budget =
+        new LossBudget(cluster.getMonitor(), controllers.length, /* strandingPermitted= */ true);
+    storeUncommitted(List.of("b"), backup1, backup2);
+    Snapshot oldDisk = primary.getDisk().takeSnapshot();
+    beginAppend(caller, "c");
+    runFor(ofMillis(50));
+    caller.machine().crash();
+    crash(primary);
+    primary.getDisk().restoreSnapshot(oldDisk);
+    powerOff(backup1);
+    wipe(backup2);
+    messages.stopDropping();
+    startNodes(cluster.getServers());
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
+    messages.select(FetchSnapshot.class).drop();
+    awaitResult(cluster.getAdmin().salvage(0));
+    assertThat(getMembers()).containsExactly(primary);
+    assertThat(budget.isStranded(0)).isFalse();
+
+    wipe(primary);
+    declareLost(primary);
+    messages.stopDropping();
+    startNodes(cluster.getServers());
+
+    assertThat(budget.isStranded(0)).isTrue();
+    salvageAsAdvised();
+    client = createCaller(cluster.getServerAddresses()).client();
+    assertEveryReplicaIsSealedWith("a");
   }
 
   @Test
