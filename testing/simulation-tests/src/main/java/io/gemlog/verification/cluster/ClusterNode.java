@@ -35,6 +35,7 @@ public final class ClusterNode {
   private boolean diskLimited;
   private boolean diskLimitedSinceStart;
   private boolean declaredLost;
+  private long uncheckedRollbackNanos = Long.MAX_VALUE;
 
   ClusterNode(
       Simulation simulation,
@@ -99,6 +100,14 @@ public final class ClusterNode {
     declaredLost = true;
   }
 
+  /**
+   * Keeps the rollback of this stopped node's disk detectable. If a power loss clears the boot
+   * marker before a start has compared the disk with it, the disk is emptied instead.
+   */
+  public void markRolledBackWithoutReboot() {
+    uncheckedRollbackNanos = simulation.getNowNanos();
+  }
+
   public boolean isCorrupted() {
     return corrupted;
   }
@@ -127,10 +136,20 @@ public final class ClusterNode {
         down = false;
         diskLimitedSinceStart = diskLimited;
         nextDowntime = Duration.ZERO;
-        machine.startNode(factory, settings);
+        startNode();
       }
     }
     simulation.schedule(SUPERVISION_INTERVAL, this::supervise);
+  }
+
+  private void startNode() {
+    if (machine.getLastPowerLossNanos() >= uncheckedRollbackNanos) {
+      LOGGER.debug("Wiping the old disk of {}, which rebooted before it started", this);
+      getDisk().wipe();
+    }
+    if (machine.startNode(factory, settings).isRunning()) {
+      uncheckedRollbackNanos = Long.MAX_VALUE;
+    }
   }
 
   private void onProcessEnded() {

@@ -125,6 +125,7 @@ final class DiskFaults {
             LOGGER.debug("Rolling back the disk of {} without a reboot", faultyNode);
             processes.crashProcess(faultyNode);
             restoreFiles(faultyNode, snapshot, /* keepsArbiter= */ true);
+            faultyNode.markRolledBackWithoutReboot();
           }
         });
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
@@ -105,6 +106,28 @@ final class RebootScenarioTest extends DiskExchangeScenario {
         .hasMessageContaining("not waiting for a confirmation");
     salvageAsAdvised();
     assertSealed(createCaller(cluster.getServerAddresses()).client().append(LOG, encode("new")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackFaultStaysDetectableAcrossAReboot(boolean startsBeforeTheReboot) {
+    messages.select(Report.class).drop();
+    messages.select(Register.class).drop();
+    Snapshot oldDisk = primary.getDisk().takeSnapshot();
+    append("lost");
+    crash(primary);
+    wipe(backup1, backup2);
+    primary.getDisk().restoreSnapshot(oldDisk);
+    primary.markRolledBackWithoutReboot();
+    if (startsBeforeTheReboot) {
+      startNodes(List.of(primary));
+    }
+    powerOff(primary);
+    messages.stopDropping();
+    startNodes(cluster.getServers());
+
+    salvageAsAdvised();
+    assertThat(readDisk(primary)).isEqualTo(startsBeforeTheReboot ? List.of("a") : List.of());
   }
 
   @Test
