@@ -28,3 +28,5 @@ Most of the difference in latency is Node's timers and collector. The generator 
 ## Limits met
 
 A process had at most 20,000 file descriptors. `idle-tabs` with 6,000 tabs on one server had 6 of them refused with 503, so the target of 50,000 on a server could not be tried.
+
+The first run with 100,000 tabs connected only 40,000, with actions 150 s late. The busy machine got the blame, wrongly: 92% of the generator's CPU was in `bind`, which searches for a port that is free towards every destination. With `IP_BIND_ADDRESS_NO_PORT`, one generator opened 16,700 tabs in 20 s.

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -62,6 +63,8 @@ final class WebSocketChannel extends SimpleChannelInboundHandler<Object> {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel created) {
+                    // Otherwise bind searches for a port that is free towards every server.
+                    created.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
                     if (tls != null) {
                       created
                           .pipeline()
