@@ -7,7 +7,10 @@ import io.gemlog.check.history.Outcome.Slice;
 import io.gemlog.check.history.Request;
 import io.gemlog.check.history.SubscriptionTrace;
 import io.gemlog.check.history.SubscriptionTrace.Delivery;
+import io.gemlog.check.history.Outcome.Acknowledged;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Checks that each read and each subscription of one log got exactly the requested entries. */
@@ -16,7 +19,10 @@ record ReadCheck(LogHistory log, EntryAssignment assignment) {
     log.forEachSlice(this::checkSlice);
     new BoundedReadCheck(log, assignment).checkReads();
     long lastEntryNumber = log.findFinalState().map(Slice::lastEntryNumber).orElse(0L);
-    log.subscriptions().forEach(subscription -> checkSubscription(subscription, lastEntryNumber));
+    Set<Long> deletePoints = findDeletePoints();
+    for (SubscriptionTrace subscription : log.subscriptions()) {
+      checkSubscription(subscription, lastEntryNumber, deletePoints);
+    }
   }
 
   private void checkSlice(Operation read, Slice slice) {
@@ -43,6 +49,20 @@ record ReadCheck(LogHistory log, EntryAssignment assignment) {
     };
   }
 
+  /** Returns the last entry numbers at which the log is known to have been deleted. */
+  private Set<Long> findDeletePoints() {
+    Set<Long> deletePoints = new HashSet<>();
+    for (Operation operation : log.operations()) {
+      if (operation.request() instanceof Request.Delete
+          && operation.outcome() instanceof Acknowledged(_, long last, _)) {
+        deletePoints.add(last);
+      } else if (operation.outcome() instanceof Slice slice && !slice.exists()) {
+        deletePoints.add(slice.lastEntryNumber());
+      }
+    }
+    return deletePoints;
+  }
+
   private boolean mayFollowDelete(long timeNanos) {
     return log.operations().stream()
         .anyMatch(
@@ -52,9 +72,13 @@ record ReadCheck(LogHistory log, EntryAssignment assignment) {
                     && operation.startNanos() < timeNanos);
   }
 
-  private void checkSubscription(SubscriptionTrace subscription, long lastEntryNumber) {
+  private void checkSubscription(SubscriptionTrace subscription, long lastEntryNumber, Set<Long> deletePoints) {
     long expectedNumber = subscription.fromEntryNumber();
     for (Delivery delivery : subscription.deliveries()) {
+      if (expectedNumber > subscription.fromEntryNumber()
+          && deletePoints.contains(expectedNumber - 1)) {
+        log.addViolation(Promise.SUBSCRIPTION_ORDER, "%s continues after a delete", delivery);
+      }
       if (delivery.entry().number() != expectedNumber) {
         log.addViolation(
             Promise.SUBSCRIPTION_ORDER, "expectedNumber=%d, but got %s", expectedNumber, delivery);

@@ -4,6 +4,7 @@ import io.gemlog.cluster.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.random.RandomGenerator;
 
 /** Makes the wall clocks of servers that run on a {@link ShiftedClock} jump. */
@@ -31,6 +32,15 @@ final class ClockJumps {
   void shiftRandomClock(RandomGenerator random) throws IOException {
     offset = offset.plus(OFFSET_INCREMENT);
     shiftClock(servers.get(random.nextInt(servers.size())), random.nextBoolean());
+  }
+
+  /** Reports the times that the servers have last read, which shows that a jump reached them. */
+  String describeClocks() throws IOException {
+    LongSummaryStatistics offsetSeconds = new LongSummaryStatistics();
+    for (LocalNode server : servers) {
+      offsetSeconds.accept(ShiftedClock.getObservedOffset(server.getDataDirectory()).toSeconds());
+    }
+    return " (clocks from %+d s to %+d s)".formatted(offsetSeconds.getMin(), offsetSeconds.getMax());
   }
 
   /** Returns every server to the machine's clock, which is another jump. */

@@ -120,6 +120,9 @@ public final class FaultInjector implements AutoCloseable {
       admin.undrain(firstFaultyNodeNumber).join();
     }
     boolean recovered = awaitRecovery();
+    if (fault.clocks != Clocks.UNCHANGED) {
+      description += clockJumps.describeClocks();
+    }
     clockJumps.resetClocks();
     return new FaultWindow(
         description,

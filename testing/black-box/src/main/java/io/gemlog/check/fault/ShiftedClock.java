@@ -27,6 +27,9 @@ public final class ShiftedClock implements EventLoop {
   private static final VarHandle LONG_HANDLE =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+  /** The offset is followed by the last time that the server has read. */
+  private static final int LAST_READING_INDEX = Long.BYTES;
+
   private final EventLoop loop;
   private final ByteBuffer offsetMillis;
 
@@ -46,9 +49,18 @@ public final class ShiftedClock implements EventLoop {
     LONG_HANDLE.setVolatile(mapOffset(dataDirectory), 0, offset.toMillis());
   }
 
+  /** Returns how far the server's latest reading of its clock is ahead of the machine's clock. */
+  static Duration getObservedOffset(Path dataDirectory) throws IOException {
+    long readingMillis = (long) LONG_HANDLE.getVolatile(mapOffset(dataDirectory), LAST_READING_INDEX);
+    return Duration.ofMillis(readingMillis - System.currentTimeMillis());
+  }
+
   @Override
   public long getClockMillis() {
-    return loop.getClockMillis() + (long) LONG_HANDLE.getVolatile(offsetMillis, 0);
+    long offset = (long) LONG_HANDLE.getVolatile(offsetMillis, 0);
+    long clockMillis = loop.getClockMillis() + offset;
+    LONG_HANDLE.setOpaque(offsetMillis, LAST_READING_INDEX, clockMillis);
+    return clockMillis;
   }
 
   @Override
@@ -89,7 +101,7 @@ public final class ShiftedClock implements EventLoop {
   private static ByteBuffer mapOffset(Path dataDirectory) throws IOException {
     Path file = dataDirectory.resolveSibling("clock-offset");
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, 2 * Long.BYTES);
     }
   }
 }

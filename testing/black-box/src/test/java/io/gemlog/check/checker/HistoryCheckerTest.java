@@ -273,6 +273,22 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsSubscriptionThatContinuesAfterADelete() {
+    history.addAppend(1, 1).addOperation(new Request.Delete(), new Acknowledged(2, 1));
+    history.addAppend(2, 2).addSubscription(new SubscriptionTrace.Deleted(2, 1_000), 1);
+    assertThat(history.checkWithFinalRead(createSlice(2, 2))).doesNotContain(Promise.SUBSCRIPTION_ORDER, Promise.SUBSCRIPTION_PROGRESS);
+
+    history.addSubscription(OPEN, 1, 2);
+    assertThat(history.checkWithFinalRead(createSlice(2, 2))).containsExactly(Promise.SUBSCRIPTION_ORDER);
+  }
+
+  @Test
+  void detectsDeletedEndingWithoutADelete() {
+    history.addAppend(1, 1).addSubscription(new SubscriptionTrace.Deleted(2, 1_000), 1);
+    assertThat(history.checkWithFinalValues(1)).contains(Promise.SUBSCRIPTION_PROGRESS);
+  }
+
+  @Test
   void detectsStalledSubscription() {
     history.addAppend(1, 1).addAppend(2, 2).addSubscription(OPEN, 1);
     assertThat(history.checkWithFinalValues(1, 2)).containsExactly(Promise.SUBSCRIPTION_PROGRESS);
