@@ -5,23 +5,27 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.fault.LossBudget;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Checks that a shard asks for {@code admin reopen} only if one of its disks has rebooted, and
- * another one or its floor is lost. It runs whenever the view has advanced.
+ * Checks that a shard asks for {@code admin reopen} only if one of its disks has survived a reboot,
+ * and another one or its floor is lost. It runs whenever the view has advanced.
  */
 final class ConfirmationAudit {
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final LossBudget budget;
   private final Map<Member, Long> registrationNanos = new HashMap<>();
+  private final Set<Member> rebootedMembers = new HashSet<>();
 
   private final Map<Integer, Long> unconfirmedEpochsByShard = new HashMap<>();
 
@@ -40,11 +44,15 @@ final class ConfirmationAudit {
         .forEach(
             server -> registrationNanos.putIfAbsent(server.toMember(), simulation.getNowNanos()));
     for (ShardConfiguration shard : cluster.getMonitor().getShards()) {
+      List<Member> copies = shard.getCopySets().stream().flatMap(List::stream).toList();
+      copies.stream()
+          .filter(this::hasRestartedOnItsDisk)
+          .filter(this::hasRebooted)
+          .forEach(rebootedMembers::add);
       if (shard.hasFenceState(Fence.State.UNCONFIRMED)) {
         unconfirmedEpochsByShard.put(shard.shard(), shard.epoch());
-        List<Member> copies = shard.getCopySets().stream().flatMap(List::stream).toList();
         SELF_RECOVERY.check(
-            copies.stream().anyMatch(this::hasRebooted)
+            copies.stream().anyMatch(rebootedMembers::contains)
                 && (copies.stream().anyMatch(budget::isLost)
                     || !requireNonNull(shard.fence()).floorExact()),
             "%s needs no confirmation",
@@ -56,6 +64,12 @@ final class ConfirmationAudit {
   /** Returns whether this fence has asked for a confirmation, which a salvage may replace. */
   boolean hasAskedForConfirmation(ShardConfiguration shard) {
     return unconfirmedEpochsByShard.getOrDefault(shard.shard(), 0L) == shard.epoch();
+  }
+
+  /** The reboot that accompanies the loss of a disk justifies no confirmation of another one. */
+  private boolean hasRestartedOnItsDisk(Member member) {
+    ServerInfo server = cluster.getMonitor().getView().getServer(member.serverId());
+    return server.hasDiskOf(member) && !server.toMember().equals(member);
   }
 
   private boolean hasRebooted(Member member) {

@@ -3,11 +3,11 @@ package io.gemlog.check.checker;
 import io.gemlog.check.checker.EntryAssignment.AppliedAppend;
 import io.gemlog.check.history.ObservedEntry;
 import io.gemlog.check.history.Operation;
+import io.gemlog.check.history.Outcome.Acknowledged;
 import io.gemlog.check.history.Outcome.Slice;
 import io.gemlog.check.history.Request;
 import io.gemlog.check.history.SubscriptionTrace;
 import io.gemlog.check.history.SubscriptionTrace.Delivery;
-import io.gemlog.check.history.Outcome.Acknowledged;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -72,7 +72,8 @@ record ReadCheck(LogHistory log, EntryAssignment assignment) {
                     && operation.startNanos() < timeNanos);
   }
 
-  private void checkSubscription(SubscriptionTrace subscription, long lastEntryNumber, Set<Long> deletePoints) {
+  private void checkSubscription(
+      SubscriptionTrace subscription, long lastEntryNumber, Set<Long> deletePoints) {
     long expectedNumber = subscription.fromEntryNumber();
     for (Delivery delivery : subscription.deliveries()) {
       if (expectedNumber > subscription.fromEntryNumber()

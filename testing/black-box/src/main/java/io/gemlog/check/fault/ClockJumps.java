@@ -40,7 +40,8 @@ final class ClockJumps {
     for (LocalNode server : servers) {
       offsetSeconds.accept(ShiftedClock.getObservedOffset(server.getDataDirectory()).toSeconds());
     }
-    return " (clocks from %+d s to %+d s)".formatted(offsetSeconds.getMin(), offsetSeconds.getMax());
+    return " (clocks from %+d s to %+d s)"
+        .formatted(offsetSeconds.getMin(), offsetSeconds.getMax());
   }
 
   /** Returns every server to the machine's clock, which is another jump. */

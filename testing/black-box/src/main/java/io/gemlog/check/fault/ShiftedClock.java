@@ -51,7 +51,8 @@ public final class ShiftedClock implements EventLoop {
 
   /** Returns how far the server's latest reading of its clock is ahead of the machine's clock. */
   static Duration getObservedOffset(Path dataDirectory) throws IOException {
-    long readingMillis = (long) LONG_HANDLE.getVolatile(mapOffset(dataDirectory), LAST_READING_INDEX);
+    long readingMillis =
+        (long) LONG_HANDLE.getVolatile(mapOffset(dataDirectory), LAST_READING_INDEX);
     return Duration.ofMillis(readingMillis - System.currentTimeMillis());
   }
 

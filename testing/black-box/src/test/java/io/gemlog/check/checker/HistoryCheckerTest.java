@@ -276,10 +276,12 @@ final class HistoryCheckerTest {
   void detectsSubscriptionThatContinuesAfterADelete() {
     history.addAppend(1, 1).addOperation(new Request.Delete(), new Acknowledged(2, 1));
     history.addAppend(2, 2).addSubscription(new SubscriptionTrace.Deleted(2, 1_000), 1);
-    assertThat(history.checkWithFinalRead(createSlice(2, 2))).doesNotContain(Promise.SUBSCRIPTION_ORDER, Promise.SUBSCRIPTION_PROGRESS);
+    assertThat(history.checkWithFinalRead(createSlice(2, 2)))
+        .doesNotContain(Promise.SUBSCRIPTION_ORDER, Promise.SUBSCRIPTION_PROGRESS);
 
     history.addSubscription(OPEN, 1, 2);
-    assertThat(history.checkWithFinalRead(createSlice(2, 2))).containsExactly(Promise.SUBSCRIPTION_ORDER);
+    assertThat(history.checkWithFinalRead(createSlice(2, 2)))
+        .containsExactly(Promise.SUBSCRIPTION_ORDER);
   }
 
   @Test

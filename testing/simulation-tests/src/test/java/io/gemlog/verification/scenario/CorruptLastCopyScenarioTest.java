@@ -293,17 +293,13 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     lastEntryNumbers
         .keySet()
         .forEach(log -> states.put(log, awaitResult(client.readLast(log, 0)).state()));
-    runFor(ofSeconds(5));
-    List<String> runs = listRuns(primary);
-    String run = runs.get(random.nextInt(runs.size()));
-    // The directory and the footer are in the last eighth.
-    primary.getDisk().flipBit(run, random.nextLong(primary.getDisk().getFileSize(run) * 7));
-    restart(backup1, backup2);
-    waitUntil(() -> !getBlockedShards().isEmpty() || getMembers().size() == 3);
-    if (getBlockedShards().isEmpty()) {
+    for (int attempt = 0; !damageRandomBlock(random); attempt++) {
       // The block had only obsolete changes, and was retired without a salvage.
+      assertThat(attempt).isLessThan(10);
       forEachSoleMember(() -> states.forEach(this::assertComplete));
-      return;
+      recoverCluster();
+      continueAlone();
+      wipe(backup1, backup2);
     }
 
     salvageAsAdvised();
@@ -329,6 +325,18 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     }
     assertThat(lostCount).isBetween(0L, (long) MAX_ENTRIES_PER_BLOCK);
     assertThat(getMembers().stream().map(this::describeLogs).distinct()).hasSize(1);
+  }
+
+  /** Damages the sole member, starts the others, and returns whether the shard is blocked. */
+  private boolean damageRandomBlock(SplittableRandom random) {
+    runFor(ofSeconds(5));
+    List<String> runs = listRuns(primary);
+    String run = runs.get(random.nextInt(runs.size()));
+    // The directory and the footer are in the last eighth.
+    primary.getDisk().flipBit(run, random.nextLong(primary.getDisk().getFileSize(run) * 7));
+    restart(backup1, backup2);
+    waitUntil(() -> !getBlockedShards().isEmpty() || getMembers().size() == 3);
+    return !getBlockedShards().isEmpty();
   }
 
   private void assertComplete(String log, LogState expected) {

@@ -106,6 +106,19 @@ final class LifecycleScenarioTest extends ShardScenario {
   }
 
   @Test
+  void ttlStopsWhileRebootedControllersAwaitAFailedBackup() {
+    ClusterNode[] controllers = cluster.getControllers().toArray(ClusterNode[]::new);
+
+    assertTtlOutlastsOutage(
+        () -> {
+          powerOff(controllers);
+          powerOff(backup2);
+          restart(controllers);
+        },
+        () -> restart(backup2));
+  }
+
+  @Test
   void ttlStopsWhileAllServersArePaused() {
     assertTtlOutlastsOutage(
         () -> cluster.getServers().forEach(node -> node.getMachine().getProcess().pause()),

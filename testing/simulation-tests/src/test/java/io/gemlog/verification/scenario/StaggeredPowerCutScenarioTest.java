@@ -74,6 +74,32 @@ final class StaggeredPowerCutScenarioTest extends LoadedScenario {
     assertEveryLogIsWhole();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void emptyDiskOnOneOfTheLastTwoServersNeedsNoOperatorIfTheOtherOnlyCrashed(int otherServerId) {
+    continueWithServers(1, otherServerId);
+    crash(cluster.getServer(otherServerId));
+    wipe(cluster.getServer(1));
+
+    recoverCluster();
+
+    assertEveryLogIsWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void shardsResumeAfterCrashesWhileOneOfTheLastServersStaysDown(int absentServerId) {
+    powerOff(cluster.getServer(1));
+    runFor(ofMillis(1_500));
+    ClusterNode absent = cluster.getServer(absentServerId);
+    powerOff(absent);
+    cluster.getNodes().forEach(this::crash);
+
+    cluster.getNodes().stream().filter(node -> !node.equals(absent)).forEach(this::restart);
+
+    assertEveryLogIsWhole();
+  }
+
   /** Runs {@code reopen} for each blocked shard. The status must advise no other command. */
   private void confirmLastDisks() {
     runFor(ofSeconds(10));

@@ -50,6 +50,19 @@ final class TtlFailoverScenarioTest extends ShardScenario {
   }
 
   @Test
+  void readRestartsTheTtlOnReplicasThatAreCopiedAfterACompaction() {
+    runFor(ofSeconds(70));
+    readEntries();
+    runFor(ofSeconds(1));
+    for (ClusterNode server : List.of(primary, backup1, backup2)) {
+      awaitResult(cluster.getAdmin().eraseRemovedData(List.of(1, 2, 3), ofSeconds(30)));
+      wipe(server);
+      recoverCluster();
+    }
+    assertExpiryWithinATenth();
+  }
+
+  @Test
   void readWithinTheMarginOfAWriteRestartsTheTtl() {
     runFor(ofSeconds(2));
     readEntries();
