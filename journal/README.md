@@ -108,6 +108,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Deterministic simulation](deterministic-simulation.md)
 - [Checking durability per append](durability-checks.md)
 - [Review of changes to fault tests](fault-test-review.md)
+- [Review of the tests that 0.3.0 replaced](review-of-replaced-tests.md)
 - [Focused random scenarios](focused-scenarios.md)
 - [The limit sweep](limit-sweep.md)
 - [Published failures as scenarios](published-failures.md)
