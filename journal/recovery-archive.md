@@ -34,4 +34,6 @@ The archive is in every snapshot, so it is bounded: 32 MiB that the shards share
 
 ## Tests
 
+On three real servers with 16,000 shards, two were killed ten times without their boot markers while the third was down. 13,555 shards then had a merged point. The third rejoined all shards without a report or a dropped replica. An HTTP offset and a paused `gemlog read --follow` from before the ten recoveries both continued.
+
 `CrashLoopScenarioTest`, `ReplacedHistoryScenarioTest`, `LogIdentityScenarioTest`, `PartialRollbackScenarioTest`, `RecoveryArchiveTest`, and `LargeArchiveTest` for a snapshot above one frame.

@@ -56,7 +56,7 @@ Two other sources of evidence looked sound, and are not:
 ## Checks
 
 - The simulator had excused a salvage that served another entry at a number whose holders were all lost. It no longer does, and it looks for each acknowledged append in the unconfirmed logs.
-- A new fault cuts a primary off and empties all other disks. With the boundary recorded, none of 200 seeds produced an unconfirmed record, so the fault now also loses the boundary.
+- A new fault cuts a primary off and empties all other disks. With the boundary recorded, none of 200 seeds produced an unconfirmed record, so the fault now also loses the boundary. A mutant that serves unconfirmed records then failed one of 500 seeds, but one that drops them failed none: a primary that is cut off has acknowledged none of its last records. The fault now also strikes directly after an acknowledgment, and that mutant fails too.
 - `ReplacedRecordSalvageScenarioTest` runs both histories of each case and expects one answer. `UnconfirmedEntriesAcceptanceTest` reads the entries from real processes.
 
 ## What remains

@@ -65,15 +65,29 @@ record ShardFaults(
   }
 
   /**
-   * Cuts a primary off while clients still write to it. Once its successor has written too, the
-   * primary loses power and all other copies lose their disks, often before the boundary is
-   * recorded.
+   * Deposes a primary whose last records have no commit on its disk. Once its successor has written
+   * too, all other copies lose their disks, often before the boundary is recorded.
    */
   void strandDeposedPrimary() {
     LogHistory log = drawLog();
+    boolean acknowledged = context.choices.drawBoolean(0.5);
+    Runnable fault = () -> strandDeposedPrimary(log, acknowledged);
+    if (acknowledged) {
+      workload.appendOnce(log, () -> context.scheduleFault(Duration.ZERO, fault));
+    } else {
+      fault.run();
+    }
+  }
+
+  private void strandDeposedPrimary(LogHistory log, boolean acknowledged) {
     ClusterNode deposed = getMembers(log).getFirst();
     Duration duration = context.choices.drawMillis(500, 3_000);
-    network.isolateFromNodes(deposed, duration.plusSeconds(1));
+    if (acknowledged) {
+      deposed.setDowntime(duration.plusSeconds(1));
+      deposed.getMachine().losePower();
+    } else {
+      network.isolateFromNodes(deposed, duration.plusSeconds(1));
+    }
     if (context.choices.drawBoolean(0.7)) {
       network.loseBoundaries(duration.plusSeconds(1));
     }
