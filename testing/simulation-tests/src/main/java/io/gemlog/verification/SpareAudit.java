@@ -4,6 +4,7 @@ import static io.gemlog.verification.history.Invariant.SPARE_COPY;
 
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
@@ -13,7 +14,9 @@ import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that no shard lacks a copy for long while its primary reaches the controllers and a spare
@@ -37,6 +40,7 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
   private final SimulatedCluster cluster;
   private final Map<Link, ProbeSeries> seriesByLink = new HashMap<>();
   private final Map<ShardVersion, Long> firstSeenNanos = new HashMap<>();
+  private final Set<ShardVersion> proposedVersions = new HashSet<>();
 
   SpareAudit(Simulation simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
@@ -47,6 +51,11 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
   public void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (message instanceof Heartbeat heartbeat && heartbeat.quarantined()) {
       seriesByLink.keySet().removeIf(link -> link.spareId() == heartbeat.sender().serverId());
+    } else if (message instanceof Propose propose) {
+      // The controllers may have to delay the decision, as after their reboot.
+      propose.proposals().stream()
+          .filter(proposal -> !proposal.witnesses().isEmpty())
+          .forEach(each -> proposedVersions.add(new ShardVersion(each.shard(), each.expectedVersion())));
     } else if (message instanceof LatencyProbe probe) {
       // A primary adopts the verdicts of its peers, and does not repeat them in its own probes.
       seriesByLink.keySet().removeIf(link -> probe.slowServerIds().contains(link.spareId()));
@@ -81,11 +90,10 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
         && view.getServer(link.primaryId()).toMember().equals(shard.getPrimary())
         && !shard.hasCopyOn(link.spareId())
         && !view.getServer(link.spareId()).draining()) {
-      long sinceNanos =
-          firstSeenNanos.computeIfAbsent(
-              new ShardVersion(shard.shard(), shard.version()), _ -> nowNanos);
+      ShardVersion version = new ShardVersion(shard.shard(), shard.version());
+      long sinceNanos = firstSeenNanos.computeIfAbsent(version, _ -> nowNanos);
       SPARE_COPY.check(
-          nowNanos - sinceNanos < TIMEOUT_NANOS,
+          nowNanos - sinceNanos < TIMEOUT_NANOS || proposedVersions.contains(version),
           "%s lacks a copy although its primary reaches serverId=%d",
           shard,
           link.spareId());
