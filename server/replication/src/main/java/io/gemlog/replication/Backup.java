@@ -16,6 +16,7 @@ public final class Backup implements ReplicaRole {
   private final ReplicationContext context;
   private final Replica replica;
   private final Follower follower;
+  private final Runnable waitEndTask = this::onWaitEnded;
 
   /** When this backup first wanted to take over in the current outage, or {@link #NOT_WAITING}. */
   private long waitStartNanos = NOT_WAITING;
@@ -73,7 +74,6 @@ public final class Backup implements ReplicaRole {
   private boolean waitsForSuccessor(ShardConfiguration configuration) {
     Member successor = Survivors.selectSuccessor(configuration);
     long nowNanos = context.loop().getNanoTime();
-    waitStartNanos = Math.min(waitStartNanos, nowNanos);
     // Servers share a verdict of slowness at once, but notice silence up to a heartbeat and a tick
     // apart.
     boolean suspected =
@@ -83,9 +83,22 @@ public final class Backup implements ReplicaRole {
         suspected
             ? settings.getHeartbeatIntervalNanos() + settings.getDetectorTickNanos()
             : ReplicationSettings.TICK_NANOS / 2;
-    return !successor.equals(context.self())
-        && context.peers().getStatus(successor) == PeerStatus.HEALTHY
-        && nowNanos - waitStartNanos <= maxWaitNanos;
+    if (successor.equals(context.self())
+        || context.peers().getStatus(successor) != PeerStatus.HEALTHY) {
+      return false;
+    }
+    if (waitStartNanos == NOT_WAITING) {
+      waitStartNanos = nowNanos;
+      // The next tick would add up to 100 ms to the wait.
+      context.loop().schedule(maxWaitNanos, waitEndTask);
+    }
+    return nowNanos - waitStartNanos < maxWaitNanos;
+  }
+
+  private void onWaitEnded() {
+    if (equals(replica.getRole())) {
+      evaluateMembership();
+    }
   }
 
   @Override

@@ -59,14 +59,7 @@ final class FailoverScenarioTest extends ClusterScenario {
             .map(ShardConfiguration::shard)
             .toList();
     primary.getMachine().getProcess().pause();
-    // The failure timeout and a decision, and then the longest wait for the preferred successor.
-    simulation.runUntil(
-        () ->
-            cluster.getMonitor().getShards().stream()
-                .anyMatch(each -> each.epoch() > shard.epoch()),
-        ofMillis(410));
-    runFor(ofMillis(225));
-
+    runFor(ofMillis(600));
     assertThat(orphanedShards)
         .extracting(
             number -> cluster.getMonitor().getView().getShard(number).getPrimary().serverId())
