@@ -66,12 +66,14 @@ final class PacketLoss {
 
   /**
    * Starts sampling if a heartbeat seems lost: the peer's, if {@code heartbeat} follows a gap above
-   * {@code maxGapNanos}, or this server's, if it is not echoed after {@code maxEchoNanos}.
+   * {@code maxGapNanos}, or this server's, if it is not echoed after {@code maxEchoNanos}. The
+   * peer's own samples fill every gap, so they count too if the network has delayed probes.
    */
   void recordArrival(Heartbeat heartbeat, long nowNanos, long maxGapNanos, long maxEchoNanos) {
     boolean lacksEcho =
         heartbeat.echoedCounter() < lastSentCounter && nowNanos - lastSentNanos > maxEchoNanos;
-    if (established && (lacksEcho || nowNanos - lastArrivalNanos > maxGapNanos)) {
+    boolean sampledByPeer = heartbeat.replyRequested() && nowNanos < confirmationExpiryNanos;
+    if (established && (lacksEcho || sampledByPeer || nowNanos - lastArrivalNanos > maxGapNanos)) {
       requestSamples();
     }
     established |= heartbeat.echoedCounter() > 0;

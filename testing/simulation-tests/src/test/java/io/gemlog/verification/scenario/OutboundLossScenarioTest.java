@@ -8,7 +8,6 @@ import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three idle servers loses 5% of its outbound packets. Times are simulated. */
 class OutboundLossScenarioTest extends ClusterScenario {
@@ -28,9 +27,6 @@ class OutboundLossScenarioTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the lossy server's samples leave no gap that would start those of the observer",
-      withExceptions = AssertionError.class)
   void removesServerThatStartsSamplingBeforeItsPeer() {
     assertLossyServerIsRemoved();
   }
