@@ -112,6 +112,11 @@ final class ClientSession implements ConnectionHandler {
       return true;
     }
     HistoryMark mark = requirement.mark();
+    // Every repeated request of a failover has a requirement, and the view would decode the shard.
+    ShardService service = server.shards().findService(shard);
+    if (service != null && service.getLineage().containsMark(mark)) {
+      return true;
+    }
     ShardLineage lineage = server.shards().recoveryArchive.findLineage(shard, mark.branchId());
     if (lineage == null) {
       refuseRequest(requestId, RefusalCode.UNAVAILABLE, RecoveryArchiveClient.FETCHING_MESSAGE);
