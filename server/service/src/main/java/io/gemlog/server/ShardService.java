@@ -108,10 +108,15 @@ final class ShardService implements PrimaryListener {
   /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
   void confirmRead(ReadCallback read) {
     if (isStarting()) {
-      deferRequest(() -> startConfirmation(read));
+      deferConfirmation(read);
     } else {
       startConfirmation(read);
     }
+  }
+
+  /** Inline, the lambda's first use would discard the compiled read path during a failover. */
+  private void deferConfirmation(ReadCallback read) {
+    deferRequest(() -> startConfirmation(read));
   }
 
   private void startConfirmation(ReadCallback read) {

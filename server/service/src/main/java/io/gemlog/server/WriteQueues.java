@@ -69,12 +69,17 @@ final class WriteQueues extends FairTask {
     if (overload != null) {
       session.refuseWrite(write, RefusalCode.OVERLOADED, overload);
     } else if (waits) {
-      queuesByClient
-          .computeIfAbsent(session.getClientId(), ClientQueue::new)
-          .addWrite(new WaitingWrite(session, write));
+      enqueueWrite(session, write);
     } else {
       processWrite(session, write);
     }
+  }
+
+  /** Inline, the lambda's first use would discard the compiled write path during a failover. */
+  private void enqueueWrite(ClientSession session, Write write) {
+    queuesByClient
+        .computeIfAbsent(session.getClientId(), ClientQueue::new)
+        .addWrite(new WaitingWrite(session, write));
   }
 
   /**

@@ -76,6 +76,9 @@ final class NodeProcess {
     DnsCache.shortenDefaultTtl();
     SecuritySettings.checkBindHost(settings, settings.get(NodeSettings.BIND_HOST));
     NodeCredentials credentials = NodeCredentials.load(settings);
+    if (id.role() == NodeId.Role.SERVER) {
+      ClassInitializer.initializeServerClasses();
+    }
     NodeProcess process = new NodeProcess(id);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> process.haltProcess(cause));
     DirectoryLayout.of(id.role()).checkDirectory(settings.get(DATA_DIRECTORY));

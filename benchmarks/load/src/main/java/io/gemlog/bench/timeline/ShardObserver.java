@@ -126,11 +126,16 @@ final class ShardObserver {
 
   void onReceived(Connection connection, Message message) {
     if (!unwrittenShards.isEmpty() && message instanceof Write write) {
-      int shard = write.name().getShard(shardCount);
-      if (unwrittenShards.remove(shard)) {
-        trace.addEvent(EventType.WRITE_RECEIVED, shard, 0);
-        pendingWrites.add(new PendingWrite(connection, write.requestId(), shard));
-      }
+      recordWrite(connection, write);
+    }
+  }
+
+  /** Inline, the first {@link PendingWrite} would discard the server's compiled input path. */
+  private void recordWrite(Connection connection, Write write) {
+    int shard = write.name().getShard(shardCount);
+    if (unwrittenShards.remove(shard)) {
+      trace.addEvent(EventType.WRITE_RECEIVED, shard, 0);
+      pendingWrites.add(new PendingWrite(connection, write.requestId(), shard));
     }
   }
 }
