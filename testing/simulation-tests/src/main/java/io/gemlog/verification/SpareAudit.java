@@ -3,6 +3,7 @@ package io.gemlog.verification;
 import static io.gemlog.verification.history.Invariant.SPARE_COPY;
 
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
@@ -14,9 +15,7 @@ import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Checks that no shard lacks a copy for long while its primary reaches the controllers and a spare
@@ -40,7 +39,7 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
   private final SimulatedCluster cluster;
   private final Map<Link, ProbeSeries> seriesByLink = new HashMap<>();
   private final Map<ShardVersion, Long> firstSeenNanos = new HashMap<>();
-  private final Set<ShardVersion> proposedVersions = new HashSet<>();
+  private final Map<ShardVersion, Integer> proposedCopyCounts = new HashMap<>();
 
   SpareAudit(Simulation simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
@@ -53,9 +52,12 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
       seriesByLink.keySet().removeIf(link -> link.spareId() == heartbeat.sender().serverId());
     } else if (message instanceof Propose propose) {
       // The controllers may have to delay the decision, as after their reboot.
-      propose.proposals().stream()
-          .filter(proposal -> !proposal.witnesses().isEmpty())
-          .forEach(each -> proposedVersions.add(new ShardVersion(each.shard(), each.expectedVersion())));
+      for (Proposal proposal : propose.proposals()) {
+        proposedCopyCounts.merge(
+            new ShardVersion(proposal.shard(), proposal.expectedVersion()),
+            proposal.isDryRun() ? 0 : proposal.getCopySet().size(),
+            Math::max);
+      }
     } else if (message instanceof LatencyProbe probe) {
       // A primary adopts the verdicts of its peers, and does not repeat them in its own probes.
       seriesByLink.keySet().removeIf(link -> probe.slowServerIds().contains(link.spareId()));
@@ -93,7 +95,8 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
       ShardVersion version = new ShardVersion(shard.shard(), shard.version());
       long sinceNanos = firstSeenNanos.computeIfAbsent(version, _ -> nowNanos);
       SPARE_COPY.check(
-          nowNanos - sinceNanos < TIMEOUT_NANOS || proposedVersions.contains(version),
+          nowNanos - sinceNanos < TIMEOUT_NANOS
+              || proposedCopyCounts.getOrDefault(version, 0) > shard.getCopyCount(),
           "%s lacks a copy although its primary reaches serverId=%d",
           shard,
           link.spareId());

@@ -24,7 +24,8 @@ final class ClassInitializer {
   private ClassInitializer() {}
 
   static void initializeServerClasses() throws IOException {
-    for (Class<?> type : List.of(Message.class, Storage.class, Replicator.class, DataServer.class)) {
+    for (Class<?> type :
+        List.of(Message.class, Storage.class, Replicator.class, DataServer.class)) {
       initializeModule(type);
     }
   }
