@@ -6,6 +6,8 @@ A failing fault test may be replaced only by one as strict. An independent revie
 
 | Change | What it missed | Action |
 |---|---|---|
+| `FailoverScenarioTest` allowed 410 + 225 ms instead of 600 | A real delay: a wait of 125 ms was tested only every 100 ms. Of 40 seeds, the original failed 20 at `4cc2db7`, and the replacement 16. | The wait is a timer, and the limit is 600 ms again. All 40 pass. |
+| `SPARE_COPY` excused a configuration with any undecided proposal that has a witness | One that only keeps a witness | The proposal must add a copy |
 | The simulator permits a request for `admin reopen` once any copy has rebooted | Emptying a disk reboots its machine, so every lost disk satisfied that | A disk must have survived a reboot |
 | `interruptedSalvageLosesOnlyTheBlockAndMembersAgree` returns if the damaged block was obsolete | 5 of 30 seeds no longer salvaged | It damages further blocks until a salvage is needed |
 | The black-box checker accepts a subscription that ends as deleted | It also accepted one that continued into the recreated log | That violates `SUBSCRIPTION_ORDER` |
@@ -14,7 +16,7 @@ A failing fault test may be replaced only by one as strict. An independent revie
 | `StaggeredPowerCutScenarioTest` runs `reopen` and `declare-lost` | Nothing under load showed that crashes need neither | Both schedules also run without the reboot, and without an operator |
 | `LifecycleScenarioTest` crashes the controllers instead of rebooting them | The TTL during the new wait | Another case has that wait |
 
-The first two attempts at the first row raised false alarms in 7 and 6 of 500 seeds. They tested the disk in each view, but a shard still asks for a confirmation just after its last disk is lost too. The check now remembers that the disk returned after a reboot.
+Two attempts at the check of `reopen` raised false alarms, the first in 7 of 500 seeds. They tested the disk in each view, but a shard still asks for a confirmation just after its last disk is lost too. The check now remembers that the disk returned after a reboot, and passed those and 400 further seeds.
 
 ## Accepted
 
@@ -38,4 +40,4 @@ The first two attempts at the first row raised false alarms in 7 and 6 of 500 se
 ## What remains weaker
 
 - `SalvageAudit` accepts any acknowledged append in an unconfirmed log. Only the scenarios would notice a salvage that confirms too little.
-- `SPARE_COPY` trusts the servers' own verdicts of lateness and slowness.
+- `SPARE_COPY` trusts the servers' own verdicts of lateness and slowness. It times the proposal of a witness, and only `CONVERGENCE` would notice that the controllers never decide it.
