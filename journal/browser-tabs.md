@@ -49,14 +49,22 @@ To return, a client opens a second socket to its first server, asks for `/ready`
 
 A tail began its next page as soon as the previous one was written, so a room of 1,000 kept the gateways' loops busy whatever its rate. It now pauses 80 µs per reader after a page, and at most 40 ms. A sparse edit does not wait, and a full page ends the pause.
 
-On a busy machine with saturated servers of one core, the gateways took 61% of the CPU before and 45% after, in one run each.
+It has been measured only on a busy machine, where the generator was late by up to 120 ms at p99, so the two constants are untuned. These runs of 15 s alternated, with 120 editors among 600 tabs beside 300 others, and C1 only:
+
+| Figure | Without the pause | With it |
+|---|---|---|
+| The room's delivery p99, ms | 217, 175 | 141, 94 |
+| Other rooms' delivery p99, ms | 164, 220 | 109, 63 |
+| Servers, cores | 1.47, 1.49 | 1.30, 1.50 |
+
+In one pair of profiles of the full room on saturated servers, the gateways' share of the CPU fell from 61% to 45%.
 
 ## What remains, by expected gain
 
 1. **Presence outside the logs.** Awareness is 38% of the appends and half of the deliveries, and each update is three cluster operations: a read of the document's state, a creation, and the append. Every opening tab also replays 1,000 states.
 2. **The compilers on a server of one core.** With 1,000 tabs that open at once on new servers, the longest save was 2.6 to 5.5 s. `-XX:TieredStopAtLevel=1` gave 1.7 and 1.8 s, and halved the CPU of the first 35 s. Compilers at normal priority (7.9 and 4.9 s) and the default trap limits (3.4 and 3.6 s) did not help. The generator, equally cold on two cores, was up to 2 s late in those runs. An ahead-of-time cache with profiles is the next thing to try.
 3. **The provider's `HEAD` beside every append,** a linearizable read that looks for a trim. The append's response could carry the first entry number.
-4. **Overload is metastable.** At 6,000 tabs the backlog grew to 24 s, and nothing sheds opens or awareness before edits.
+4. **Overload is metastable.** At 6,000 tabs the backlog grew to 24 s, and nothing sheds opens or awareness before edits. Slow handshakes feed themselves too: a tab tries a further URL every 100 ms, and with 18 URLs on starved servers, the generators ran out of file descriptors at 7,000 connected tabs.
 5. **Idle tabs** cost one read through five threads each 25 s, and a new live read each minute. For 4 µs, a gateway must itself end the live reads that it cannot serve, and keep the others open. Its deadline sweep, twice a second over all sockets, is another 2 µs.
 6. **One write per tab for all of its logs.** The tails of a document and of its awareness pause independently.
 7. **Failover in 100 ms** needs a second socket, and a faster failover of the shard: with four servers, three quarters of the logs have a copy on the paused one.

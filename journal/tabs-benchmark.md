@@ -30,3 +30,9 @@ Most of the difference in latency is Node's timers and collector. The generator 
 A process had at most 20,000 file descriptors. `idle-tabs` with 6,000 tabs on one server had 6 of them refused with 503, so the target of 50,000 on a server could not be tried.
 
 The first run with 100,000 tabs connected only 40,000, with actions 150 s late. The busy machine got the blame, wrongly: 92% of the generator's CPU was in `bind`, which searches for a port that is free towards every destination. With `IP_BIND_ADDRESS_NO_PORT`, one generator opened 16,700 tabs in 20 s.
+
+Six generators with three URLs each then held 99,393 of 100,000 mostly idle tabs on average, on 18 servers, without an error. They used 1.4 cores together, and 900 MB of heap each. That machine was too busy for latencies.
+
+## Not measured
+
+Hocuspocus beyond 6,000 tabs, where it used half of its four cores; generators on several machines; a run behind nginx; and the comparison with the real providers after the client's pings changed.
