@@ -135,10 +135,10 @@ export class Connector {
 }
 
 function shuffle<T>(elements: readonly T[]): T[] {
-  return elements
-    .map((element) => ({ element, key: Math.random() }))
-    .sort((first, second) => first.key - second.key)
-    .map(({ element }) => element);
+  const remaining = [...elements];
+  return elements.flatMap(() =>
+    remaining.splice(Math.floor(Math.random() * remaining.length), 1),
+  );
 }
 
 function rotateLeft<T>(elements: readonly T[], count: number): T[] {
