@@ -42,6 +42,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Eager removal](eager-removal.md)
 - [The timeline of a failover](failover-timeline.md)
 - [The reversible swap](reversible-swap.md)
+- [A failover, measured step by step](measured-failover.md)
 - [Failover at peak load](failover-at-peak-load.md)
 - [Planned changes](planned-changes.md)
 - [Overload](overload.md)

@@ -59,3 +59,42 @@ Times in 30 s without a fault that two servers at once found a third overdue, on
 - **10 ms is out of reach:** a quiet server's own loop stalled for 15 ms.
 - **A failover is the noisiest moment of a pinned cluster.** Three of eight would have caused a further suspension at 20 ms. The threshold must rise for some seconds after each one.
 - **No fixed threshold fits** both the pinned and the saturated machine.
+
+## The largest step was not in the budget
+
+A crash is reconfigured after 180 ms, and yet saves take a second. Crashes at 75,000 appends/s with a part of the load removed, one run each, after the second decision and the barrier had been deleted:
+
+| Load | Last shard answers a write, ms | Longest save | Longest delivery |
+|---|--:|--:|--:|
+| All of `gemline`, with a profiler | 152 | 1,051 | 2,687 |
+| All of it, with fixed and touched heaps of 6 GiB | 144 | 446 | 2,179 |
+| No conditional appends | 118 | 430 | 770 |
+| No reads | 144 | 307 | 541 |
+| No subscribers | 142 | 141 | |
+
+A pause without reads and subscribers cost 548 ms, which is also when its last shard answered.
+
+In the profile, the C2 compiler went from idle to 0.7 to 0.8 cores on each survivor for 0.8 s, and the loops were not idle. `-Xlog:deoptimization=debug` gave the reason. `PerMethodTrapLimit=0` compiles the branches that have not run, but a branch that uses an **uninitialized class or an unlinked lambda** still becomes a trap. A repeated request is the first to carry `RequireHistory`, which discarded the compiled `ClientSession.onMessage`, `onRead` and `onWrite`. About 88,000 repeated subscriptions then arrived, ahead of the writes on the same connections, and each also decoded its shard's configuration from the view.
+
+| Change | Gain |
+|---|---|
+| A server initializes all of its classes at the start; two lambdas moved out of the hot methods; the history check uses the primary's configuration | Together, in three alternating runs without a trace: longest save **1,442, 1,434, 705 ms before, and 578, 279, 510 after**; longest delivery 1,671, 1,507, 1,958 and 1,155, 475, 623; longest save at the return 1,615, 868, 1,745 and 448, 423, 478. A restart took 2.9 to 3.2 s before, and 2.8 to 2.9 after. The three were not timed apart, and a pause was not timed. The table above had only the third. |
+| The wait for the preferred successor ends on a timer, not at the next tick | At most 125 ms instead of 225, in the simulator. It matters only if that successor fails too: in every run above, the takeovers of a pause were proposed with the removals. |
+
+Wrong guesses:
+
+- The successor's wait, the order of the view's pushes and a blocked link's fetch were listed as the first steps. On six servers none of them shows in the timeline, so the last two were left alone. They may matter at 400 servers.
+- I took the repeated subscriptions for the whole cause. Their intake was 6% of the loops' samples. They, and the reads, turn slow code into a backlog.
+- The trace had such a trap itself, in the method that wraps all input, so the longest saves of the first two tables may be too high. The runs without a trace were no better.
+- Profiles on the shared machine showed the history check, and little else of use: its baseline already had saves of seconds.
+
+## What remains, in order
+
+**The target of 50 ms is missed by a factor of ten** under `gemline`, and a faster verdict alone would not change that for a crash.
+
+1. **Keep the code compiled.** The remaining traps of a failover are `speculate_null_check` and `speculate_class_check`, as in `WriteQueues.findDelay` and `ClientSession.findShard`, and one in Netty's handler of a reset connection. Try `-XX:-UseTypeSpeculation`, and then real swaps of an empty shard at the start, which would also compile the steps themselves: decision and installation take 25 to 45 ms, against a roofline of 1.2.
+2. **Keep repeated subscriptions behind writes.** A client unlinks all of them in one loop task before it sends a write, and then sends them without a window. First writes arrive 10 to 130 ms after the installation. Unlink in steps, and send those of idle logs last.
+3. **Suspend on silence.** A server reports a peer that has sent nothing for the threshold after a request. With two reports, the leader applies each survivor's one request, as in [the model](reversible-swap.md). The threshold is twice the longest silence survived in the last minutes, from 20 to 400 ms, and is raised for some seconds after a suspension. By the counts above, that gives 20 to 40 ms on pinned servers and 100 to 200 on a saturated machine. It also removes most of a pause's backlog, whose transfer to the witnesses takes 45 to 100 ms.
+4. **Name the standby in the configuration,** so that the leader can check that a suspension costs no copy.
+5. **Leave out both hedges** until the rest is measured. After a crash, the backlog is acknowledged 25 to 50 ms after the installation, mostly for opening segments in cold code; the records of 25 ms are a few milliseconds of that. A client's hedge saves half a round trip once step 2 is done. Together they need 7 of the model's 18 rules.
+6. **Capacity.** At 150,000 appends/s, five servers of two cores do not sustain the load, whatever the failover does.

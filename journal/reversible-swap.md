@@ -31,4 +31,4 @@ The proposal's rules hold: the search found no violation with all of them, in up
 | A suspect's request is repeated until decided | It may be dropped | It keeps the copy count, so unlike a proposal to continue alone it restricts no acknowledgment. The leader can refuse for any reason, and needs to tell nobody. |
 | A suspension has a state of its own | It is an ordinary configuration | The suspect becomes the next standby, and the existing join undoes it. |
 
-Seven of the 18 rules exist only for the two kinds of hedge. Whether those are worth their rules is a question for the measured timeline.
+Seven of the 18 rules exist only for the two kinds of hedge. Whether those are worth their rules is a question for [the measured timeline](measured-failover.md), which advises against them for now.

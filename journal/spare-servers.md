@@ -38,4 +38,6 @@ Both are one mistake: a mechanism that protects latency was allowed to cost a co
 
 ## Tests
 
-`PromptWitnessScenarioTest`, `DistantSpareScenarioTest` and `ThirdCopyScenarioTest` failed before. The simulation's invariant `SPARE_COPY` failed in 1 of 200 seeds before.
+`PromptWitnessScenarioTest`, `DistantSpareScenarioTest` and `ThirdCopyScenarioTest` failed before. The simulation's invariant `SPARE_COPY` failed in 1 of 200 seeds before. That was its first version, which also raised three false alarms in later seeds: it compared only the primary's incarnation number, ignored adopted verdicts, and blamed the primary for an undecided proposal. Whether the final version catches the old code was not run.
+
+On six real servers, the tester's two scripts now show no shard on two copies after the outages, none of 1,000 appends lost, and three copies at the first sample, 1 s after the spares returned.
