@@ -17,6 +17,7 @@ Both are one mistake: a mechanism that protects latency was allowed to cost a co
 | Five watched peers | Yes, if three of them were draining, full, slow or quarantined | Each such peer adds another |
 | The timeout of a connection attempt | Yes: after a partition, a lost SYN held the link down for up to 1 s | The first heartbeat starts a new attempt |
 | `quarantine-time`, 10 s and doubling | Yes: three disks that had stalled once, and one dead server of six | A recovered disk leaves its quarantine when other faults leave fewer than three servers |
+| A spare server that only a backup reaches | Yes, for as long as the paths were cut. A later tester (a model) found it. | The primary hands off to that backup, after the timeouts of any cut path, about 8 s |
 | A draining target | Yes | It ranks last among the healthy peers |
 | `handoff-delay`, `SlowRelapses`, `MoveBackoff`, `max-learners`, `repair-delay`, `transfer-rate` | No. They delay members and primaries, for which witnesses stand in. | Unchanged |
 | The limit on a server's incarnations | Yes, after 409 restarts without a completed catch-up, with 240 shards on six servers | Kept, since it bounds [the heap](HD4-segments-of-a-restarting-witness.md). Another spare is used if there is one, and the learner no longer waits for its backoff. |
