@@ -198,7 +198,7 @@ final class DefaultClient implements BackupClient {
                     cursor.validate();
                     return CompletableFuture.completedFuture(cursor);
                   })
-              : verifyCursor(log, cursor);
+              : verifyCursorWithoutTimeout(log, cursor);
       verification.whenComplete(
           (verified, failure) -> {
             if (failure != null) {
@@ -216,6 +216,29 @@ final class DefaultClient implements BackupClient {
                     subscriber));
           });
     };
+  }
+
+  /** A subscription has no timeout, so its verification repeats throughout an outage. */
+  private CompletableFuture<LogCursor> verifyCursorWithoutTimeout(String log, LogCursor cursor) {
+    CompletableFuture<LogCursor> result = new CompletableFuture<>();
+    repeatVerification(log, cursor, result);
+    return result;
+  }
+
+  private void repeatVerification(
+      String log, LogCursor cursor, CompletableFuture<LogCursor> result) {
+    verifyCursor(log, cursor)
+        .whenComplete(
+            (verified, failure) -> {
+              if (failure == null) {
+                result.complete(verified);
+              } else if (failure instanceof RejectedException rejection
+                  && rejection.getReason() == RejectedException.Reason.TIMEOUT) {
+                repeatVerification(log, cursor, result);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,20 @@ final class LogIdentityScenarioTest extends DiskExchangeScenario {
     var subscriber = subscribeAfter(client, start);
     assertEntryNumber(appendAt(client, start), 2);
     waitUntil(() -> subscriber.entries.size() == 1);
+  }
+
+  @Test
+  void subscriptionAfterACursorOutlastsTheTimeout() {
+    LogCursor cursor = append("b").cursor();
+    append("c");
+    powerOff(primary, backup1, backup2);
+
+    var subscriber = subscribeAfter(client.withTimeout(Duration.ofSeconds(1)), cursor);
+    runFor(Duration.ofSeconds(5));
+    recoverCluster();
+
+    waitUntil(() -> !subscriber.entries.isEmpty() || subscriber.completion.isDone());
+    assertThat(decode(subscriber.entries)).containsExactly("c");
   }
 
   @Test
