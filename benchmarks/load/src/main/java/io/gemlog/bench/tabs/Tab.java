@@ -59,6 +59,11 @@ final class Tab {
         : Stream.of(subscription, presence.subscription);
   }
 
+  /** Any thread may call this. */
+  boolean isSendingPresence() {
+    return presence != null && presence.isSending();
+  }
+
   void addEdit(long dueNanos, int sizeBytes) {
     context.outstandingCount.incrementAndGet();
     if (!room.large()) {

@@ -159,6 +159,9 @@ public final class TabGenerator implements Load {
   public RunResult verify(Measurement measurement, Duration deliveryTimeout)
       throws InterruptedException {
     runForUsers(TabUser::stopActions);
+    // A state that is acknowledged after the wait for deliveries would count as undelivered.
+    Waits.waitUntil(
+        deliveryTimeout, () -> context.openTabs.stream().noneMatch(Tab::isSendingPresence));
     waitForDeliveries(deliveryTimeout);
     Findings violations = context.checker.getViolations();
     streamSubscriptions()

@@ -23,7 +23,7 @@ final class TabPresence {
   private final TabClient.Producer producer;
   private long stateDueNanos;
   private boolean changed;
-  private boolean sending;
+  private volatile boolean sending;
   private boolean renewing = true;
 
   TabPresence(TabContext context, TabClient client, Room room, long dueNanos) {
@@ -46,6 +46,11 @@ final class TabPresence {
     if (!sending) {
       sendState();
     }
+  }
+
+  /** Any thread may call this. */
+  boolean isSending() {
+    return sending;
   }
 
   void stopRenewals() {
