@@ -35,10 +35,12 @@ The first plan was to let a server end the wait by showing its view *index*. Tha
 
 Floors are in no view. With an old floor, a removed member passed for complete although the sole member was running (`OUTDATED_FLOOR`). Marking the floor inexact would have demanded `admin reopen` after every power cut of a sole member, so the recovery only has to hear that member.
 
+The first version awaited only members and witnesses, and the model excused the consequence: a former member replaces a dead sole member at its floor, commits, and is away when the rolled-back controllers hear from the old one. Awaiting the former holders looked too expensive, since those of a sole member are usually down. But the wait needs several rebooted controllers too, and none of the 144 scenarios about reboots, sole members and controller outages ran into it. So such a shard now awaits all holders (`AWAITED_HOLDERS`), and the model has no excuse left. A sole member that kept running must not raise its floor meanwhile, which made a refused floor temporary for the first time: the server now repeats it.
+
 ## What remains
 
 - Several disks are rolled back across a reboot, and no current copy is intact. Blocking there would block after every power cut.
-- The controllers lose a decision that no member or witness had stored: a server writes its view in the background, and a removed member can replace a dead sole member at its floor. Awaiting every former holder would block sole members, whose other holders are usually down.
+- The controllers lose a decision that no server had stored, because a server writes its view in the background. The primary must lose power within that write. Holding commits until it ends would close the gap, but about every second write of a failover replaces the file, with two syncs and a rename, and a full disk would then stop commits. That was not built.
 - A paused leader can commit one entry that it had prepared before two other controllers were rolled back.
 - If the late server's index is the higher one, the leader still stops for a forced recovery. Servers that registered meanwhile then halt once, and need a restart.
 

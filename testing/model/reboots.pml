@@ -16,6 +16,7 @@
 #define AWAITED_VIEWS 1
 #define VIEW_ADOPTION 2
 #define OUTDATED_FLOOR 3
+#define AWAITED_HOLDERS 4
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -48,13 +49,14 @@ byte reboot_count;
 
 /* History: the property reads it, and the protocol does not. */
 byte commit_count;
-bool has_bypassed_members; /* Since the snapshot, a recovery that no member has seen. */
-bool is_loss_unavoidable;
 
 hidden byte i, found, p2_holds;
 
 #define EQUALS(a, b) (a.version == b.version && a.timeline == b.timeline)
-#define IS_FROZEN ((log.current.members & log.awaited_servers) != 0)
+/* Every server is a holder. */
+#define DECIDING_SERVERS \
+  (HAS(AWAITED_HOLDERS) && IS_SINGLE(log.current.members) -> ALL_SERVERS : log.current.members)
+#define IS_FROZEN ((DECIDING_SERVERS & log.awaited_servers) != 0)
 #define CAN_DECIDE (!IS_FROZEN && log.current.version < VERSIONS)
 
 inline copy_configuration(source, target) {
@@ -81,12 +83,12 @@ inline publish_members(new_members, proposer) {
 
 /* A sole member commits only up to a floor that the log has accepted. */
 inline try_commit(p) {
-  found = !IS_SINGLE(views[p].members) || EQUALS(views[p], log.current);
+  found = !IS_SINGLE(views[p].members) || (EQUALS(views[p], log.current) && !IS_FROZEN);
   for (i : 0 .. SERVERS - 1) {
     found = found && (!CONTAINS(views[p].members, i) || EQUALS(views[i], views[p]))
   }
   WHEN(found)
-    p2_holds = tails[p] == commit_count || is_loss_unavoidable;
+    p2_holds = tails[p] == commit_count;
     assert(p2_holds);
     commit_count++;
     for (i : 0 .. SERVERS - 1) {
@@ -104,7 +106,6 @@ inline try_recover(s, responders) {
     found = found && (!CONTAINS(responders, i) || tails[i] <= tails[s])
   }
   WHEN(found)
-    has_bypassed_members = has_bypassed_members || (responders & log.current.members) == 0;
     publish_members(SET(s), s);
     for (i : 0 .. SERVERS - 1) {
       WHEN(CONTAINS(responders, i)) copy_configuration(log.current, views[i]) END
@@ -170,13 +171,11 @@ init {
   do
   :: d_step { reboot_count < REBOOTS ->
       copy_log(log, snapshot);
-      has_bypassed_members = false;
       print_state('S')
     }
   /* Without the step above directly before it, this is a rollback. */
   :: d_step { reboot_count < REBOOTS ->
       reboot_count++;
-      is_loss_unavoidable = is_loss_unavoidable || has_bypassed_members;
       copy_log(snapshot, log);
       log.awaited_servers = (HAS(AWAITED_VIEWS) -> ALL_SERVERS : 0);
       log.is_floor_outdated = HAS(OUTDATED_FLOOR);

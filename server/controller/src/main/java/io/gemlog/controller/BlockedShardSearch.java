@@ -2,6 +2,7 @@ package io.gemlog.controller;
 
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.OperatorRules;
+import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.DegradedShard;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -59,7 +60,7 @@ final class BlockedShardSearch {
     BlockedShard frozen =
         describeWait(
             shard,
-            shard.getCopySet().stream().map(Member::serverId).filter(awaitedViewIds::contains));
+            RebootRules.getDecidingServerIds(shard).stream().filter(awaitedViewIds::contains));
     return frozen != null || degraded.runningMemberCount() > 0
         ? frozen
         : findBlockedRecovery(shard);

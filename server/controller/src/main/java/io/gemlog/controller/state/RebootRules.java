@@ -4,14 +4,15 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.Collection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The rules after a reboot of several controllers, whose log may then lack decisions. Every
- * server's view is <i>awaited</i>, and a shard is <i>frozen</i> while that of a member or witness
- * is. A frozen shard keeps its version, so a higher one in any view is a lost decision, and is
- * adopted. testing/model/reboots.pml checks these rules.
+ * server's view is <i>awaited</i>, and a shard is <i>frozen</i> while that of a server is which
+ * could have made its next decision. A frozen shard keeps its version, so a higher one in any view
+ * is a lost decision, and is adopted. testing/model/reboots.pml checks these rules.
  */
 public final class RebootRules {
   private static final Logger LOG = LoggerFactory.getLogger(RebootRules.class);
@@ -22,11 +23,22 @@ public final class RebootRules {
     return isFrozenSince(state, shard, Long.MAX_VALUE);
   }
 
+  /**
+   * Returns the servers of which one has seen any later configuration of {@code shard}. A former
+   * holder can reopen a fenced shard, or replace a sole member at its floor, without telling a
+   * member.
+   */
+  public static Collection<Integer> getDecidingServerIds(ShardConfiguration shard) {
+    return shard.isFenced() || shard.getCopyCount() == 1
+        ? shard.getHolders()
+        : shard.getCopySet().stream().map(Member::serverId).toList();
+  }
+
   /** Returns whether {@code shard} has been frozen since {@code viewIndex} or earlier. */
   private static boolean isFrozenSince(
       ClusterState state, ShardConfiguration shard, long viewIndex) {
-    for (Member copy : shard.getCopySet()) {
-      long awaitedViewIndex = state.getAwaitedViewIndex(copy.serverId());
+    for (int serverId : getDecidingServerIds(shard)) {
+      long awaitedViewIndex = state.getAwaitedViewIndex(serverId);
       if (awaitedViewIndex > 0 && awaitedViewIndex <= viewIndex) {
         return true;
       }

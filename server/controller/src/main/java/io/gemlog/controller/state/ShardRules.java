@@ -237,7 +237,8 @@ final class ShardRules {
       ShardConfiguration current = state.findShard(floor.shard());
       if (current != null
           && current.epoch() == floor.epoch()
-          && current.getPrimary().equals(request.sender())) {
+          && current.getPrimary().equals(request.sender())
+          && !RebootRules.isFrozen(state, current)) {
         ShardDetails details = state.getShardDetails(floor.shard());
         details.raiseFloor(floor.position());
         details.floorExact |= floor.position().epoch() == floor.epoch();

@@ -42,6 +42,10 @@ public final class FloorRecorder {
   private final ControllerLink controllers;
   private final LongSupplier startRound;
   private final Set<Client> waitingClients = new LinkedHashSet<>();
+
+  /** Those whose latest floor is outstanding, or was refused and must be sent again. */
+  private final Set<Client> unconfirmedClients = new LinkedHashSet<>();
+
   private final Set<Runnable> barrierCallbacks = new LinkedHashSet<>();
   private final Map<Integer, EpochBoundary> boundariesByShard = new TreeMap<>();
   private final DeferredTask sendTask;
@@ -69,6 +73,7 @@ public final class FloorRecorder {
   /** Leaves {@code client} out of the next batch. It may still hear of the outstanding one. */
   public void cancelRaise(Client client) {
     waitingClients.remove(client);
+    unconfirmedClients.remove(client);
   }
 
   /** Runs {@code callback} once the controllers have decided a batch that is sent after now. */
@@ -85,6 +90,9 @@ public final class FloorRecorder {
 
   public void onTick(long nowNanos) {
     if (nowNanos - sentNanos >= RESEND_INTERVAL_NANOS) {
+      if (outstanding == null) {
+        unconfirmedClients.forEach(this::requestRaise);
+      }
       sendOutstandingBatch();
     }
   }
@@ -95,6 +103,7 @@ public final class FloorRecorder {
             && barrierCallbacks.isEmpty()
             && boundariesByShard.isEmpty())) {
       List<Client> clients = List.copyOf(waitingClients);
+      unconfirmedClients.addAll(clients);
       waitingClients.clear();
       List<Floor> floors = clients.stream().map(Client::selectFloor).toList();
       outstanding =
@@ -126,6 +135,7 @@ public final class FloorRecorder {
     for (int index = 0; index < batch.clients().size(); index++) {
       Floor floor = batch.command().floors().get(index);
       if (raisedShards.contains(floor.shard())) {
+        unconfirmedClients.remove(batch.clients().get(index));
         batch.clients().get(index).onFloorRaised(floor, reply.requestId());
       }
     }

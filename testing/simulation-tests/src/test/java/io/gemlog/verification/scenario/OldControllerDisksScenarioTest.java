@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.replication.control.ViewStore;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every controller returns to a disk from before the primary continued alone with entry "b". */
 final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
@@ -102,6 +104,69 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     assertEntries("a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soleMemberWaitsForTheFormerMemberThatReplacedIt(boolean keepsRunning) {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    runFor(ofSeconds(1));
+    List<Snapshot> oldDisks = copyControllerDisks();
+    if (keepsRunning) {
+      network.partition(List.of(primary.getMachine()));
+    } else {
+      powerOff(primary);
+    }
+    startNodes(List.of(backup1));
+    append("b");
+    powerOff(backup1);
+    network.removeObserver(cluster.getMonitor());
+    restartOnDisks(controllers, oldDisks);
+    if (keepsRunning) {
+      network.healAllLinks();
+    } else {
+      startNodes(List.of(primary));
+    }
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().reason()).contains(backup1.toString());
+    startNodes(backups);
+    if (keepsRunning) {
+      // No restart has taken the index of the log beyond that of the former member's view.
+      awaitResult(cluster.getAdmin().forceRecovery());
+    }
+    reopenAsAdvised();
+    assertEntries("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a commit does not wait until the primary has stored its view",
+      withExceptions = AssertionError.class)
+  void keepsEntryOfADecisionThatThePrimaryHadNotStored() {
+    primary.getDisk().stallWorker(ViewStore.FILE_NAME, ofSeconds(20));
+    rollBackControllers(() -> backups.forEach(this::crash));
+    messages.select(Inventory.class).from(primary).drop();
+    selectProposals(primary).drop();
+    startNodes(cluster.getServers());
+    messages.stopDropping();
+
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void runningSoleMemberServesAgainOnceTheFormerMembersAreDeclaredLost() {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    restartOnDisks(controllers, copyControllerDisks());
+    declareLost(backup1);
+    var append = client.append(LOG, encode("b"));
+    runFor(ofSeconds(1));
+    assertThat(append).isNotDone();
+    declareLost(backup2);
+
+    assertEntryNumber(append, 2);
+  }
+
   @Test
   void rebootsOfOneControllerAtATimeAwaitNoServer() {
     for (ClusterNode controller : controllers) {
@@ -116,9 +181,12 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     assertEntryNumber(client.append(LOG, encode("b")), 2);
   }
 
+  private List<Snapshot> copyControllerDisks() {
+    return controllers.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+  }
+
   private void rollBackControllers(Runnable stopBackups) {
-    List<Snapshot> oldDisks =
-        controllers.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    List<Snapshot> oldDisks = copyControllerDisks();
     stopBackups.run();
     append("b");
     runFor(ofSeconds(5));
