@@ -39,6 +39,7 @@ import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import io.gemlog.protocol.message.ControlMessage.FetchRecoveries;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.RecoveriesResult;
@@ -88,6 +89,7 @@ final class Leader {
   private final RelayedContacts relayedContacts;
   private final RegistrationGuard registrations;
   private final RebootGuard reboots;
+  private final Suspensions suspensions;
   private final Planner planner;
   private final ArbiterManager arbiters;
   private final StatusReporter statuses;
@@ -114,6 +116,7 @@ final class Leader {
     this.commands = commands;
 
     liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    suspensions = new Suspensions(loop, state, commands, liveness);
     relayedContacts = new RelayedContacts(loop, state);
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);
     planner =
@@ -177,6 +180,7 @@ final class Leader {
           when advance.expectedMillis() == state.getView().getMetadata().reachedTimeMillis() ->
           commands.submitCommand(new Request(advance));
       case ShardAlerts alerts -> liveness.recordAlerts(alerts);
+      case PeerObservation observation -> suspensions.handleObservation(observation);
       case SlowPeers report -> liveness.recordSlowPeers(report);
       case FetchRecoveries fetch -> {
         ShardConfiguration current = state.findShard(fetch.shard());
@@ -349,6 +353,7 @@ final class Leader {
     }
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
     reboots.runRound();
+    suspensions.runRound();
     routineReports.values().forEach(report -> commands.submitCommand(new Request(report)));
     routineReports.clear();
     publishControllers();

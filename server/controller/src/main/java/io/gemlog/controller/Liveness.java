@@ -15,6 +15,7 @@ import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.SlowPeers;
+import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
@@ -172,6 +173,14 @@ final class Liveness {
         && contact.incarnation() == member.incarnation()
         && loop.getNanoTime() - contact.reportNanos() < REPORT_TIMEOUT_NANOS
         && state.isReady(member);
+  }
+
+  /** Sends {@code message} on the connection of the last report, if that is open. */
+  void sendToServer(Member server, Message message) {
+    Contact contact = contacts.get(server.serverId());
+    if (contact != null && contact.connection() != null) {
+      contact.connection().send(message);
+    }
   }
 
   /** Returns whether {@code serverId} has not reported to this leader for {@code repair-delay}. */

@@ -72,7 +72,7 @@ public final class Backup implements ReplicaRole {
    * failure first would take over all of the failed server's shards, and with them its whole load.
    */
   private boolean waitsForSuccessor(ShardConfiguration configuration) {
-    Member successor = Survivors.selectSuccessor(configuration);
+    Member successor = configuration.selectSuccessor();
     long nowNanos = context.loop().getNanoTime();
     // Servers share a verdict of slowness at once, but notice silence up to a heartbeat and a tick
     // apart.

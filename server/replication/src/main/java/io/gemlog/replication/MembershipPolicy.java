@@ -334,7 +334,7 @@ final class MembershipPolicy {
         && areCopiesHealthy()
         && !replicaSet.hasJoiningLearners()
         && replica.getStorage().getCommitSequence() >= epochStartSequence) {
-      proposePrimary(Survivors.selectSuccessor(configuration), reason);
+      proposePrimary(configuration.selectSuccessor(), reason);
     }
   }
 

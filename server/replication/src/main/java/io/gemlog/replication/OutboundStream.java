@@ -147,7 +147,7 @@ final class OutboundStream {
   void sendRecord(ShardRecord record) {
     if (peer != null) {
       sentCommitSequence = storage.getCommitSequence();
-      peer.send(new Replicate(replica.getShard(), streamId, sentCommitSequence, record));
+      peer.sendRequest(new Replicate(replica.getShard(), streamId, sentCommitSequence, record));
     }
   }
 

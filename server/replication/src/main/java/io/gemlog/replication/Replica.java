@@ -15,6 +15,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.Position;
+import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.ShardStorage;
@@ -289,11 +290,26 @@ final class Replica {
       sealCheck = new SealCheck(context, this);
     }
     witnessDuty.onReconfigured();
+    markRemovedMembers(previous);
     ReplicaRole.Type nextType = selectRoleType();
     if (nextType == roleType && next.epoch() == previous.epoch() && !next.isFenced()) {
       role.onReconfigured();
     } else {
       transitionToRole(nextType);
+    }
+  }
+
+  /** This server may not have noticed the silence for which the leader has removed a member. */
+  private void markRemovedMembers(ShardConfiguration previous) {
+    for (Member member : previous.members()) {
+      if (!previous.isFenced()
+          && !configuration.members().contains(member)
+          && configuration.targets().contains(member.serverId())) {
+        Peer peer = context.peers().findPeer(member);
+        if (peer != null) {
+          peer.markSuspended();
+        }
+      }
     }
   }
 

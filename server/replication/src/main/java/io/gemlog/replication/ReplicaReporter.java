@@ -58,6 +58,7 @@ final class ReplicaReporter {
     context.metrics().set(Metric.LOG_INDEX_BYTES, storage.getIndexMemory().getUsedBytes());
     context.metrics().set(Metric.LOG_INDEX_LIMIT_BYTES, storage.getIndexMemory().getLimitBytes());
     sendAlerts(replicas);
+    context.peers().getSilenceMonitor().sendObservation();
     List<SlowServer> slowServers = context.peers().listSlowServers();
     if (!slowServers.isEmpty()) {
       context.controllers().send(new SlowPeers(context.self(), slowServers));

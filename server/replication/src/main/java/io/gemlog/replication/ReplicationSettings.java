@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 public record ReplicationSettings(
     long slowPeerDelayNanos,
     long slowPeerTimeoutNanos,
+    long minSuspensionTimeoutNanos,
     long failureTimeoutNanos,
     long soleFailureTimeoutNanos,
     long stallTimeoutNanos,
@@ -51,6 +52,11 @@ public record ReplicationSettings(
           "slow-peer-timeout",
           "3s",
           "Time for which a peer must be overdue before it is replaced.");
+  public static final Setting<Long> MIN_SUSPENSION_TIMEOUT =
+      Setting.ofPositiveNanos(
+          "min-suspension-timeout",
+          "15ms",
+          "Least silence after which a spare server takes a member's place. Noise raises it.");
   public static final Setting<Long> FAILURE_TIMEOUT =
       Setting.ofPositiveNanos(
           "failure-timeout", "400ms", "Silence after which a member is removed.");
@@ -127,6 +133,7 @@ public record ReplicationSettings(
           HOST,
           SLOW_PEER_DELAY,
           SLOW_PEER_TIMEOUT,
+          MIN_SUSPENSION_TIMEOUT,
           FAILURE_TIMEOUT,
           SOLE_FAILURE_TIMEOUT,
           STALL_TIMEOUT,
@@ -158,6 +165,7 @@ public record ReplicationSettings(
     return new ReplicationSettings(
         settings.get(SLOW_PEER_DELAY),
         settings.get(SLOW_PEER_TIMEOUT),
+        settings.get(MIN_SUSPENSION_TIMEOUT),
         settings.get(FAILURE_TIMEOUT),
         settings.get(SOLE_FAILURE_TIMEOUT),
         settings.get(STALL_TIMEOUT),

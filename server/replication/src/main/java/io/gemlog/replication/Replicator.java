@@ -225,6 +225,10 @@ public final class Replicator {
     }
     long nowNanos = context.loop().getNanoTime();
     context.detector().onTick(nowNanos);
+    context
+        .peers()
+        .getSilenceMonitor()
+        .setAvailable(!context.detector().isQuarantined() && !context.departure().hasStarted());
     nanosSinceTick += context.detector().getTickNanos();
     if (nanosSinceTick >= ReplicationSettings.TICK_NANOS) {
       nanosSinceTick -= ReplicationSettings.TICK_NANOS;

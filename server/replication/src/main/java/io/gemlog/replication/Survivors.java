@@ -69,14 +69,6 @@ final class Survivors {
     return false;
   }
 
-  /** Returns the backup that should follow the primary. The shards of a primary spread evenly. */
-  static Member selectSuccessor(ShardConfiguration configuration) {
-    List<Member> backups = configuration.getBackups();
-    // Fibonacci hashing, since placement makes the shards of one primary an arithmetic sequence.
-    long fraction = Integer.toUnsignedLong(configuration.shard() * 0x9e3779b9);
-    return backups.get((int) ((fraction * backups.size()) >>> Integer.SIZE));
-  }
-
   /** Describes the evidence against each of {@code failed}. */
   static String describeFailures(ReplicationContext context, List<Member> failed) {
     StringJoiner description = new StringJoiner("; ");

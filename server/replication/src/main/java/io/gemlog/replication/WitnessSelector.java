@@ -1,16 +1,13 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Member;
-import io.gemlog.protocol.cluster.ServerLocation;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.protocol.cluster.WitnessRanking;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +16,6 @@ import org.jspecify.annotations.Nullable;
  * while appends wait, and avoids streams and lambdas.
  */
 record WitnessSelector(ReplicationContext context, ShardConfiguration configuration) {
-  /** Each restart of a witness adds a segment to each shard. So many take about 27 MiB of heap. */
-  private static final int MAX_SEGMENTS_PER_SERVER = 1 << 14;
-
-  private static final int MIN_INCARNATION_LIMIT = 4;
 
   /** Returns whether a healthy server could become a further witness. */
   boolean hasCandidate() {
@@ -92,7 +85,9 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
           || removed.contains(member)
           || (isDraining(member) && !configuration.targets().contains(member.serverId()))
           || (copySet.size() >= context.settings().minReplicas()
-              && (full || hasReachedIncarnationLimit(member)))) {
+              && (full
+                  || WitnessRanking.hasReachedIncarnationLimit(
+                      context.view(), configuration, member)))) {
         continue;
       }
       boolean responsive =
@@ -103,35 +98,15 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       boolean lastResort =
           isUrgent(copySet.size()) && (responsive || (stalled && peer.isPossiblyReachable()));
       int healthRank = usable ? (isPreferred(peer) ? 0 : 1) : (responsive ? 2 : 3);
-      long score = computeScore(member, copySet, healthRank);
+      long score =
+          ((long) healthRank << WitnessRanking.COST_BITS)
+              + WitnessRanking.computeCost(context.view(), configuration.shard(), member, copySet);
       if ((usable || lastResort) && score < bestScore) {
         best = member;
         bestScore = score;
       }
     }
     return best;
-  }
-
-  /** Returns whether the server of {@code member} must catch up before it adds another copy. */
-  private boolean hasReachedIncarnationLimit(Member member) {
-    long limit =
-        Math.max(
-            MIN_INCARNATION_LIMIT,
-            (long) MAX_SEGMENTS_PER_SERVER
-                * context.view().getServerCount()
-                / context.view().getShardCount());
-    if (configuration.formerCopySets().size() + 1 < limit) {
-      return false;
-    }
-    Set<Member> incarnations = new HashSet<>();
-    for (List<Member> copySet : configuration.getCopySets()) {
-      for (Member holder : copySet) {
-        if (holder.serverId() == member.serverId() && !holder.equals(member)) {
-          incarnations.add(holder);
-        }
-      }
-    }
-    return incarnations.size() >= limit;
   }
 
   private boolean isUsable(Peer peer) {
@@ -146,17 +121,6 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
 
   private boolean isDraining(Member member) {
     return context.view().getServer(member.serverId()).draining();
-  }
-
-  /** Orders by {@code healthRank}, then by shared failure domains, then by a hash of the shard. */
-  private long computeScore(Member candidate, List<Member> copySet, int healthRank) {
-    ServerLocation location = context.view().getServer(candidate.serverId()).location();
-    long cost = (long) healthRank << Byte.SIZE;
-    for (Member member : copySet) {
-      cost += location.getConflictCost(context.view().getServer(member.serverId()).location());
-    }
-    int hash = Hashing.hash(Hashing.compoundKey(configuration.shard(), candidate.serverId()));
-    return (cost << Integer.SIZE) + Integer.toUnsignedLong(hash);
   }
 
   private static boolean includesServer(List<Member> processes, Member process) {

@@ -149,6 +149,14 @@ public record ShardConfiguration(
     return members.subList(1, members.size());
   }
 
+  /** Returns the backup that should follow the primary. The shards of a primary spread evenly. */
+  public Member selectSuccessor() {
+    List<Member> backups = getBackups();
+    // Fibonacci hashing, since placement makes the shards of one primary an arithmetic sequence.
+    long fraction = Integer.toUnsignedLong(shard * 0x9e3779b9);
+    return backups.get((int) ((fraction * backups.size()) >>> Integer.SIZE));
+  }
+
   /** Returns the processes for which a commit waits: the members, then the witnesses. */
   public List<Member> getCopySet() {
     List<Member> copySet = new ArrayList<>(members);

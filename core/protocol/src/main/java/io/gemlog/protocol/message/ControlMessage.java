@@ -155,6 +155,50 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
+  /** A server that has sent nothing for {@code thresholdNanos} or more since a request. */
+  record SilentPeer(Member server, long silenceNanos, long thresholdNanos) {
+    public void writeTo(ByteWriter writer) {
+      server.writeTo(writer);
+      writer.writeVarLong(silenceNanos).writeVarLong(thresholdNanos);
+    }
+
+    static SilentPeer readFrom(ByteReader reader) {
+      return new SilentPeer(Member.readFrom(reader), reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /**
+   * What {@code sender} knows of its peers. It accompanies each {@link Report}, and is repeated
+   * every few milliseconds while a peer is silent.
+   *
+   * @param usablePeers those with which {@code sender} could continue a shard as its primary
+   */
+  record PeerObservation(Member sender, List<SilentPeer> silentPeers, List<Member> usablePeers)
+      implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      sender.writeTo(writer);
+      writer.writeList(silentPeers, SilentPeer::writeTo).writeList(usablePeers, Member::writeTo);
+    }
+
+    static PeerObservation readFrom(ByteReader reader) {
+      return new PeerObservation(
+          Member.readFrom(reader),
+          reader.readList(SilentPeer::readFrom),
+          reader.readList(Member::readFrom));
+    }
+  }
+
+  /** The leader's probe of a server that a peer finds silent. A {@link PeerObservation} answers. */
+  record RequestObservation() implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {}
+
+    static RequestObservation readFrom(ByteReader reader) {
+      return new RequestObservation();
+    }
+  }
+
   /**
    * Independent compare-and-set requests. Another server may relay them. While only its peers reach
    * the leader, a server sends an empty list every second, to show that it is running.

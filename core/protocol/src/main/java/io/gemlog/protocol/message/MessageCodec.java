@@ -89,6 +89,10 @@ public final class MessageCodec {
         105, ControlMessage.RecoveriesResult.class, ControlMessage.RecoveriesResult::readFrom);
     registerType(99, ControlMessage.StoredView.class, ControlMessage.StoredView::readFrom);
     registerType(94, ControlMessage.SlowPeers.class, ControlMessage.SlowPeers::readFrom);
+    registerType(
+        96, ControlMessage.PeerObservation.class, ControlMessage.PeerObservation::readFrom);
+    registerType(
+        97, ControlMessage.RequestObservation.class, ControlMessage.RequestObservation::readFrom);
     registerType(95, ControlMessage.ShardAlerts.class, ControlMessage.ShardAlerts::readFrom);
     registerType(
         112, ControllerMessage.RaftEnvelope.class, ControllerMessage.RaftEnvelope::readFrom);

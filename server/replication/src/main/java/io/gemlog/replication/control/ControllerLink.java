@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.ControlMessage.FloorsRaised;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.ControlMessage.RecoveriesResult;
 import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.RequestObservation;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
@@ -73,6 +74,7 @@ public final class ControllerLink {
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
   private final List<Runnable> leaderListeners = new ArrayList<>();
   private Consumer<FloorsRaised> floorHandler = _ -> {};
+  private Runnable observationHandler = () -> {};
   private @Nullable Channel leader;
   private long leaderTerm;
   private long pushedIndex;
@@ -139,6 +141,11 @@ public final class ControllerLink {
   /** Adds a listener that resends its commands, since the previous leader may have lost them. */
   public void addLeaderListener(Runnable listener) {
     leaderListeners.add(listener);
+  }
+
+  /** Sets what answers the leader's {@link RequestObservation}. */
+  public void setObservationHandler(Runnable handler) {
+    observationHandler = handler;
   }
 
   void setFloorHandler(Consumer<FloorsRaised> handler) {
@@ -382,6 +389,7 @@ public final class ControllerLink {
             connection.send(new FetchView(0, equals(leader)));
         case ViewUpdate update -> onViewUpdate(update.delta());
         case FetchView fetch -> views.respondToNode(connection, fetch);
+        case RequestObservation _ -> observationHandler.run();
         case FloorsRaised raised -> floorHandler.accept(raised);
         case RecoveriesResult result -> recoveryArchive.onResult(result);
         case RequestVote request -> arbiter.handleVoteRequest(request, connection::send);

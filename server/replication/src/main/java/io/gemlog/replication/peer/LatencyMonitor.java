@@ -70,6 +70,7 @@ final class LatencyMonitor {
       updateVerdicts(nowNanos);
       peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
+      sender.onProbeAnswered(probe.id());
       peers.connectivity.recordProbeReply(nowNanos);
       if (sender.getHealth().recordProbeReply(nowNanos)) {
         LOGGER.warn(
@@ -101,7 +102,7 @@ final class LatencyMonitor {
   private void sendProbe(Peer peer, long id, boolean reply, int paddingBytes) {
     long pauseNanos = Math.max(recentPauseNanos, getPauseNanos(loop.getNanoTime()));
     long stallNanos = storage.getStallNanos();
-    peer.send(
+    LatencyProbe probe =
         new LatencyProbe(
             id,
             reply,
@@ -111,7 +112,12 @@ final class LatencyMonitor {
             verdicts.getLateServerIds(),
             verdicts.getSlowServerIds(),
             peers.hasResponsiveLeader(),
-            paddingBytes));
+            paddingBytes);
+    if (reply) {
+      peer.send(probe);
+    } else {
+      peer.sendRequest(probe);
+    }
   }
 
   /** Returns whether the event loop of this server or of {@code peer} has just been held up. */

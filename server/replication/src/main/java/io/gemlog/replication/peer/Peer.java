@@ -33,6 +33,7 @@ public final class Peer {
   private static final long PASSIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   final LatencyMonitor.ProbingState probing = new LatencyMonitor.ProbingState();
+  final PeerSilence silence;
   final TransferProgress transferProgress = new TransferProgress();
 
   private final Peers peers;
@@ -57,6 +58,10 @@ public final class Peer {
   private PeerStatus heartbeatStatus = PeerStatus.HEALTHY;
 
   private boolean slow;
+
+  /** The first probe whose reply ends a suspension, or 0 if the peer is not suspended. */
+  private long resumingProbeId;
+
   private boolean linksStalled;
 
   /** Whether the heartbeats alone showed a failure at the last update. */
@@ -90,6 +95,7 @@ public final class Peer {
     this.zone = info.location().zone();
     this.health = new PeerHealth(settings, connectivity);
     this.latency = new PeerLatency(settings);
+    this.silence = new PeerSilence(settings, peers.getNanoTime());
     this.backoff = backoff;
   }
 
@@ -171,6 +177,41 @@ public final class Peer {
     }
   }
 
+  /** Like {@link #send}, for a message to which the peer responds. Its silence counts from now. */
+  public void sendRequest(Message request) {
+    send(request);
+    if (!silence.isWaiting() && connectedNanos != 0) {
+      long nowNanos = peers.getNanoTime();
+      silence.startWaiting(nowNanos, getReceivedBytes());
+      peers.getSilenceMonitor().startTicking(nowNanos);
+    }
+  }
+
+  long getReceivedBytes() {
+    long receivedBytes = 0;
+    for (int index = 0; index < links.size(); index++) {
+      receivedBytes += links.get(index).getReceivedBytes();
+    }
+    return receivedBytes;
+  }
+
+  /**
+   * Counts a peer that a shard has just removed as late, so that nothing waits for it again, until
+   * it answers a new probe. By then it has read all that was sent before.
+   */
+  public void markSuspended() {
+    resumingProbeId = latency.getNextProbeId();
+    if (status == PeerStatus.HEALTHY) {
+      status = PeerStatus.LATE;
+    }
+  }
+
+  void onProbeAnswered(long probeId) {
+    if (probeId >= resumingProbeId) {
+      resumingProbeId = 0;
+    }
+  }
+
   public long getQueuedBytes() {
     return isConnected() ? links.getFirst().getQueuedBytes() : 0;
   }
@@ -189,7 +230,7 @@ public final class Peer {
     if (confirmedRound == requestedRound) {
       requestedRound = round;
       requestNanos = nowNanos;
-      send(new ConfirmationRequest(round));
+      sendRequest(new ConfirmationRequest(round));
     }
   }
 
@@ -206,8 +247,7 @@ public final class Peer {
    * its progress. Each tick calls this while a request of a transfer awaits its reply.
    */
   public boolean pollTransferProgress(long nowNanos) {
-    long receivedBytes = links.stream().mapToLong(PeerLink::getReceivedBytes).sum();
-    if (transferProgress.pollInput(receivedBytes, nowNanos)) {
+    if (transferProgress.pollInput(getReceivedBytes(), nowNanos)) {
       transferProgress.recordProgress(nowNanos);
       send(Confirmation.PROGRESS);
     }
@@ -277,6 +317,8 @@ public final class Peer {
     status = PeerStatus.HEALTHY;
     heartbeatStatus = PeerStatus.HEALTHY;
     slow = false;
+    resumingProbeId = 0;
+    silence.cancelWait();
     latency.cancelProbe();
   }
 
@@ -333,6 +375,9 @@ public final class Peer {
     PeerStatus previous = status;
     status =
         slow && !heartbeatStatus.isAtLeast(PeerStatus.SLOW) ? PeerStatus.SLOW : heartbeatStatus;
+    if (status == PeerStatus.HEALTHY && resumingProbeId != 0) {
+      status = PeerStatus.LATE;
+    }
     if (status == previous) {
       return false;
     }

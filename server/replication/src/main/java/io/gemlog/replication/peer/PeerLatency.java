@@ -47,6 +47,10 @@ final class PeerLatency {
     probeId++;
   }
 
+  long getNextProbeId() {
+    return probeId + 1;
+  }
+
   void cancelProbe() {
     awaitingReply = false;
   }

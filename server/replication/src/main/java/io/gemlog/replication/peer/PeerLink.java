@@ -139,6 +139,7 @@ final class PeerLink implements ConnectionHandler {
   public void onMessage(Message message) {
     if (peer != null) {
       peer.transferProgress.recordMessage();
+      peer.silence.stopWaiting();
     }
     if (message instanceof SessionMessage sessionMessage) {
       onSessionMessage(sessionMessage);

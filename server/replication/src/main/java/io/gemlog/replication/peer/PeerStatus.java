@@ -4,7 +4,8 @@ package io.gemlog.replication.peer;
 public enum PeerStatus {
   HEALTHY,
   /**
-   * A heartbeat is overdue. Too early to remove the peer, or to rely on it as the other survivor.
+   * A heartbeat is overdue, or it is suspended. Too early to remove the peer, or to rely on it as
+   * the other survivor.
    */
   LATE,
   /** Much slower than the other peers. It is replaced, and keeps receiving its streams. */

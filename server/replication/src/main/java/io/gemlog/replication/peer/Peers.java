@@ -69,6 +69,7 @@ public final class Peers {
   final LatencyMonitor latencyMonitor;
   final Connectivity connectivity;
 
+  private final SilenceMonitor silenceMonitor;
   private final NodeContext node;
   private final ReplicationSettings settings;
   private final Member self;
@@ -101,12 +102,17 @@ public final class Peers {
     this.controllers = controllers;
     this.handshake = Handshake.of(node);
     this.listener = listener;
+    this.silenceMonitor = new SilenceMonitor(node.loop(), settings, self, controllers, this);
     this.connectivity = new Connectivity(settings);
     this.latencyMonitor =
         new LatencyMonitor(
             node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
     node.loop().scheduleRepeatedly(ClusterClock.READING_INTERVAL_NANOS, this::requestClockReadings);
     this.heldMemory = new MemoryAccount("messages ahead of the view", settings.maxPendingBytes());
+  }
+
+  public SilenceMonitor getSilenceMonitor() {
+    return silenceMonitor;
   }
 
   /** Returns the peer, or null if {@code member} is this server or is certainly not running. */

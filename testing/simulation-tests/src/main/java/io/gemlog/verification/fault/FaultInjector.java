@@ -83,6 +83,7 @@ public final class FaultInjector {
       addFault("clean restart", 2, processes::restartCleanly);
       addFault("clean restart of a group", 1, processes::restartGroupCleanly);
       addFault("pause", 4, processes::pauseProcess);
+      addFault("a pause that may cause a suspension", 6, processes::pauseBriefly);
       addFault("a CPU quota", 2, processes::throttleCpu);
       addFault("CPU starvation", 2, processes::starveCpu);
       addFault("wall clock jump", 2, processes::jumpWallClock);

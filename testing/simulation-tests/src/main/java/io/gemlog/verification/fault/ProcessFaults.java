@@ -54,6 +54,10 @@ record ProcessFaults(FaultContext context) {
     context.scheduleRepair(process::resume);
   }
 
+  void pauseBriefly(ClusterNode faultyNode) {
+    faultyNode.getMachine().stallCpu(context.choices.drawMillis(20, 400));
+  }
+
   /** Stops the event loop for about half of the time, as a CPU quota does. */
   void throttleCpu(ClusterNode faultyNode) {
     Duration stall = context.choices.drawMillis(10, 300);

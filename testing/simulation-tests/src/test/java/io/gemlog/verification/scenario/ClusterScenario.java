@@ -13,6 +13,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.replication.ReplicationSettings;
@@ -184,6 +185,11 @@ abstract class ClusterScenario {
     for (ClusterNode controller : cluster.getControllers()) {
       network.resetConnections(server.getMachine(), controller.getMachine());
     }
+  }
+
+  /** Leaves every removal to the members, for a test of their proposals or their verdicts. */
+  final void disableSuspensions() {
+    messages.select(PeerObservation.class).drop();
   }
 
   /** Selects the proposals of {@code server}, including those that a peer relays. */

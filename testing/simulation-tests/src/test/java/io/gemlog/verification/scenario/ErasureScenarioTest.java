@@ -103,6 +103,7 @@ final class ErasureScenarioTest extends ShardScenario {
 
   @Test
   void controllersRefuseAWitnessThatWasDecommissionedAfterItsProposal() {
+    disableSuspensions();
     ClusterNode spare = listSpareServers().getFirst();
     var proposals = messages.select(Propose.class).drop();
     powerOff(backup2);

@@ -18,6 +18,7 @@ final class JoinScenarioTest extends ShardScenario {
   /** KIP-497, RocketMQ #5663: a primary ignores a joiner whose join has committed unnoticed. */
   @Test
   void primaryWaitsForJoinerWhileOutcomeIsUnknown() {
+    disableSuspensions();
     var join = holdJoinOfBackup2();
     Runnable unfreezeViews = freezeViews();
     join.stopDropping();

@@ -116,6 +116,7 @@ class NoisyClusterScenarioTest {
   private static void assertNoRemovalUnderRateLimit(
       int datagramsPerSecond, Consumer<TimedLoadScenario> startOtherFault) {
     TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
+    scenario.disableSuspensions();
     startOtherFault.accept(scenario);
     var inbound = scenario.messages.select(Heartbeat.class).to(scenario.cluster.getServer(1));
     long intervalNanos = ofSeconds(1).toNanos() / datagramsPerSecond;

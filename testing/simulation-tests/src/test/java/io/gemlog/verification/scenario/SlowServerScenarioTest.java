@@ -147,6 +147,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.005})
   void removesNobodyWhenAllServersLoseHeartbeats(double retransmissionProbability) {
+    disableSuspensions();
     setPacketLossOfAllServers(retransmissionProbability);
     network.setDatagramFaults(/* newLossProbability= */ 0.05, /* newDuplicationProbability= */ 0);
 
@@ -179,6 +180,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   @Test
   void serverThatRelapsesAsAPrimaryRemainsABackup() {
+    disableSuspensions();
     network.limitBandwidth(faulty, /* bytesPerSecond= */ 60_000);
     for (int removalCount = 0; removalCount < 2; removalCount++) {
       waitUntil(() -> removedServerIds.contains(FAULTY_ID));

@@ -1,0 +1,209 @@
+package io.gemlog.controller;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.ControlMessage.PeerObservation;
+import io.gemlog.protocol.message.ControlMessage.SilentPeer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides from the servers' observations which server to suspend. A wrong decision costs no copy,
+ * so this class only limits how often one is made. It reads no clock and sends nothing. Local to
+ * one term of a leader. See journal/suspension-on-silence.md.
+ */
+final class FailurePolicy {
+  /**
+   * A server repeats the report of a silence every few milliseconds, unless it is paused itself.
+   */
+  private static final long SILENCE_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** A server sends an observation every second. */
+  private static final long OBSERVATION_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** A running server responds to a probe within this time. */
+  private static final long PROBE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A failover is the noisiest moment of a cluster, so the thresholds rise for this long. */
+  private static final long CAUTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int CAUTION_FACTOR = 3;
+
+  /** The servers of one machine fail together, and are reported within this time. */
+  private static final long COMMON_FAULT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A suspended server that is still reported after this long needs a new decision. */
+  private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  // The token bucket: a burst, and the time in which an empty bucket refills.
+  private static final int MIN_BURST_COUNT = 4;
+  private static final int SERVERS_PER_TOKEN = 16;
+  private static final long REFILL_NANOS = TimeUnit.SECONDS.toNanos(40);
+
+  /** What to do about the silent servers: suspend them, or ask them for a sign of life. */
+  record Actions(List<Member> suspensions, List<Member> probes) {}
+
+  private record Received(PeerObservation observation, long receivedNanos) {}
+
+  /** The reports of one silent server. */
+  private static final class Evidence {
+    private int observerCount;
+
+    /** The observers that have waited for twice their threshold. */
+    private int lateObserverCount;
+
+    private long minThresholdNanos = Long.MAX_VALUE;
+
+    /** The leader's probe is one observation, once it has waited for as long as the others. */
+    boolean showsFailure(long probeWaitNanos) {
+      return probeWaitNanos >= (observerCount >= 2 ? PROBE_GRACE_NANOS : minThresholdNanos);
+    }
+
+    /** Two lost packets silence two links, so a server that responds must have lost most. */
+    boolean showsCutOff(PeerObservation own) {
+      return lateObserverCount >= 2
+          && 2 * lateObserverCount > own.silentPeers().size() + own.usablePeers().size();
+    }
+  }
+
+  private final Map<Member, Received> observations = new HashMap<>();
+
+  /** The observations that name a silent server, by the id of their sender. */
+  private final Map<Integer, Received> reports = new TreeMap<>();
+
+  /** When each server was probed that has not responded since. */
+  private final Map<Member, Long> probeNanosByServer = new HashMap<>();
+
+  private final Map<Member, Long> suspensionNanosByServer = new HashMap<>();
+  private long lastSuspensionNanos = -CAUTION_NANOS;
+  private long bucketFullNanos;
+
+  void recordObservation(PeerObservation observation, long nowNanos) {
+    Member sender = observation.sender();
+    Received received = new Received(observation, nowNanos);
+    observations.put(sender, received);
+    probeNanosByServer.remove(sender);
+    if (observation.silentPeers().isEmpty()) {
+      reports.remove(sender.serverId());
+    } else {
+      reports.put(sender.serverId(), received);
+    }
+  }
+
+  /** Forgets the processes that have sent no observation lately. */
+  void forgetAbsentServers(long nowNanos) {
+    observations
+        .values()
+        .removeIf(received -> nowNanos - received.receivedNanos() > OBSERVATION_LIFETIME_NANOS);
+    probeNanosByServer.keySet().retainAll(observations.keySet());
+    suspensionNanosByServer.values().removeIf(nanos -> nowNanos - nanos > SUSPENSION_NANOS);
+  }
+
+  /**
+   * Returns the peers with which {@code server} could continue a shard, or none if it must not
+   * become a primary itself.
+   */
+  List<Member> getUsablePeers(Member server, long nowNanos) {
+    Received received = observations.get(server);
+    if (received == null
+        || nowNanos - received.receivedNanos() > OBSERVATION_LIFETIME_NANOS
+        || isInDoubt(server, nowNanos)) {
+      return List.of();
+    }
+    List<Member> usable = new ArrayList<>();
+    for (Member peer : received.observation().usablePeers()) {
+      if (!isInDoubt(peer, nowNanos)) {
+        usable.add(peer);
+      }
+    }
+    return usable;
+  }
+
+  private boolean isInDoubt(Member server, long nowNanos) {
+    return isSuspended(server, nowNanos)
+        || nowNanos - probeNanosByServer.getOrDefault(server, nowNanos) > COMMON_FAULT_NANOS;
+  }
+
+  private boolean isSuspended(Member server, long nowNanos) {
+    Long suspensionNanos = suspensionNanosByServer.get(server);
+    return suspensionNanos != null && nowNanos - suspensionNanos <= SUSPENSION_NANOS;
+  }
+
+  /**
+   * A server stays among the suspensions while it is reported, since a shard may have been in
+   * another change at first. Call {@link #recordSuspension} for each that takes effect.
+   */
+  Actions selectActions(int serverCount, long nowNanos) {
+    Map<Member, Evidence> evidenceByServer = collectEvidence(nowNanos);
+    Actions actions = new Actions(new ArrayList<>(), new ArrayList<>());
+    // If that many seem silent, the cause is common, and the others would not do better.
+    boolean isCommonCause = evidenceByServer.size() > Math.max(1, serverCount / 3);
+    int tokenCount = countTokens(serverCount, nowNanos);
+    for (Map.Entry<Member, Evidence> entry : evidenceByServer.entrySet()) {
+      Member server = entry.getKey();
+      Received own = observations.get(server);
+      boolean responds =
+          own != null && nowNanos - own.receivedNanos() < entry.getValue().minThresholdNanos;
+      if (!responds && probeNanosByServer.putIfAbsent(server, nowNanos) == null) {
+        actions.probes().add(server);
+      }
+      boolean isConfirmed =
+          responds
+              ? entry.getValue().showsCutOff(own.observation())
+              : entry.getValue().showsFailure(nowNanos - probeNanosByServer.get(server));
+      if (isSuspended(server, nowNanos) || (isConfirmed && !isCommonCause && tokenCount-- > 0)) {
+        actions.suspensions().add(server);
+      }
+    }
+    return actions;
+  }
+
+  private Map<Member, Evidence> collectEvidence(long nowNanos) {
+    reports.values().removeIf(report -> nowNanos - report.receivedNanos() > SILENCE_LIFETIME_NANOS);
+    long sinceSuspensionNanos = nowNanos - lastSuspensionNanos;
+    boolean isCautious =
+        sinceSuspensionNanos > COMMON_FAULT_NANOS && sinceSuspensionNanos < CAUTION_NANOS;
+    Map<Member, Evidence> evidenceByServer = new LinkedHashMap<>();
+    for (Received report : reports.values()) {
+      PeerObservation observation = report.observation();
+      // A server that hears fewer peers than it misses is probably cut off itself.
+      if (observation.silentPeers().size() > observation.usablePeers().size()) {
+        continue;
+      }
+      for (SilentPeer silent : observation.silentPeers()) {
+        boolean isRaised = isCautious && !isSuspended(silent.server(), nowNanos);
+        long thresholdNanos = silent.thresholdNanos() * (isRaised ? CAUTION_FACTOR : 1);
+        if (silent.silenceNanos() >= thresholdNanos) {
+          evidenceByServer.putIfAbsent(silent.server(), new Evidence());
+          Evidence evidence = evidenceByServer.get(silent.server());
+          evidence.observerCount++;
+          evidence.lateObserverCount += silent.silenceNanos() >= 2 * thresholdNanos ? 1 : 0;
+          evidence.minThresholdNanos = Math.min(evidence.minThresholdNanos, thresholdNanos);
+        }
+      }
+    }
+    return evidenceByServer;
+  }
+
+  /** Takes a token, unless {@code server} is suspended already. */
+  void recordSuspension(Member server, int serverCount, long nowNanos) {
+    if (!isSuspended(server, nowNanos)) {
+      suspensionNanosByServer.put(server, nowNanos);
+      lastSuspensionNanos = nowNanos;
+      bucketFullNanos = Math.max(bucketFullNanos, nowNanos) + getNanosPerToken(serverCount);
+    }
+  }
+
+  private int countTokens(int serverCount, long nowNanos) {
+    long filledNanos = REFILL_NANOS - Math.max(0, bucketFullNanos - nowNanos);
+    return (int) (filledNanos / getNanosPerToken(serverCount));
+  }
+
+  private static long getNanosPerToken(int serverCount) {
+    return REFILL_NANOS / Math.max(MIN_BURST_COUNT, serverCount / SERVERS_PER_TOKEN);
+  }
+}

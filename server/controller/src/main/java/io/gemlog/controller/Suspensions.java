@@ -1,0 +1,108 @@
+package io.gemlog.controller;
+
+import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.Command.Request;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.ControlMessage.PeerObservation;
+import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.ControlMessage.RequestObservation;
+import io.gemlog.runtime.DeferredTask;
+import io.gemlog.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out the actions of the {@link FailurePolicy}. Local to one term of a leader. */
+final class Suspensions {
+  private static final Logger LOG = LoggerFactory.getLogger(Suspensions.class);
+
+  /** A plan visits every shard, so one server's is repeated no sooner than this. */
+  private static final long PLAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final CommandQueue commands;
+  private final Liveness liveness;
+  private final FailurePolicy policy = new FailurePolicy();
+
+  /** It follows all input that is ready, which may withdraw a report. */
+  private final DeferredTask decisionTask;
+
+  /** By server id. {@link Long#MAX_VALUE} until the last plan is decided. */
+  private final Map<Integer, Long> nextPlanNanos = new HashMap<>();
+
+  Suspensions(EventLoop loop, ClusterState state, CommandQueue commands, Liveness liveness) {
+    this.loop = loop;
+    this.state = state;
+    this.commands = commands;
+    this.liveness = liveness;
+    this.decisionTask = new DeferredTask(loop, this::applyPolicy);
+  }
+
+  void handleObservation(PeerObservation observation) {
+    if (state.isReady(observation.sender())) {
+      policy.recordObservation(observation, loop.getNanoTime());
+      decisionTask.request();
+    }
+  }
+
+  void runRound() {
+    policy.forgetAbsentServers(loop.getNanoTime());
+  }
+
+  /** Returns the proposals that would suspend {@code suspect} now. */
+  List<Propose> planSuspension(Member suspect) {
+    long nowNanos = loop.getNanoTime();
+    Map<Member, List<Member>> usablePeers = new HashMap<>();
+    return new SuspensionPlanner(
+            state,
+            primary ->
+                usablePeers.computeIfAbsent(
+                    primary,
+                    _ ->
+                        liveness.isRunning(primary)
+                            ? policy.getUsablePeers(primary, nowNanos)
+                            : List.of()))
+        .planSuspension(suspect);
+  }
+
+  private void applyPolicy() {
+    long nowNanos = loop.getNanoTime();
+    FailurePolicy.Actions actions =
+        policy.selectActions(state.getView().getServerCount(), nowNanos);
+    for (Member server : actions.probes()) {
+      liveness.sendToServer(server, new RequestObservation());
+    }
+    for (Member server : actions.suspensions()) {
+      if (nowNanos >= nextPlanNanos.getOrDefault(server.serverId(), 0L)) {
+        suspendServer(server, nowNanos);
+      }
+    }
+  }
+
+  private void suspendServer(Member server, long nowNanos) {
+    nextPlanNanos.put(server.serverId(), nowNanos + PLAN_INTERVAL_NANOS);
+    int shardCount = 0;
+    for (Propose request : planSuspension(server)) {
+      if (commands.submitCommand(new Request(request), _ -> finishPlan(server))) {
+        nextPlanNanos.put(server.serverId(), Long.MAX_VALUE);
+        shardCount += request.proposals().size();
+      }
+    }
+    if (shardCount > 0) {
+      policy.recordSuspension(server, state.getView().getServerCount(), nowNanos);
+      int loggedCount = shardCount;
+      // Writes would wait for the logging.
+      loop.schedule(
+          PLAN_INTERVAL_NANOS,
+          () -> LOG.info("Suspended {} in shardCount={} for its silence", server, loggedCount));
+    }
+  }
+
+  private void finishPlan(Member server) {
+    nextPlanNanos.put(server.serverId(), loop.getNanoTime() + PLAN_INTERVAL_NANOS);
+  }
+}

@@ -1,0 +1,146 @@
+package io.gemlog.replication.peer;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.message.ControlMessage.PeerObservation;
+import io.gemlog.protocol.message.ControlMessage.SilentPeer;
+import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.replication.control.ControllerLink;
+import io.gemlog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reports the peers that leave a request without any response to the leader, which may suspend
+ * them. It ticks only while a request is outstanding. Owned by the loop. See
+ * journal/suspension-on-silence.md.
+ */
+public final class SilenceMonitor {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** A longer time between two ticks was a pause of this server, and is no peer's silence. */
+  private static final long MAX_TICK_NANOS = 3 * TICK_NANOS;
+
+  /** The threshold is this multiple of the noise. */
+  private static final int NOISE_FACTOR = 2;
+
+  private final EventLoop loop;
+  private final ReplicationSettings settings;
+  private final Member self;
+  private final ControllerLink controllers;
+  private final Peers peers;
+  private final Runnable tickTask = this::onTick;
+  private boolean ticking;
+  private long lastTickNanos;
+  private boolean hasReportedSilence;
+
+  /** False while this server must get no primary, because it is stopping or quarantined. */
+  private boolean available = true;
+
+  SilenceMonitor(
+      EventLoop loop,
+      ReplicationSettings settings,
+      Member self,
+      ControllerLink controllers,
+      Peers peers) {
+    this.loop = loop;
+    this.settings = settings;
+    this.self = self;
+    this.controllers = controllers;
+    this.peers = peers;
+    controllers.setObservationHandler(this::sendObservation);
+  }
+
+  /** Tells the leader of a change at once. */
+  public void setAvailable(boolean newAvailable) {
+    if (available != newAvailable) {
+      available = newAvailable;
+      sendObservation();
+    }
+  }
+
+  void startTicking(long nowNanos) {
+    if (!ticking) {
+      ticking = true;
+      lastTickNanos = nowNanos;
+      loop.schedule(TICK_NANOS, tickTask);
+    }
+  }
+
+  private void onTick() {
+    long nowNanos = loop.getNanoTime();
+    long pauseNanos = Math.max(0, nowNanos - lastTickNanos - MAX_TICK_NANOS);
+    ticking = false;
+    boolean anySilent = false;
+    for (Peer peer : peers.getWatchedPeers()) {
+      // From the failure timeout on, the members propose by themselves.
+      if (peer.silence.isWaiting()
+          && peer.silence.getSilenceNanos() < settings.failureTimeoutNanos()) {
+        measureSilence(peer, nowNanos, pauseNanos);
+        anySilent |= isSilent(peer, nowNanos);
+        startTicking(nowNanos);
+      }
+    }
+    if (anySilent || hasReportedSilence) {
+      sendObservation();
+    }
+    if (hasReportedSilence) {
+      // The next tick withdraws the report, if the silence has ended by then.
+      startTicking(nowNanos);
+    }
+  }
+
+  /** A ping separates a silent server from one whose response waits for its disk. */
+  private void measureSilence(Peer peer, long nowNanos, long pauseNanos) {
+    long previousNanos = peer.silence.getSilenceNanos();
+    peer.silence.update(nowNanos, pauseNanos, peer.getReceivedBytes());
+    if (previousNanos < TICK_NANOS && peer.silence.getSilenceNanos() >= TICK_NANOS) {
+      peer.requestClockReading();
+    }
+  }
+
+  private boolean isSilent(Peer peer, long nowNanos) {
+    long silenceNanos = peer.silence.getSilenceNanos();
+    return silenceNanos >= settings.minSuspensionTimeoutNanos()
+        && silenceNanos < settings.failureTimeoutNanos()
+        && silenceNanos >= getThresholdNanos(peer, nowNanos);
+  }
+
+  /**
+   * The noise that half of the peers share is this server's or the network's, and counts for all.
+   */
+  private long getThresholdNanos(Peer measured, long nowNanos) {
+    long[] noises = new long[peers.getWatchedPeers().size()];
+    int index = 0;
+    for (Peer peer : peers.getWatchedPeers()) {
+      noises[index++] = peer.silence.getNoiseNanos(nowNanos);
+    }
+    Arrays.sort(noises);
+    long noiseNanos = Math.max(noises[noises.length / 2], measured.silence.getNoiseNanos(nowNanos));
+    return Math.max(settings.minSuspensionTimeoutNanos(), NOISE_FACTOR * noiseNanos);
+  }
+
+  /** Tells the leader which peers are silent, and with which ones this server could continue. */
+  public void sendObservation() {
+    long nowNanos = loop.getNanoTime();
+    List<SilentPeer> silentPeers = new ArrayList<>();
+    List<Member> usablePeers = new ArrayList<>();
+    for (Peer peer : peers.getWatchedPeers()) {
+      if (isSilent(peer, nowNanos)) {
+        silentPeers.add(
+            new SilentPeer(
+                peer.getMember(),
+                peer.silence.getSilenceNanos(),
+                getThresholdNanos(peer, nowNanos)));
+      } else if (available
+          && peer.isConnected()
+          && peer.mayRestoreCopy(nowNanos)
+          && !peer.getHealth().getSpace(nowNanos).isFull()) {
+        usablePeers.add(peer.getMember());
+      }
+    }
+    hasReportedSilence = !silentPeers.isEmpty();
+    controllers.send(new PeerObservation(self, silentPeers, usablePeers));
+  }
+}
