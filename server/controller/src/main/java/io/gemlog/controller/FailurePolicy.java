@@ -145,16 +145,18 @@ final class FailurePolicy {
     int tokenCount = countTokens(serverCount, nowNanos);
     for (Map.Entry<Member, Evidence> entry : evidenceByServer.entrySet()) {
       Member server = entry.getKey();
+      Evidence evidence = entry.getValue();
       Received own = observations.get(server);
-      boolean responds =
-          own != null && nowNanos - own.receivedNanos() < entry.getValue().minThresholdNanos;
-      if (!responds && probeNanosByServer.putIfAbsent(server, nowNanos) == null) {
-        actions.probes().add(server);
+      boolean isConfirmed;
+      if (own != null && nowNanos - own.receivedNanos() < evidence.minThresholdNanos) {
+        isConfirmed = evidence.showsCutOff(own.observation());
+      } else {
+        Long probeNanos = probeNanosByServer.putIfAbsent(server, nowNanos);
+        if (probeNanos == null) {
+          actions.probes().add(server);
+        }
+        isConfirmed = probeNanos != null && evidence.showsFailure(nowNanos - probeNanos);
       }
-      boolean isConfirmed =
-          responds
-              ? entry.getValue().showsCutOff(own.observation())
-              : entry.getValue().showsFailure(nowNanos - probeNanosByServer.get(server));
       if (isSuspended(server, nowNanos) || (isConfirmed && !isCommonCause && tokenCount-- > 0)) {
         actions.suspensions().add(server);
       }
