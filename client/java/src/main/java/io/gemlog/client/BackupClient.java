@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,4 +26,10 @@ public interface BackupClient extends GemlogClient {
    */
   CompletableFuture<Acknowledgment> importEntries(
       String log, long firstEntryNumber, long timestampMillis, List<byte[]> entries);
+
+  /**
+   * Stores a snapshot as {@code info} describes it, and replaces no other. A token needs {@code
+   * admin} and {@code manage}.
+   */
+  CompletableFuture<Acknowledgment> importSnapshot(String log, SnapshotInfo info, byte[] data);
 }

@@ -18,6 +18,9 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.producer.AppendOrder;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
+import io.gemlog.protocol.snapshot.SnapshotId;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +95,87 @@ final class DefaultClient implements BackupClient {
     return rejectIfInvalid(() -> submitWrite(log, condition, new WriteOperation.Delete()));
   }
 
-  private CompletableFuture<Acknowledgment> submitWrite(
+  @Override
+  public CompletableFuture<Acknowledgment> putSnapshot(String log, LogCursor at, byte[] data) {
+    return submitSnapshot(log, "", at, /* confirmed= */ false, data);
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> putNamedSnapshot(
+      String log, String name, LogCursor at, byte[] data) {
+    return name.isEmpty()
+        ? RejectedException.createInvalidFuture("snapshot name is empty")
+        : submitSnapshot(log, name, at, /* confirmed= */ false, data);
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> putConfirmedSnapshot(
+      String log, LogCursor at, byte[] data) {
+    return submitSnapshot(log, "", at, /* confirmed= */ true, data);
+  }
+
+  private CompletableFuture<Acknowledgment> submitSnapshot(
+      String log, String name, LogCursor at, boolean confirmed, byte[] data) {
+    return rejectIfInvalid(
+        () -> {
+          at.validate();
+          Limits.checkLimit("snapshot bytes", data.length, Limits.MAX_SNAPSHOT_BYTES);
+          var id = new SnapshotId(name, at.entryNumber());
+          var put =
+              new WriteOperation.PutSnapshot(id, confirmed, EntryBatch.of(List.of(data)), null);
+          // Without an identity, the end of a deleted log would pass for the start of its
+          // successor.
+          LogCursor cursor =
+              at.identity().equals(LogIdentity.ANY)
+                  ? LogCursor.ofEntryNumber(at.entryNumber())
+                  : at;
+          return new SnapshotWrite(this, log, put).submitWrite(cursor.identity());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> importSnapshot(
+      String log, SnapshotInfo info, byte[] data) {
+    return rejectIfInvalid(
+        () ->
+            submitWrite(
+                log,
+                WriteCondition.NONE,
+                new WriteOperation.PutSnapshot(
+                    info.getId(),
+                    info.confirmed(),
+                    EntryBatch.of(List.of(data)),
+                    info.timestampMillis())));
+  }
+
+  @Override
+  public CompletableFuture<LogSlice> readSnapshot(String log, SnapshotId id) {
+    return rejectIfInvalid(
+        () -> {
+          id.validate();
+          var query = new SnapshotQuery(engine.inbox, computeDeadline(), LogName.of(log), id);
+          submitRequest(query);
+          return query.future;
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<SnapshotInfo>> listSnapshots(String log) {
+    return getState(log)
+        .thenApply(state -> new SnapshotCatalog(state.properties()).listSnapshots());
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> discardSnapshotIf(
+      String log, WriteCondition condition, SnapshotId id) {
+    return rejectIfInvalid(
+        () -> {
+          id.validate();
+          return submitWrite(log, condition, new WriteOperation.DiscardSnapshot(id));
+        });
+  }
+
+  CompletableFuture<Acknowledgment> submitWrite(
       String log, WriteCondition condition, WriteOperation operation) {
     WriteRequest write = createWrite(LogName.of(log), condition, operation);
     submitRequest(write);

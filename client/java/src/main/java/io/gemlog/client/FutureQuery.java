@@ -4,7 +4,8 @@ import io.gemlog.client.RejectedException.Reason;
 import java.util.concurrent.CompletableFuture;
 
 /** A query that ends with one result or one failure, and then frees its share of the limits. */
-abstract sealed class FutureQuery<T> extends Query permits CursorQuery, ReadQuery, NamePageQuery {
+abstract sealed class FutureQuery<T> extends Query
+    permits CursorQuery, ReadQuery, NamePageQuery, SnapshotQuery {
   final CompletableFuture<T> future;
 
   private final Inbox inbox;

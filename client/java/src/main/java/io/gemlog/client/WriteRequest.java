@@ -17,7 +17,7 @@ import io.gemlog.protocol.producer.OrderVerdict;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An append, trim or delete, with what is known about its effect. */
+/** One write, with what is known about its effect. */
 final class WriteRequest extends Request {
   /** Roughly the heap that a write needs besides its name and entries. */
   private static final int OVERHEAD_BYTES = 256;
@@ -109,6 +109,7 @@ final class WriteRequest extends Request {
       bytes += imported.entries().encoded().length;
       entryCount = imported.entries().count();
     } else {
+      bytes += operation.estimateBytes();
       entryCount = 0;
     }
     sizeBytes = bytes;

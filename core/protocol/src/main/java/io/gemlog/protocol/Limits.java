@@ -22,6 +22,10 @@ public final class Limits {
   /** An append of entries adds no key beyond this size, so that existing values can still grow. */
   public static final int MAX_NEW_KEY_PROPERTIES_BYTES = 4 << 20;
 
+  public static final int MAX_SNAPSHOT_BYTES = MAX_ENTRY_BYTES;
+  public static final int MAX_SNAPSHOT_NAME_BYTES = 256;
+  public static final int MAX_NAMED_SNAPSHOTS = 10_000;
+
   public static final int MAX_FRAME_BYTES = 16 << 20;
   public static final int MAX_SHARD_COUNT = 1 << 16;
 

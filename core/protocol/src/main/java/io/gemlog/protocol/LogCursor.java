@@ -14,6 +14,11 @@ public record LogCursor(long entryNumber, LogIdentity identity) {
     return new LogCursor(entryNumber, new LogIdentity(maxCreatedAfter, branchId));
   }
 
+  /** Returns the cursor after an entry of the log that has that number, in any history. */
+  public static LogCursor ofEntryNumber(long entryNumber) {
+    return of(entryNumber, /* atLogStart= */ false, LogIdentity.ANY_BRANCH);
+  }
+
   /** Returns the cursor after {@code entryNumber} in the log that has {@code exactIdentity}. */
   public static LogCursor of(long entryNumber, LogIdentity exactIdentity) {
     return of(

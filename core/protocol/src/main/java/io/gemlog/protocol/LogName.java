@@ -7,8 +7,10 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +22,18 @@ public final class LogName implements Comparable<LogName> {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Starts the name of a slot, followed by its index in hexadecimal and the name of its log. */
+  private static final byte SLOT_MARKER = 1;
+
+  private static final int SLOT_PREFIX_BYTES = 5;
+
   private final byte[] bytes;
   private final long hash;
 
   private LogName(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = computeHash(bytes);
+    long ownHash = computeHash(bytes);
+    this.hash = isSlot() ? computeHash(getOwnerBytes()) >>> 32 << 32 | ownHash >>> 32 : ownHash;
   }
 
   /** Returns the name for {@code text}, or throws {@link IllegalArgumentException}. */
@@ -65,6 +73,37 @@ public final class LogName implements Comparable<LogName> {
 
   public long getHash() {
     return hash;
+  }
+
+  /**
+   * Returns the name of a hidden log that holds one snapshot of this log. No client can use it. Its
+   * hash has the same upper 32 bits, so it is in this log's shard at every shard count.
+   */
+  public LogName getSlotName(int slotIndex) {
+    return new LogName(
+        ByteBuffer.allocate(SLOT_PREFIX_BYTES + bytes.length)
+            .put(SLOT_MARKER)
+            .put(HexFormat.of().toHexDigits((short) slotIndex).getBytes(UTF_8))
+            .put(bytes)
+            .array());
+  }
+
+  public boolean isSlot() {
+    return bytes.length > SLOT_PREFIX_BYTES && bytes[0] == SLOT_MARKER;
+  }
+
+  /** Returns the index of this slot. */
+  public int getSlotIndex() {
+    return HexFormat.fromHexDigits(new String(bytes, 1, SLOT_PREFIX_BYTES - 1, UTF_8));
+  }
+
+  /** Returns the log that this slot belongs to, or this name if it is not a slot. */
+  public LogName getOwner() {
+    return isSlot() ? new LogName(getOwnerBytes()) : this;
+  }
+
+  private byte[] getOwnerBytes() {
+    return Arrays.copyOfRange(bytes, SLOT_PREFIX_BYTES, bytes.length);
   }
 
   /** Returns the shard that holds this log in a cluster of {@code shardCount} shards. */

@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A summary is the part of a log's properties that a server always has in memory: the values of
- * {@link #KEYS}. It is <em>partial</em> if the log may have others, which are then on the disk.
+ * {@link #STORED_KEYS}. It is <em>partial</em> if the log may have others, which are then on the
+ * disk.
  *
  * <p>Updates can be merged into a partial summary, so a replica applies changes without reading.
  */
@@ -16,7 +18,7 @@ public final class PropertySummary {
   public static final String MEDIA_TYPE = "media-type";
   public static final String MEDIA_TYPE_PARAMETERS = "media-type-parameters";
 
-  /** What every request needs, in ascending order. This list is part of the disk format. */
+  /** What every HTTP request needs. */
   public static final List<String> KEYS =
       List.of(
           LifecycleProperties.CLOSED,
@@ -24,6 +26,10 @@ public final class PropertySummary {
           MEDIA_TYPE,
           MEDIA_TYPE_PARAMETERS,
           LifecycleProperties.TTL_SECONDS);
+
+  /** In ascending order. This list is part of the disk format. */
+  public static final List<String> STORED_KEYS =
+      Stream.concat(KEYS.stream(), LifecycleProperties.KEYS.stream()).distinct().sorted().toList();
 
   /** A total order of summaries. Unlike with their hash codes, clients cannot cause collisions. */
   public static final Comparator<LogProperties> ORDER =
@@ -37,7 +43,7 @@ public final class PropertySummary {
   private static final String OMITTED_VALUE = "\0";
 
   private static final List<PropertyCursor> ENCODED_KEYS =
-      KEYS.stream().map(key -> PropertyCursor.of(key, "")).toList();
+      STORED_KEYS.stream().map(key -> PropertyCursor.of(key, "")).toList();
 
   private PropertySummary() {}
 
@@ -76,7 +82,7 @@ public final class PropertySummary {
   }
 
   private static boolean coversKey(LogProperties summary, String key) {
-    return KEYS.contains(key) && !summary.getValue(key).equals(OMITTED_VALUE);
+    return STORED_KEYS.contains(key) && !summary.getValue(key).equals(OMITTED_VALUE);
   }
 
   private static void writePairs(PropertyTree tree, ByteWriter writer) {

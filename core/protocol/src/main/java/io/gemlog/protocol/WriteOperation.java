@@ -1,10 +1,16 @@
 package io.gemlog.protocol;
 
+import static io.gemlog.protocol.Checks.checkArgument;
+
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
+import io.gemlog.protocol.snapshot.SnapshotId;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 
 /** What a client asks to do to a log. */
 public sealed interface WriteOperation {
@@ -48,6 +54,13 @@ public sealed interface WriteOperation {
       case Delete.TAG -> new Delete();
       case Import.TAG ->
           new Import(reader.readVarLong(), reader.readLong(), EntryBatch.readFrom(reader));
+      case PutSnapshot.TAG ->
+          new PutSnapshot(
+              SnapshotId.readFrom(reader),
+              reader.readBoolean(),
+              EntryBatch.readFrom(reader),
+              reader.readNullable(ByteReader::readLong));
+      case DiscardSnapshot.TAG -> new DiscardSnapshot(SnapshotId.readFrom(reader));
       default -> throw new MalformedDataException("unknown write operation tag=" + tag);
     };
   }
@@ -126,6 +139,102 @@ public sealed interface WriteOperation {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG);
+    }
+  }
+
+  /**
+   * Stores bytes that stand for the entries through {@code id.entryNumber()}. The primary turns it
+   * into changes of the log's {@link SnapshotCatalog} and slots. It needs version 3.
+   *
+   * @param confirmed whether retention may trim those entries
+   * @param data one entry
+   * @param importedMillis the original timestamp of a snapshot of a backup, which replaces no other
+   */
+  record PutSnapshot(
+      SnapshotId id, boolean confirmed, EntryBatch data, @Nullable Long importedMillis)
+      implements WriteOperation {
+    private static final int TAG = 5;
+
+    public boolean imported() {
+      return importedMillis != null;
+    }
+
+    public SnapshotInfo describeSnapshot(long timestampMillis) {
+      int sizeBytes = new ByteReader(data.encoded()).readVarInt();
+      int offset = data.encoded().length - sizeBytes;
+      return new SnapshotInfo(
+          id.name(),
+          id.entryNumber(),
+          sizeBytes,
+          SnapshotInfo.computeChecksum(data.encoded(), offset, sizeBytes),
+          importedMillis == null ? timestampMillis : importedMillis,
+          confirmed);
+    }
+
+    @Override
+    public void validate() {
+      id.validate();
+      Limits.checkMinimum("snapshot entryNumber", id.entryNumber(), 0);
+      checkArgument(!(confirmed && id.isNamed()), "only an unnamed snapshot can be confirmed");
+      checkArgument(data.count() == 1, "a snapshot has entries=%d instead of 1", data.count());
+      data.validate();
+    }
+
+    /** A restore may divide a salvaged log, so its snapshot may precede the log's first entry. */
+    @Override
+    public boolean isApplicableTo(LogState state) {
+      return state.exists()
+          && id.entryNumber() <= state.lastEntryNumber()
+          && (imported() || id.entryNumber() >= state.createdAfter());
+    }
+
+    @Override
+    public boolean needsAllProperties() {
+      return true;
+    }
+
+    @Override
+    public int estimateBytes() {
+      return data.encoded().length + id.name().length();
+    }
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      throw new IllegalStateException(
+          "the changes of a snapshot depend on the slots of log=" + name);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
+      data.writeTo(writer.writeBoolean(confirmed));
+      writer.writeNullable(importedMillis, (millis, output) -> output.writeLong(millis));
+    }
+  }
+
+  /** Removes a snapshot, or conflicts if the log has none with {@code id}. It needs version 3. */
+  record DiscardSnapshot(SnapshotId id) implements WriteOperation {
+    private static final int TAG = 6;
+
+    @Override
+    public void validate() {
+      id.validate();
+    }
+
+    @Override
+    public boolean needsAllProperties() {
+      return true;
+    }
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      throw new IllegalStateException(
+          "the changes of a discard depend on the slots of log=" + name);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      id.writeTo(writer.writeByte(TAG));
     }
   }
 

@@ -101,14 +101,15 @@ final class PartialRepair implements SegmentCallback {
     List<Position> commits = replica.getStorage().getSessions().getEpochCommits();
     List<StoredChange> committed = new ArrayList<>();
     for (ShardRecord record : records) {
-      if (record.change() instanceof LogChange change) {
+      boolean proven = record.sequence() <= provenSequence || isCommitted(record, commits);
+      for (LogChange change : record.listLogChanges()) {
         StoredChange stored = new StoredChange(record.sequence(), change);
         if (!range.containsKey(stored.getKey())) {
           continue;
         }
-        if (record.sequence() <= provenSequence || isCommitted(record, commits)) {
+        if (proven) {
           committed.add(stored);
-        } else {
+        } else if (!change.name().isSlot()) {
           listener.onUnprovenRecord(record);
         }
       }

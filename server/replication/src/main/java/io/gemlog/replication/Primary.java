@@ -18,6 +18,7 @@ import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.recovery.SalvageMerge;
 import io.gemlog.storage.ShardStorage;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -218,7 +219,13 @@ public final class Primary implements ReplicaRole {
 
   /** Stores and replicates the next record, while {@link State#SERVING}. */
   public ShardRecord appendRecord(@Nullable Receipt receipt, Change change) {
-    ShardRecord record = new ShardRecord(epoch, storage.getLastSequence() + 1, receipt, change);
+    return appendRecord(receipt, change, List.of());
+  }
+
+  public ShardRecord appendRecord(
+      @Nullable Receipt receipt, Change change, List<LogChange> slotChanges) {
+    ShardRecord record =
+        new ShardRecord(epoch, storage.getLastSequence() + 1, receipt, change, slotChanges);
     storage.appendRecord(record);
     replicaSet.sendRecord(record);
     if (timedSequence == 0 && receipt != null) {

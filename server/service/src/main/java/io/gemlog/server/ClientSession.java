@@ -18,6 +18,7 @@ import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.ReadSnapshot;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
@@ -79,6 +80,7 @@ final class ClientSession implements ConnectionHandler {
     switch (message) {
       case Write write -> onWrite(write);
       case Read read -> onRead(read);
+      case ReadSnapshot read -> onReadSnapshot(read);
       case VerifyCursor verification -> onVerifyCursor(verification);
       case GrantCredit grant -> subscriptions.addCredit(grant);
       case Subscribe subscribe -> onSubscribe(subscribe);
@@ -169,8 +171,31 @@ final class ClientSession implements ConnectionHandler {
     return nameBytes <= Limits.MAX_NAME_BYTES;
   }
 
+  /** Returns whether a client may read {@code name}, or refuses. */
+  private boolean checkName(long requestId, LogName name) {
+    if (name.isSlot()) {
+      refuseRequest(requestId, RefusalCode.INVALID, "log name contains a control character");
+      return false;
+    }
+    return checkNameBytes(requestId, name.getBytes().length);
+  }
+
+  private void onReadSnapshot(ReadSnapshot read) {
+    try {
+      read.name().validate();
+      read.id().validate();
+    } catch (IllegalArgumentException e) {
+      refuseRequest(read.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
+      return;
+    }
+    ShardService shard = findShard(read.requestId(), getShard(read.name()));
+    if (shard != null) {
+      new SnapshotQuery(this, shard, read).submitQuery();
+    }
+  }
+
   private void onRead(Read read) {
-    if (!checkNameBytes(read.requestId(), read.name().getBytes().length)) {
+    if (!checkName(read.requestId(), read.name())) {
       return;
     }
     ShardService shard = findShard(read.requestId(), getShard(read.name()));
@@ -180,7 +205,7 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private void onVerifyCursor(VerifyCursor request) {
-    if (!checkNameBytes(request.requestId(), request.name().getBytes().length)) {
+    if (!checkName(request.requestId(), request.name())) {
       return;
     }
     ShardService shard = findShard(request.requestId(), getShard(request.name()));
@@ -205,7 +230,7 @@ final class ClientSession implements ConnectionHandler {
   private void onSubscribe(Subscribe request) {
     long requestId = request.requestId();
     subscriptions.removeSubscription(requestId);
-    if (!checkNameBytes(requestId, request.name().getBytes().length)) {
+    if (!checkName(requestId, request.name())) {
       return;
     }
     try {

@@ -4,6 +4,7 @@ import static io.gemlog.protocol.LifecycleProperties.EXPIRES_AT_MILLIS;
 import static io.gemlog.protocol.LifecycleProperties.TTL_SECONDS;
 import static io.gemlog.protocol.LifecycleProperties.canExpire;
 import static io.gemlog.protocol.LifecycleProperties.getNumber;
+import static io.gemlog.protocol.LifecycleProperties.needsTimer;
 
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -18,11 +19,13 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the logs of one primary expire. Owned by the event loop.
+ * Decides when the logs of one primary expire, and when {@link LogRetention} checks them. Owned by
+ * the event loop.
  *
  * <p>A timer has the exact time of its log's last access. For a log without one, the {@link
  * TtlRecorder} has an upper bound. Each request tests its own log, and starts its timer. Timers
@@ -34,7 +37,7 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A timer and its entries in two collections, without the bytes of its name. */
-  private static final int TIMER_BYTES = 160;
+  private static final int TIMER_BYTES = 168;
 
   private static final int SCAN_PAGE_NAMES = 256;
   private static final int MAX_TIMERS_PER_TICK = 256;
@@ -53,6 +56,8 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   private static final class Timer {
     final LogName name;
     long accessNanos;
+
+    long retentionDueNanos = LogRetention.NO_CHECK;
 
     /** Changes only while the timer is not in {@link #timers}. */
     long dueNanos = Long.MAX_VALUE;
@@ -109,24 +114,34 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
 
   /** Restarts the TTL of a log, if it has one. */
   void recordAccess(LogName name, LogState state) {
-    if (canExpire(state)) {
+    if (needsTimer(state)) {
       Timer timer = findOrAddTimer(name, state, /* forced= */ false);
       if (timer == null) {
         sharedAccessNanos = accessTimes.getNanos();
       } else {
         timer.accessNanos = accessTimes.getNanos();
-        scheduleTimer(timer, state);
+        scheduleAfterRequest(timer, state);
       }
     }
   }
 
-  /** Starts the timer of a log that can expire, and does not restart its TTL. */
+  /** Starts the timer of a log that needs one, and does not restart its TTL. */
   void watchLog(LogName name, LogState state) {
     // The timer of an expired log ends at the next tick.
     Timer timer =
-        canExpire(state) ? findOrAddTimer(name, state, /* forced= */ isExpired(name, state)) : null;
+        needsTimer(state)
+            ? findOrAddTimer(name, state, /* forced= */ isExpired(name, state))
+            : null;
     if (timer != null) {
-      scheduleTimer(timer, state);
+      scheduleAfterRequest(timer, state);
+    }
+  }
+
+  /** Repeats a check of the log's retention shortly. */
+  void postponeRetention(LogName name) {
+    Timer timer = timersByName.get(name);
+    if (timer != null) {
+      scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
     }
   }
 
@@ -136,16 +151,26 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     timersByName.clear();
   }
 
-  /** Passes each log whose timer is due to {@code expirer}, which returns its resulting state. */
-  void runTimers(long nowNanos, Function<LogName, LogState> expirer) {
+  /**
+   * Passes each log whose timer is due to {@code expirer}, which returns its resulting state, and
+   * then to {@code trimmer} if its retention needs a check.
+   */
+  void runTimers(long nowNanos, Function<LogName, LogState> expirer, Consumer<LogName> trimmer) {
     for (int count = 0;
         count < MAX_TIMERS_PER_TICK && !timers.isEmpty() && timers.first().dueNanos <= nowNanos;
         count++) {
       Timer timer = timers.removeFirst();
       timer.dueNanos = Long.MAX_VALUE;
       LogState state = expirer.apply(timer.name);
-      if (canExpire(state)) {
+      if (needsTimer(state)) {
+        boolean retentionDue = timer.retentionDueNanos <= nowNanos;
+        if (retentionDue) {
+          timer.retentionDueNanos = LogRetention.NO_CHECK;
+        }
         scheduleTimer(timer, state);
+        if (retentionDue) {
+          trimmer.accept(timer.name);
+        }
       } else {
         timersByName.remove(timer.name);
         memory.addBytes(-getTimerBytes(timer.name));
@@ -167,7 +192,7 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     }
     if (nowNanos >= nextScanNanos) {
       nextScanNanos = Long.MAX_VALUE;
-      // A scan reads the runs, which is wasted if no log can expire.
+      // A scan reads the runs, which is wasted if no log needs a timer.
       scanFinished = !storage.hasExpiringLogs();
       if (!scanFinished) {
         storage.listLogs("", scanCursor, SCAN_PAGE_NAMES, this);
@@ -197,6 +222,9 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
       timer = new Timer(name, getAccessNanos(name, state));
       timersByName.put(name, timer);
       memory.addBytes(getTimerBytes(name));
+      if (LogRetention.getIntervalNanos(state) != LogRetention.NO_CHECK) {
+        scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
+      }
     }
     timerOmitted |= timer == null;
     return timer;
@@ -206,10 +234,28 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     return TIMER_BYTES + name.getBytes().length;
   }
 
-  /** Only moves a timer to an earlier time. One that fires too early is scheduled again. */
+  private void scheduleAfterRequest(Timer timer, LogState state) {
+    if (LogRetention.exceedsEntryLimit(state)) {
+      scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
+    }
+    scheduleTimer(timer, state);
+  }
+
   private void scheduleTimer(Timer timer, LogState state) {
     long delayNanos = Math.clamp(getRemainingNanos(timer.name, state), 1, MAX_TIMER_DELAY_NANOS);
-    long dueNanos = loop.getNanoTime() + delayNanos;
+    advanceTimer(timer, loop.getNanoTime() + delayNanos);
+    scheduleRetention(timer, LogRetention.getIntervalNanos(state));
+  }
+
+  private void scheduleRetention(Timer timer, long delayNanos) {
+    if (delayNanos != LogRetention.NO_CHECK) {
+      timer.retentionDueNanos = Math.min(timer.retentionDueNanos, loop.getNanoTime() + delayNanos);
+    }
+    advanceTimer(timer, timer.retentionDueNanos);
+  }
+
+  /** Only moves a timer to an earlier time. One that fires too early is scheduled again. */
+  private void advanceTimer(Timer timer, long dueNanos) {
     if (dueNanos < timer.dueNanos) {
       timers.remove(timer);
       timer.dueNanos = dueNanos;

@@ -39,12 +39,13 @@ final class LogLimits {
     if (fullIndex != null
         && (before.exists() || primary.getStorage().getLogSequence(append.name()) > 0)) {
       boolean setsSummary =
-          !LogProperties.EMPTY.matches(append.propertyUpdates().selectKeys(PropertySummary.KEYS));
+          !LogProperties.EMPTY.matches(
+              append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS));
       fullIndex = setsSummary ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED) : null;
     }
     return fullIndex == null
         ? null
-        : "no capacity for log=%s: %s".formatted(append.name(), fullIndex);
+        : "no capacity for log=%s: %s".formatted(append.name().getOwner(), fullIndex);
   }
 
   /** Describes a server whose index has no more room than {@code space}, or returns null. */

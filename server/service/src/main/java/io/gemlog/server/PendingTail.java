@@ -8,17 +8,22 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.Primary;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ShardStorage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The logs of a primary with every uncommitted record applied. It appends the records that no
- * client requests: for expiry, for TTLs, and before a log is recreated. Owned by the loop.
+ * client requests: for expiry, for retention, for TTLs, and before a log is recreated. Owned by the
+ * loop.
  */
 final class PendingTail {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingTail.class);
@@ -30,6 +35,8 @@ final class PendingTail {
   private final EntryClock entryClock;
   private final TtlRecorder ttlRecorder;
   private final LogExpiry expiry;
+  private final LogRetention retention;
+  private final SnapshotSlots slots;
 
   PendingTail(
       ShardServices services,
@@ -45,6 +52,12 @@ final class PendingTail {
     this.expiry =
         new LogExpiry(
             services.loop, services.clock, ttlRecorder, storage, services.admission.expiryTimers);
+    this.retention = new LogRetention(primary, services.clock, this, expiry::postponeRetention);
+    this.slots = new SnapshotSlots(storage, pendingLogs);
+  }
+
+  SnapshotSlots getSlots() {
+    return slots;
   }
 
   /** Returns whether memory holds all that is needed to process {@code write}. */
@@ -76,12 +89,22 @@ final class PendingTail {
    */
   @Nullable LogState findWriteState(Write write) {
     LogState state = getPendingState(write.name());
-    if (!PropertySummary.isPartial(state.properties())
-        || (!write.needsAllProperties()
-            && PropertySummary.coversCondition(state.properties(), write.condition()))) {
+    return !write.needsAllProperties()
+            && PropertySummary.coversCondition(state.properties(), write.condition())
+        ? state
+        : addAllProperties(write.name(), state);
+  }
+
+  /** Returns the pending state with all properties, or null if they are on the disk. */
+  @Nullable LogState findFullState(LogName name) {
+    return addAllProperties(name, getPendingState(name));
+  }
+
+  private @Nullable LogState addAllProperties(LogName name, LogState state) {
+    if (!PropertySummary.isPartial(state.properties())) {
       return state;
     }
-    LogProperties committed = storage.findProperties(write.name());
+    LogProperties committed = storage.findProperties(name);
     return committed == null ? null : state.withProperties(committed);
   }
 
@@ -126,6 +149,35 @@ final class PendingTail {
     updateExpiry(name, state, resetTtl);
   }
 
+  /** Stores and replicates the next record. */
+  ShardRecord appendRecord(@Nullable Receipt receipt, Change change, List<LogChange> slotChanges) {
+    ShardRecord record = primary.appendRecord(receipt, change, slotChanges);
+    if (!slotChanges.isEmpty()) {
+      slots.recordChanges(record);
+    }
+    return record;
+  }
+
+  /** Returns the changes of its slots that must accompany the delete of a log in {@code state}. */
+  List<LogChange> createSlotDeletes(LogName name, LogState state) {
+    return state.properties().isEmpty() ? List.of() : slots.createDeletes(name, isSealed(name));
+  }
+
+  /** Trims a log for its retention. {@code state} has all of its properties. */
+  void appendTrim(LogName name, LogState state, long beforeEntryNumber) {
+    if (!(new WriteOperation.Trim(beforeEntryNumber).toChange(name, state, 0)
+        instanceof LogChange.Reset reset)) {
+      return;
+    }
+    if (findOverload(name, state) != null) {
+      expiry.postponeRetention(name);
+      return;
+    }
+    LOGGER.debug("Trimming log={} for its retention", name);
+    recordChange(name, state, reset.state(), /* resetTtl= */ false);
+    primary.appendRecord(null, LogChange.Trim.shortenReset(reset, state));
+  }
+
   /** Must precede the record of a write that leaves its log in {@code state}. */
   void recordWriteWithoutChange(LogName name, LogState state, boolean resetTtl) {
     if (resetTtl) {
@@ -152,14 +204,14 @@ final class PendingTail {
     if (expiry.isExpired(name, state)
         && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
       LOGGER.debug("Deleting the expired log={}", name);
+      long sequence = appendRecord(null, deletion, createSlotDeletes(name, state)).sequence();
       state = deletion.applyTo(state);
-      long sequence = primary.appendRecord(null, deletion).sequence();
       pendingLogs.putState(name, sequence, state);
     }
     return state;
   }
 
-  /** Notes a read of a log that can expire. Returns why it must await a commit, or null. */
+  /** Notes a read of a log that needs a timer. Returns why it must await a commit, or null. */
   @Nullable String findReadDelay(LogName name, boolean resetTtl) {
     LogState state = deleteIfExpired(name);
     updateExpiry(name, state, resetTtl);
@@ -182,7 +234,9 @@ final class PendingTail {
   void expireLogs(long nowNanos) {
     ttlRecorder.onTick();
     expiry.runTimers(
-        nowNanos, name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name));
+        nowNanos,
+        name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name),
+        retention::checkLog);
   }
 
   void dropCommitted() {

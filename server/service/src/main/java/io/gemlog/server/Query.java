@@ -98,6 +98,18 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
     }
   }
 
+  /** Executes the query again once the pending records have committed, or refuses it. */
+  final void repeatAfterCommits(String delay) {
+    shard.awaitCommits(
+        committed -> {
+          if (committed) {
+            executeQuery();
+          } else {
+            onUnavailable(delay);
+          }
+        });
+  }
+
   @Override
   public final void onResult(T result) {
     long resultBytes = measureResult(result);

@@ -58,14 +58,7 @@ final class ReadQuery extends Query<List<Entry>> {
     String delay = captureState();
     ReadRange requested = request.range();
     if (delay != null) {
-      shard.awaitCommits(
-          committed -> {
-            if (committed) {
-              executeQuery();
-            } else {
-              onUnavailable(delay);
-            }
-          });
+      repeatAfterCommits(delay);
     } else if (requested.hasTimeBound() && state.firstEntryNumber() <= state.lastEntryNumber()) {
       storage.findTimeRange(
           request.name(),

@@ -242,7 +242,7 @@ final class ShardService implements PrimaryListener {
           ? primary.findAppendDelay()
           : null;
     }
-    return LifecycleProperties.canExpire(state) && !sealedLogs.isSealed(name)
+    return LifecycleProperties.needsTimer(state) && !sealedLogs.isSealed(name)
         ? executor.getTail().findReadDelay(name, resetTtl)
         : null;
   }

@@ -15,6 +15,7 @@ import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.replication.Primary;
 import io.gemlog.server.HeldWrites.HeldWrite;
 import io.gemlog.server.producer.OrderRules;
@@ -264,6 +265,20 @@ final class WriteExecutor {
       applied = verdict == null;
       operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
     }
+    List<LogChange> slotChanges = List.of();
+    SnapshotRules.Decision decision = applied ? decideSnapshot(write, state) : null;
+    String violation = decision != null ? decision.excess() : findForbiddenUpdate(write, state);
+    if (violation != null) {
+      session.refuseWrite(write, RefusalCode.INVALID, violation);
+      return false;
+    }
+    if (decision != null) {
+      applied = decision.applied();
+      operation = decision.operation();
+      slotChanges = decision.slotChanges();
+    } else if (operation instanceof WriteOperation.Delete) {
+      slotChanges = tail.createSlotDeletes(name, state);
+    }
     Change change =
         operation == null
             ? Change.NONE
@@ -279,6 +294,9 @@ final class WriteExecutor {
       LogState previous = state;
       state = logChange.applyTo(previous);
       Refusal refusal = findExceededLimit(write.requestId(), logChange, previous, state);
+      if (refusal == null && !slotChanges.isEmpty()) {
+        refusal = findFullIndex(write.requestId(), slotChanges.getLast());
+      }
       if (refusal != null) {
         session.send(refusal);
         return false;
@@ -295,7 +313,7 @@ final class WriteExecutor {
             write.createdMillis(),
             applied,
             state.lastEntryNumber());
-    ShardRecord record = primary.appendRecord(receipt, change);
+    ShardRecord record = tail.appendRecord(receipt, change, slotChanges);
     pendingSessions.applyRecord(record);
     services.metrics.add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
     responses.addResponse(
@@ -307,6 +325,35 @@ final class WriteExecutor {
         verdict,
         /* retry= */ false);
     return applied;
+  }
+
+  /** Returns null unless {@code write} stores or discards a snapshot. */
+  private SnapshotRules.@Nullable Decision decideSnapshot(Write write, LogState state) {
+    if (write.operation() instanceof WriteOperation.PutSnapshot put) {
+      return new SnapshotRules(tail.getSlots(), write.name(), state)
+          .decidePut(put, services.clock.getMillis());
+    }
+    return write.operation() instanceof WriteOperation.DiscardSnapshot discard
+        ? new SnapshotRules(tail.getSlots(), write.name(), state).decideDiscard(discard.id())
+        : null;
+  }
+
+  private static @Nullable String findForbiddenUpdate(Write write, LogState state) {
+    return write.operation() instanceof WriteOperation.Append append
+            && !append.propertyUpdates().isEmpty()
+        ? new SnapshotCatalog(state.properties()).findForbiddenUpdate(append.propertyUpdates())
+        : null;
+  }
+
+  private @Nullable Refusal findFullIndex(long requestId, LogChange slotChange) {
+    String exhaustion =
+        slotChange instanceof LogChange.Append append
+            ? services.admission.findExhaustedCapacity(
+                primary, append, tail.getSlots().getState(append.name()))
+            : null;
+    return exhaustion == null
+        ? null
+        : new Refusal(requestId, RefusalCode.STORAGE_FULL, 0, exhaustion);
   }
 
   private @Nullable Refusal findExceededLimit(

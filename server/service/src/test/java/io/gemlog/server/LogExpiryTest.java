@@ -113,6 +113,7 @@ class LogExpiryTest {
                 name -> {
                   expirySecondsByShard.putIfAbsent(shard, loop.getNanoTime() / TICK.toNanos());
                   return storage.getLogState(name);
-                }));
+                },
+                _ -> {}));
   }
 }

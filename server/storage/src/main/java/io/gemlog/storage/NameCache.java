@@ -83,7 +83,7 @@ final class NameCache {
 
     @Override
     public void onExistenceChanged(LogName name, boolean exists) {
-      if (!removed) {
+      if (!removed && !name.isSlot()) {
         names.setExists(name, exists);
         evictLeaves();
       }

@@ -130,6 +130,9 @@ final class ShardState {
     chargeSessions();
     if (record.change() instanceof LogChange change) {
       logs.applyChange(record.sequence(), change);
+      for (int index = 0; index < record.slotChanges().size(); index++) {
+        logs.applyChange(record.sequence(), record.slotChanges().get(index));
+      }
     }
   }
 

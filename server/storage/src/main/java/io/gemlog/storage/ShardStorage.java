@@ -56,7 +56,7 @@ public interface ShardStorage extends RecordLog {
   /** Returns the committed sessions, which the caller must not modify. */
   ClientSessions getSessions();
 
-  /** Returns whether any log can expire, without reading the disk. */
+  /** Returns whether any log can expire or has a retention, without reading the disk. */
   boolean hasExpiringLogs();
 
   /** Returns the shortest TTL of any log, or -1 if none has one, without reading the disk. */

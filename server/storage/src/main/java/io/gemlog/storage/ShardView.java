@@ -104,7 +104,7 @@ record ShardView(
         break;
       }
       name = change.key().name();
-      if (name.toString().startsWith(prefix)) {
+      if (!name.isSlot() && name.toString().startsWith(prefix)) {
         names.add(name);
       }
     }

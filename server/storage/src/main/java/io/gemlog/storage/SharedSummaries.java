@@ -26,7 +26,7 @@ final class SharedSummaries {
     Usage(LogProperties summary) {
       this.summary = summary;
       LogState state = LogState.NEVER_WRITTEN.withProperties(summary);
-      expiring = LifecycleProperties.canExpire(state);
+      expiring = LifecycleProperties.needsTimer(state);
       ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
     }
   }

@@ -3,7 +3,6 @@ package io.gemlog.cli;
 import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Entry;
-import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
@@ -98,7 +97,9 @@ final class DumpCommand extends NodeCommand {
     for (long sequence = replica.getCommitSequence() + 1;
         sequence <= replica.getLastSequence();
         sequence++) {
-      printChange(replica.getRecord(sequence).change(), /* committed= */ false, printer);
+      for (LogChange change : replica.getRecord(sequence).listLogChanges()) {
+        printChange(change, /* committed= */ false, printer);
+      }
     }
   }
 
@@ -136,7 +137,10 @@ final class DumpCommand extends NodeCommand {
                     segments.readRecords(
                         shard, range, afterSequence, createCallback(range, result)));
         for (ShardRecord record : records) {
-          printChange(record.change(), ++sequence <= range.commit().sequence(), printer);
+          sequence++;
+          for (LogChange change : record.listLogChanges()) {
+            printChange(change, sequence <= range.commit().sequence(), printer);
+          }
         }
       }
     }
@@ -163,7 +167,7 @@ final class DumpCommand extends NodeCommand {
   }
 
   private static void printChange(
-      Change change, boolean committed, EntryPrinter.JsonPrinter printer) throws IOException {
+      LogChange change, boolean committed, EntryPrinter.JsonPrinter printer) throws IOException {
     if (change instanceof LogChange.Append append
         && append.timestampMillis() != Entry.LOST_TIMESTAMP) {
       for (Entry entry : append.toEntries()) {

@@ -17,6 +17,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.producer.OrderVerdict;
+import io.gemlog.protocol.snapshot.SnapshotId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -310,6 +311,24 @@ public sealed interface ClientMessage extends Message {
           reader.readVarLong(),
           LogName.readFrom(reader),
           new LogCursor(reader.readVarLong(), LogIdentity.readFrom(reader)));
+    }
+  }
+
+  /**
+   * A linearizable read of one snapshot. The answer is a {@link ReadResult} or a {@link
+   * SealedReadResult}. If the snapshot exists, its bytes are the only entry, and its catalog row
+   * the only property. It needs version 3.
+   */
+  record ReadSnapshot(long requestId, LogName name, SnapshotId id) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      name.writeTo(writer.writeVarLong(requestId));
+      id.writeTo(writer);
+    }
+
+    static ReadSnapshot readFrom(ByteReader reader) {
+      return new ReadSnapshot(
+          reader.readVarLong(), LogName.readFrom(reader), SnapshotId.readFrom(reader));
     }
   }
 

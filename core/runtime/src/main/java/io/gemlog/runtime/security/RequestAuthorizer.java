@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.ReadSnapshot;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
@@ -81,6 +82,8 @@ public final class RequestAuthorizer implements ConnectionHandler {
       return findWriteDenial(write);
     } else if (message instanceof Read read) {
       return findLogDenial(read.requestId(), Operation.READ, read.name());
+    } else if (message instanceof ReadSnapshot read) {
+      return findLogDenial(read.requestId(), Operation.READ, read.name());
     } else if (message instanceof VerifyCursor verification) {
       return findLogDenial(verification.requestId(), Operation.READ, verification.name());
     } else if (message instanceof Subscribe subscribe) {
@@ -115,11 +118,19 @@ public final class RequestAuthorizer implements ConnectionHandler {
 
   /**
    * An append that also updates properties, as one with an order does, needs both operations. An
-   * import needs admin and manage.
+   * import needs admin and manage. A snapshot needs append, or manage if it is confirmed.
    */
   private @Nullable Refusal findWriteDenial(Write write) {
-    if (write.operation() instanceof WriteOperation.Import && !token.permitsAdministration()) {
+    boolean imports =
+        write.operation() instanceof WriteOperation.Import
+            || (write.operation() instanceof WriteOperation.PutSnapshot put && put.imported());
+    if (imports && !token.permitsAdministration()) {
       return findAdministrationDenial(write.requestId());
+    }
+    if (write.operation() instanceof WriteOperation.PutSnapshot put
+        && !put.confirmed()
+        && !imports) {
+      return findLogDenial(write.requestId(), Operation.APPEND, write.name());
     }
     if (write.operation() instanceof WriteOperation.Append append) {
       boolean hasUpdates = !append.propertyUpdates().isEmpty() || !write.order().isEmpty();

@@ -35,7 +35,7 @@ import java.util.function.Consumer;
 public final class SalvageMerge {
   private final ShardStorage storage;
   private final Position seal;
-  private final NavigableMap<Position, LogChange> unconfirmed = new TreeMap<>();
+  private final NavigableMap<Position, List<LogChange>> unconfirmed = new TreeMap<>();
 
   /** Above the creation time of every merged write, since their receipts are not kept. */
   private long horizonMillis;
@@ -90,8 +90,10 @@ public final class SalvageMerge {
    */
   public void finish(Seal target, Executor pageExecutor, Runnable onFinished) {
     Map<LogName, List<LogChange>> changesByLog = new LinkedHashMap<>();
-    for (LogChange change : unconfirmed.values()) {
-      changesByLog.computeIfAbsent(change.name(), _ -> new ArrayList<>()).add(change);
+    for (List<LogChange> changes : unconfirmed.values()) {
+      changesByLog
+          .computeIfAbsent(changes.getFirst().name(), _ -> new ArrayList<>())
+          .addAll(changes);
     }
     new UnconfirmedChanges(storage, target, changesByLog, pageExecutor)
         .storeChanges(
@@ -114,14 +116,15 @@ public final class SalvageMerge {
     if (receipt != null) {
       horizonMillis = Math.max(horizonMillis, receipt.createdMillis() + 1);
     }
-    if (!(record.change() instanceof LogChange change)) {
+    List<LogChange> changes = record.listLogChanges();
+    if (changes.isEmpty()) {
       return;
     }
     if (status == RecordStatus.UNCONFIRMED) {
-      unconfirmed.put(record.getPosition(), change);
+      unconfirmed.put(record.getPosition(), changes);
     } else if (status == RecordStatus.CONFIRMED) {
       unconfirmed.remove(record.getPosition());
-      storeConfirmedChange(record.sequence(), change);
+      changes.forEach(change -> storeConfirmedChange(record.sequence(), change));
     }
   }
 

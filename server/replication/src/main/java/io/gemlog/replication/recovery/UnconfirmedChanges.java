@@ -32,7 +32,10 @@ final class UnconfirmedChanges {
   /** Stored last, since a repeated merge adds no record of a lower sequence to their logs. */
   private final List<LogChange> originalLogChanges = new ArrayList<>();
 
-  /** {@code storage} has every confirmed change, in a transfer that is in progress. */
+  /**
+   * {@code storage} has every confirmed change, in a transfer that is in progress. Each change of a
+   * log is followed by those of its slots.
+   */
   UnconfirmedChanges(
       ShardStorage storage,
       Seal seal,
@@ -77,7 +80,12 @@ final class UnconfirmedChanges {
       state = storage.getLogState(name);
       writer = new UnconfirmedLogWriter(seal, storage, storage, name);
       nextEntryNumber = state.firstEntryNumber();
-      long removalEnd = changes.stream().mapToLong(LogCopy::getRemovalEnd).max().orElse(0);
+      long removalEnd =
+          changes.stream()
+              .filter(change -> !change.name().isSlot())
+              .mapToLong(LogCopy::getRemovalEnd)
+              .max()
+              .orElse(0);
       retainedEntryNumber = Math.min(removalEnd, state.lastEntryNumber() + 1);
     }
 
@@ -128,11 +136,18 @@ final class UnconfirmedChanges {
     }
 
     private void finishLog() {
+      boolean stored = false;
       for (LogChange change : changes) {
-        if (change instanceof LogChange.Append append) {
+        if (change.name().isSlot()) {
+          if (stored && change instanceof LogChange.Append snapshot) {
+            writer.storeSnapshot(snapshot);
+          }
+        } else if (change instanceof LogChange.Append append) {
           // A confirmed trim or delete has removed the others, if they were ever committed.
-          if (append.getLastEntryNumber() + (append.entries().count() == 0 ? 1 : 0)
-              >= state.firstEntryNumber()) {
+          stored =
+              append.getLastEntryNumber() + (append.entries().count() == 0 ? 1 : 0)
+                  >= state.firstEntryNumber();
+          if (stored) {
             writer.storeAppend(append);
           }
         } else if (change instanceof LogChange.Reset reset && !reset.state().exists()) {

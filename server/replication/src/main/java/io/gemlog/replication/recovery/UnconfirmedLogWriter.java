@@ -1,5 +1,7 @@
 package io.gemlog.replication.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.PropertySummary;
@@ -54,6 +56,19 @@ final class UnconfirmedLogWriter {
         nextSequence++,
         new LogChange.Append(
             part, append.firstEntryNumber(), append.timestampMillis(), append.entries(), updates));
+  }
+
+  /** Stores the bytes of the snapshot whose catalog row the previous append has added. */
+  void storeSnapshot(LogChange.Append slotAppend) {
+    SalvageMerge.storeChange(
+        target,
+        nextSequence - 1,
+        new LogChange.Append(
+            requireNonNull(part).getSlotName(slotAppend.name().getSlotIndex()),
+            slotAppend.firstEntryNumber(),
+            slotAppend.timestampMillis(),
+            slotAppend.entries(),
+            LogProperties.EMPTY));
   }
 
   /** Makes the next append begin another run. */
