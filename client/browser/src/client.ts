@@ -26,6 +26,7 @@ import {
 import { LogFollower } from "./log-follower.js";
 import { decodeText } from "./messages.js";
 import { checkOptions } from "./options.js";
+import { PresenceSession } from "./presence.js";
 import { createReadRequest } from "./read-request.js";
 import { Operations } from "./operations.js";
 import { Attempts, Requester } from "./requester.js";
@@ -40,6 +41,8 @@ import type {
   ListOptions,
   LogAddress,
   Page,
+  Presence,
+  PresenceOptions,
   ReadOptions,
   RequestOptions,
   SubscribeOptions,
@@ -340,6 +343,16 @@ export class GemlogClient {
       .catch((error) => controller.signal.aborted || onError(toError(error)))
       .finally(cancel);
     return { cancel };
+  }
+
+  /** Joins the presence of `log`, which is never stored and needs only `read`. It counts as a subscription. */
+  presence(log: LogAddress, options?: PresenceOptions): Presence {
+    return new PresenceSession(
+      this.requester,
+      this.subscriptions,
+      log,
+      options,
+    );
   }
 
   /** Probes one silent subscription at a time. */

@@ -19,7 +19,9 @@ export interface Hello {
   bootstrapId?: string;
 }
 
-export type ChunkHandler = (chunk: Uint8Array) => void;
+/** Sends a chunk on an open request, and resolves when that has had its turn on the socket. */
+export type ChunkSender = (chunk: Uint8Array) => Promise<void>;
+export type ChunkHandler = (chunk: Uint8Array, sendChunk: ChunkSender) => void;
 
 interface OpenRequest {
   startMillis: number;
@@ -131,6 +133,18 @@ export class Connection implements MonitoredConnection {
     });
   }
 
+  private sendChunk(requestId: number, chunk: Uint8Array): Promise<void> {
+    return new Promise((resolve) =>
+      this.sendWindow.sendMessage(
+        encodeMessage(MessageKind.ChunkEnd, requestId, undefined, chunk),
+        () => {
+          resolve();
+          return true;
+        },
+      ),
+    );
+  }
+
   sendPing(onPong: () => void): void {
     this.sendWindow.sendPing(onPong);
   }
@@ -198,7 +212,9 @@ export class Connection implements MonitoredConnection {
     }
     this.downloadingIds.delete(requestId);
     if (kind === MessageKind.ChunkEnd) {
-      request.onChunk?.(concatenateBytes(request.parts.splice(0)));
+      request.onChunk?.(concatenateBytes(request.parts.splice(0)), (chunk) =>
+        this.sendChunk(requestId, chunk),
+      );
     } else {
       this.requests.delete(requestId);
       const { head: headers = {}, parts } = request;

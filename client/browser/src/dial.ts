@@ -14,7 +14,7 @@ export interface DialOptions {
 /** In a page, `url` may be relative. */
 export function formatSocketUrl(url: string): string {
   const base = typeof location === "undefined" ? undefined : location.href;
-  const parsed = URL.canParse(url, base) ? new URL(url, base) : undefined;
+  const parsed = parseUrl(url, base);
   if (!parsed || !/^https?:$/.test(parsed.protocol)) {
     throw new RejectedError(
       "invalid",
@@ -22,6 +22,15 @@ export function formatSocketUrl(url: string): string {
     );
   }
   return `${parsed.origin.replace("http", "ws")}${parsed.pathname.replace(/\/$/, "")}/v1/socket`;
+}
+
+/** Safari has `URL.canParse` only from version 17. */
+function parseUrl(url: string, base?: string): URL | undefined {
+  try {
+    return new URL(url, base);
+  } catch {
+    return undefined;
+  }
 }
 
 /** Node.js has a WebSocket of its own only from version 22. */

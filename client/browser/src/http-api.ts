@@ -15,6 +15,7 @@ import {
 } from "./messages.js";
 import type {
   AppendData,
+  AwarenessAddress,
   Entry,
   EntryRange,
   ListOptions,
@@ -62,8 +63,18 @@ export function formatPath(log: string): string {
 /** Returns the path of `address`, and the start of a query. */
 export function formatTarget(address: LogAddress): string {
   return typeof address === "object"
-    ? `${formatTarget(address.log)}&awareness=${encodeName("awareness", address.awareness)}`
+    ? `${formatTarget(address.log)}&${formatAwareness(address)}`
     : `${formatPath(address)}?absent=empty`;
+}
+
+export function formatPresenceTarget(address: LogAddress): string {
+  return typeof address === "object"
+    ? `${formatPresenceTarget(address.log)}?${formatAwareness(address)}`
+    : `/v1/presence/${encodeName("log", address)}`;
+}
+
+function formatAwareness({ awareness, bridge }: AwarenessAddress): string {
+  return `awareness=${encodeName("awareness", awareness)}${bridge ? "&bridge=true" : ""}`;
 }
 
 export function checkCursor(cursor: string): string {
@@ -134,15 +145,23 @@ export function encodeEntries(data: AppendData): EncodedEntries {
   return { body, entryCount: entries.length };
 }
 
-function prefixWithLength(entry: Uint8Array | string): Uint8Array[] {
-  const bytes = typeof entry === "string" ? encodeText(entry) : entry;
+export function toBytes(
+  parameter: string,
+  data: Uint8Array | string,
+): Uint8Array {
+  const bytes = typeof data === "string" ? encodeText(data) : data;
   // instanceof would refuse the arrays of another frame.
   if (!ArrayBuffer.isView(bytes) || bytes.BYTES_PER_ELEMENT !== 1) {
     throw new RejectedError(
       "invalid",
-      `an entry of type=${typeof entry} is neither a Uint8Array nor a string`,
+      `${parameter} of type=${typeof data} is neither a Uint8Array nor a string`,
     );
   }
+  return bytes;
+}
+
+function prefixWithLength(entry: Uint8Array | string): Uint8Array[] {
+  const bytes = toBytes("an entry", entry);
   const prefix = new Uint8Array(LENGTH_PREFIX_BYTES);
   new DataView(prefix.buffer).setUint32(0, bytes.length);
   return [prefix, bytes];

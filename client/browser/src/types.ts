@@ -9,11 +9,15 @@ export interface ClientOptions {
   maxQueuedRequests?: number;
 }
 
-/**
- * A log's name, or a log for presence data that belongs to the log `log`. That one needs
- * only the permissions of `log`, and expires an hour after its last use.
- */
-export type LogAddress = string | { log: string; awareness: string };
+/** A log for Yjs awareness that belongs to `log`, and needs only its permissions. It expires an hour after its last use. */
+export interface AwarenessAddress {
+  log: string;
+  awareness: string;
+  /** Marks a user of the log who also has presence, and so needs nobody else to use the log. */
+  bridge?: boolean;
+}
+
+export type LogAddress = string | AwarenessAddress;
 
 /** One entry, or several that are appended atomically. A string is stored as UTF-8. */
 export type AppendData = Uint8Array | string | readonly (Uint8Array | string)[];
@@ -95,6 +99,36 @@ export interface SubscribeOptions extends Pick<
 export interface Subscription {
   /** No callback runs after this. */
   cancel(): void;
+}
+
+/** The new value of another connection. Without one, that connection has left. */
+export interface PresenceChange {
+  connectionId: string;
+  /** That of the connection's token, which the server has verified. It is empty on a cluster without credentials. */
+  subject: string;
+  value?: Uint8Array;
+}
+
+export type PresenceState = Required<PresenceChange>;
+
+export interface PresenceOptions {
+  /** The first call has everyone else who is present, and may be empty. */
+  onChange?: (changes: PresenceChange[]) => void;
+  /** A server is at one of its limits. The presence continues, and others may see the previous value. */
+  onRefusal?: (error: Error) => void;
+  /** Ends the presence with a `RejectedError`, or what another callback threw. */
+  onError?: (error: Error) => void;
+}
+
+export interface Presence {
+  /** How the others know this presence, once a server has accepted it. It survives a change of servers. */
+  readonly connectionId?: string;
+  /** Sets up to 4 KiB, or removes the value. A string is sent as UTF-8. Of quick changes, only the last is sent. */
+  setValue(value: Uint8Array | string | null): void;
+  /** Returns the other connections that have a value, by their ids. */
+  getStates(): ReadonlyMap<string, PresenceState>;
+  /** Removes the value. No callback runs after this. */
+  close(): void;
 }
 
 export interface ClientStatus {

@@ -36,6 +36,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly flushRejecters = new Set<(error: Error) => void>();
   private readonly removeStatusListener: () => void;
   private connection?: { controller: AbortController; sync: DocumentSync };
+  private awarenessSync?: AwarenessSync;
   /** Why the provider will never save again. */
   private finalError?: Error;
   /** Whether a local transaction or its observers are running, which precede its update event. */
@@ -151,6 +152,11 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
           this.tracker.findSubdocumentError());
   }
 
+  /** Returns the token's subject that the server has stamped on the awareness state of another `clientId`. */
+  findSubject(clientId: number): string | undefined {
+    return this.awarenessSync?.peers.findSubject(clientId);
+  }
+
   connect(): void {
     if (this.connection || this.finalError) {
       return;
@@ -174,7 +180,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       // With this base, the later transactions complete the log, and need not fit one append together.
       this.connection.sync.addUpdate(Y.encodeStateAsUpdate(this.doc));
     }
-    new AwarenessSync(context, this.awareness);
+    this.awarenessSync = new AwarenessSync(context, this.awareness);
     this.scheduleEvents();
   }
 

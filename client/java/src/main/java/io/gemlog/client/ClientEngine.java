@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PresenceMessage;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -70,7 +71,7 @@ final class ClientEngine implements ServerConnection.Listener {
     router.routeRequest(request);
     if (request instanceof Subscription subscription) {
       subscription.start();
-    } else {
+    } else if (request.hasDeadline()) {
       timer.watchDeadline(request.deadlineNanos);
       coalescer.onRequestStarted(request);
     }
@@ -120,6 +121,8 @@ final class ClientEngine implements ServerConnection.Listener {
       if (answer instanceof Refusal refusal && refusal.code() == RefusalCode.NOT_PRIMARY) {
         fetchViewIfBehind(connection, refusal.value());
       }
+    } else if (message instanceof PresenceMessage presence) {
+      table.dispatchPresence(presence);
     } else if (message instanceof Pong pong) {
       fetchViewIfBehind(connection, pong.viewIndex());
     } else if (message instanceof ViewUpdate update) {

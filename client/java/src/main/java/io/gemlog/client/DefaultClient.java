@@ -336,6 +336,13 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
+  public Presence presence(String log, Presence.Listener listener) {
+    PresenceQuery query = new PresenceQuery(engine, LogName.of(log), requireNonNull(listener));
+    submitRequest(query);
+    return query;
+  }
+
+  @Override
   public CompletableFuture<List<String>> list(String prefix) {
     return rejectIfInvalid(
         () ->

@@ -232,6 +232,14 @@ public interface GemlogClient extends SnapshotClient, AutoCloseable {
   Flow.Publisher<Entry> subscribeWhile(String log, long fromEntryNumber, WriteCondition condition);
 
   /**
+   * Follows the presence of {@code log}, which need not exist, until the result is closed. A token
+   * needs only {@code read}. It counts against {@link ClientBuilder#maxSubscriptions}.
+   *
+   * @throws IllegalArgumentException if the name is invalid
+   */
+  Presence presence(String log, Presence.Listener listener);
+
+  /**
    * Returns the sorted names of the existing logs that start with {@code prefix}. It is not atomic,
    * and is rejected if the names exceed {@link ClientBuilder#maxResultBytes}. Cancelling the future
    * stops the listing. Like {@link #listPage}, it fails with {@link IncompleteListingException}

@@ -6,7 +6,8 @@ import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.Message;
 
 /** A request that changes nothing, and so may be repeated freely, each time under a new id. */
-abstract sealed class Query extends Request permits FutureQuery, Listing.ShardQuery, Subscription {
+abstract sealed class Query extends Request
+    permits FutureQuery, Listing.ShardQuery, PresenceQuery, Subscription {
 
   Query(long deadlineNanos) {
     super(deadlineNanos);

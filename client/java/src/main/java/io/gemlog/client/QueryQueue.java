@@ -107,7 +107,7 @@ final class QueryQueue extends RequestQueue {
     } else if (refusal.code() == RefusalCode.CONDITION_FAILED
         && request instanceof Subscription subscription) {
       subscription.handleConflict(refusal.message(), refusal.value());
-    } else if (refusal.code() == RefusalCode.OVERLOADED && request instanceof Subscription) {
+    } else if (refusal.code() == RefusalCode.OVERLOADED && !request.hasDeadline()) {
       // A subscription has no timeout, so its retries would hide the limit from the subscriber.
       request.abort(RejectedException.Reason.BUFFER_FULL, refusal.message());
     } else if (!abortIfFinal(request, refusal)) {
@@ -132,7 +132,7 @@ final class QueryQueue extends RequestQueue {
   }
 
   private void unlinkQuery(Request request) {
-    if (request instanceof Subscription && request.connection != null) {
+    if (!request.hasDeadline() && request.connection != null) {
       request.connection.send(new Unsubscribe(request.id));
     }
     endAttempt(request);

@@ -11,6 +11,7 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.SealedReadResult;
 import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.message.PresenceMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -51,6 +52,12 @@ final class RequestTable {
       queue.handleRefusal(request, refusal);
     } else if (request instanceof WriteRequest write) {
       write.handleAbandonedRefusal(source, refusal);
+    }
+  }
+
+  void dispatchPresence(PresenceMessage message) {
+    if (requests.get(message.requestId()) instanceof PresenceQuery query) {
+      query.handleMessage(message);
     }
   }
 

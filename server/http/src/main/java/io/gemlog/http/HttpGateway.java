@@ -4,6 +4,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.operations.OperationsApi;
+import io.gemlog.http.presence.PresenceMemory;
 import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.stream.StreamApi;
 import io.gemlog.http.transport.Drain;
@@ -67,6 +68,7 @@ public final class HttpGateway {
     Map<String, Route> operationsRoutes =
         new OperationsApi(admin, measurements, readiness, drain).createRoutes();
     ReaderLimit readerLimit = new ReaderLimit(settings);
+    PresenceMemory presenceMemory = new PresenceMemory(settings);
     HttpListener listener =
         new HttpListener(
             settings,
@@ -82,6 +84,7 @@ public final class HttpGateway {
                           loop,
                           settings,
                           readerLimit,
+                          presenceMemory,
                           memory)
                       .createRoutes());
               return routes;

@@ -27,6 +27,8 @@ import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
 import io.gemlog.protocol.message.ClientMessage.VerifyCursor;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PresenceMessage.SetPresence;
+import io.gemlog.protocol.message.PresenceMessage.WatchPresence;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
@@ -53,6 +55,7 @@ final class ClientSession implements ConnectionHandler {
   private final QueryScheduler queries;
 
   private final SessionSubscriptions subscriptions;
+  private final SessionPresence presence;
 
   private long pendingWriteBytes;
 
@@ -66,6 +69,7 @@ final class ClientSession implements ConnectionHandler {
     this.view = server.views().getView();
 
     this.subscriptions = new SessionSubscriptions(server.shards(), this);
+    this.presence = new SessionPresence(server.shards().presence, this, connection);
     this.queries =
         new QueryScheduler(server.loop(), connection, server.readQuota(), server.runningReads());
   }
@@ -77,14 +81,23 @@ final class ClientSession implements ConnectionHandler {
       close();
       return;
     }
+    presence.recordInput();
     switch (message) {
       case Write write -> onWrite(write);
       case Read read -> onRead(read);
       case ReadSnapshot read -> onReadSnapshot(read);
       case VerifyCursor verification -> onVerifyCursor(verification);
-      case GrantCredit grant -> subscriptions.addCredit(grant);
+      case GrantCredit grant -> {
+        subscriptions.addCredit(grant);
+        presence.addCredit(grant);
+      }
       case Subscribe subscribe -> onSubscribe(subscribe);
-      case Unsubscribe unsubscribe -> subscriptions.removeSubscription(unsubscribe.requestId());
+      case Unsubscribe unsubscribe -> {
+        subscriptions.removeSubscription(unsubscribe.requestId());
+        presence.removeWatch(unsubscribe.requestId());
+      }
+      case WatchPresence watch -> onWatchPresence(watch);
+      case SetPresence set -> presence.applyChanges(set);
       case ListLogs list -> onListLogs(list);
       case RequireHistory requirement -> historyRequirement = requirement;
 
@@ -272,6 +285,15 @@ final class ClientSession implements ConnectionHandler {
     }
   }
 
+  private void onWatchPresence(WatchPresence request) {
+    int shard = getShard(request.name());
+    if (checkNameBytes(request.requestId(), request.name().getBytes().length)
+        && findShard(request.requestId(), shard) != null) {
+      subscriptions.closeEarlierSession(); // Its delayed changes must not replace newer ones.
+      presence.addWatch(request, shard);
+    }
+  }
+
   private int getShard(LogName name) {
     return name.getShard(view.getShardCount());
   }
@@ -361,5 +383,6 @@ final class ClientSession implements ConnectionHandler {
     queries.close();
     server.views().removeFollower(connection);
     subscriptions.close();
+    presence.close();
   }
 }

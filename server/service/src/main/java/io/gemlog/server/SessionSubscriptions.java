@@ -38,7 +38,7 @@ final class SessionSubscriptions {
   }
 
   /** A client has one connection, but TCP can report the end of the previous one much later. */
-  private void closeEarlierSession() {
+  void closeEarlierSession() {
     ClientSession earlier = services.subscribersByClientId.put(session.getClientId(), session);
     if (earlier != null && !earlier.equals(session)) {
       earlier.onClose(/* refused= */ false, "the client has subscribed on another connection");

@@ -26,6 +26,7 @@ final class ShardServices implements PrimaryListener.Factory {
   final ServerMetrics metrics;
   final WriteAdmission admission;
   final Quota subscriptionQuota;
+  final PresenceRooms presence;
 
   /** The open session in which each client last subscribed. */
   final Long2ObjectHashMap<ClientSession> subscribersByClientId = new Long2ObjectHashMap<>();
@@ -47,6 +48,7 @@ final class ShardServices implements PrimaryListener.Factory {
     this.recoveryArchive = controllers.getRecoveryArchive();
     this.metrics = metrics;
     this.subscriptionQuota = Quota.ofSubscriptions(node.settings());
+    this.presence = new PresenceRooms(loop, subscriptionQuota);
     this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);
   }
 
@@ -80,6 +82,7 @@ final class ShardServices implements PrimaryListener.Factory {
 
   void removeService(int shard) {
     servicesByShard.remove(shard);
+    presence.stopShard(shard);
   }
 
   @Override

@@ -25,6 +25,7 @@ final class RetriedRequest implements TabSocket.ResponseHandler {
   private final FinalResponseHandler responseHandler;
   private Consumer<byte[]> chunkHandler = _ -> {};
   private @Nullable TabSocket socket;
+  private int requestId;
   private int failureCount;
   private int refusalCount;
   private int unrejectedCount;
@@ -48,8 +49,15 @@ final class RetriedRequest implements TabSocket.ResponseHandler {
         openSocket -> {
           socket = openSocket;
           unrejectedCount++;
-          openSocket.sendRequest(requestFactory.get(), this);
+          requestId = openSocket.sendRequest(requestFactory.get(), this);
         });
+  }
+
+  /** Sends a chunk on the current attempt, which must have had one from the server. */
+  void sendChunk(byte[] chunk) {
+    if (socket != null) {
+      socket.sendChunk(requestId, chunk);
+    }
   }
 
   @Override

@@ -48,7 +48,7 @@ final class Tab {
             room.large() ? Latency.EDIT_DELIVERY : Latency.DELIVERY);
     context.outstandingCount.incrementAndGet();
     client.subscribe(target, subscription.getStartPosition(), this::handlePage);
-    presence = context.shape.yjs() ? new TabPresence(context, client, room, dueNanos) : null;
+    presence = context.shape.yjs() ? TabPresence.open(context, client, room, dueNanos) : null;
     context.openTabs.add(this);
   }
 
@@ -56,12 +56,12 @@ final class Tab {
   Stream<CheckedSubscription> streamSubscriptions() {
     return presence == null
         ? Stream.of(subscription)
-        : Stream.of(subscription, presence.subscription);
+        : Stream.concat(Stream.of(subscription), presence.streamSubscriptions());
   }
 
   /** Any thread may call this. */
-  boolean isSendingPresence() {
-    return presence != null && presence.isSending();
+  @Nullable String findPresenceLag() {
+    return presence == null ? null : presence.findLag();
   }
 
   void addEdit(long dueNanos, int sizeBytes) {
@@ -87,8 +87,9 @@ final class Tab {
 
   /** Closes once the edits are saved and the entries known by now have arrived. */
   void closeWhenSaved() {
-    stopRenewals();
-    moveCursor(System.nanoTime()); // The provider announces its removal.
+    if (presence != null) {
+      presence.removeState();
+    }
     closeAfterEntry(room.document().getKnownLast());
   }
 

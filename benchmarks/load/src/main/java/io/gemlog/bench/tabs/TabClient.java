@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The requests of one tab, as {@code @gemlog/client} sends them: producers, live reads and probes.
@@ -59,6 +60,10 @@ final class TabClient {
     return formatTarget(log) + AWARENESS_PARAMETER;
   }
 
+  static String formatPresenceTarget(String log) {
+    return "/v1/presence/" + URLEncoder.encode(log, UTF_8) + "?awareness=default";
+  }
+
   /** Runs {@code task} after {@code delayMillis}, unless the tab has closed by then. */
   void scheduleTask(double delayMillis, Runnable task) {
     connector.scheduleTask(delayMillis, task);
@@ -98,7 +103,12 @@ final class TabClient {
         .sendAttempt();
   }
 
-  private Message createRequest(String method, String target, byte[] body) {
+  RetriedRequest createRetriedRequest(
+      Supplier<Message> requestFactory, RetriedRequest.FinalResponseHandler responseHandler) {
+    return new RetriedRequest(connector, requestFactory, responseHandler);
+  }
+
+  Message createRequest(String method, String target, byte[] body) {
     Map<String, String> head = new LinkedHashMap<>();
     head.put(":method", method);
     head.put(":path", target);
@@ -108,7 +118,7 @@ final class TabClient {
     return new Message(head, body);
   }
 
-  private static String describeError(String target, Message response) {
+  static String describeError(String target, Message response) {
     return "target=%s: status=%d %s"
         .formatted(target, response.getStatus(), new String(response.body(), UTF_8));
   }

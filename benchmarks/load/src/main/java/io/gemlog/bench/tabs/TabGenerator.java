@@ -160,10 +160,10 @@ public final class TabGenerator implements Load {
       throws InterruptedException {
     runForUsers(TabUser::stopActions);
     // A state that is acknowledged after the wait for deliveries would count as undelivered.
-    Waits.waitUntil(
-        deliveryTimeout, () -> context.openTabs.stream().noneMatch(Tab::isSendingPresence));
+    Waits.waitUntil(deliveryTimeout, () -> streamPresenceLags().findAny().isEmpty());
     waitForDeliveries(deliveryTimeout);
     Findings violations = context.checker.getViolations();
+    streamPresenceLags().forEach(violations::add);
     streamSubscriptions()
         .filter(CheckedSubscription::isLagging)
         .forEach(subscription -> violations.add(subscription.describeLag()));
@@ -177,6 +177,10 @@ public final class TabGenerator implements Load {
         timeout,
         () -> streamSubscriptions().mapToLong(CheckedSubscription::getLastReceived).sum(),
         () -> streamSubscriptions().noneMatch(CheckedSubscription::isLagging));
+  }
+
+  private Stream<String> streamPresenceLags() {
+    return context.openTabs.stream().flatMap(tab -> Stream.ofNullable(tab.findPresenceLag()));
   }
 
   private Stream<CheckedSubscription> streamSubscriptions() {

@@ -100,7 +100,8 @@ final class TabSocket {
     monitor.recordActivity();
   }
 
-  void sendRequest(Message request, ResponseHandler handler) {
+  /** Returns the id of the request. */
+  int sendRequest(Message request, ResponseHandler handler) {
     requests.put(
         ++lastRequestId,
         new OpenRequest(handler, sentBytes + Math.min(request.body.length, MAX_PART_BYTES)));
@@ -122,10 +123,22 @@ final class TabSocket {
       int kind = offset + length < body.length ? PART : END;
       sendMessage(kind, requestId, offset == 0 ? head : NO_BYTES, body, offset, length);
       offset += length;
-      if (sentBytes - monitor.getCoveredBytes() >= MAX_PART_BYTES) {
-        sendPing(/* probes= */ false);
-      }
+      pingIfUncovered();
     } while (offset < body.length);
+    return requestId;
+  }
+
+  void sendChunk(int requestId, byte[] chunk) {
+    if (requests.containsKey(requestId)) {
+      sendMessage(CHUNK_END, requestId, NO_BYTES, chunk, 0, chunk.length);
+      pingIfUncovered();
+    }
+  }
+
+  private void pingIfUncovered() {
+    if (sentBytes - monitor.getCoveredBytes() >= MAX_PART_BYTES) {
+      sendPing(/* probes= */ false);
+    }
   }
 
   /** A ping either probes the server, or acknowledges the bytes before it. */

@@ -50,8 +50,12 @@ public record Tabs(
     }
   }
 
-  /** The cursor moves of editors, and the renewal of every tab's state. */
-  public record Presence(Burst moves, Duration meanPeriod, Duration renewalPeriod, int bytes) {}
+  /**
+   * The cursor moves of editors. {@code usesLog} selects the awareness log of release 0.2.0, in
+   * which every tab also renews its state.
+   */
+  public record Presence(
+      Burst moves, Duration meanPeriod, Duration renewalPeriod, int bytes, boolean usesLog) {}
 
   static Tabs readFrom(WorkloadFile file) {
     int largeRoomTabs = file.getInt("tabs.largeRoom.count", 0, MAX_ROOM_SIZE);
@@ -76,7 +80,8 @@ public record Tabs(
             Burst.readFrom(file, "cursors"),
             file.getSeconds("cursors.periodSeconds", 0, Workload.MAX_SECONDS),
             file.getSeconds("cursors.renewalSeconds", 0, Workload.MAX_SECONDS),
-            file.getInt("cursors.bytes", EntrySizes.MIN_BYTES, 4096)),
+            file.getInt("cursors.bytes", EntrySizes.MIN_BYTES, 4096),
+            file.getBoolean("cursors.usesLog")),
         splitList(file.getText("tabs.urls")).stream().map(Tabs::parseUrl).toList(),
         splitList(file.getText("tabs.localAddresses")));
   }

@@ -49,6 +49,13 @@ public final class MessageCodec {
         45, ClientMessage.SealedReadResult.class, ClientMessage.SealedReadResult::readFrom);
     registerType(200, ClientMessage.VerifyCursor.class, ClientMessage.VerifyCursor::readFrom);
     registerType(201, ClientMessage.SubscribedLog.class, ClientMessage.SubscribedLog::readFrom);
+    registerType(220, ClientMessage.ReadSnapshot.class, ClientMessage.ReadSnapshot::readFrom);
+    registerType(210, PresenceMessage.WatchPresence.class, PresenceMessage.WatchPresence::readFrom);
+    registerType(211, PresenceMessage.SetPresence.class, PresenceMessage.SetPresence::readFrom);
+    registerType(
+        212, PresenceMessage.PresenceUpdate.class, PresenceMessage.PresenceUpdate::readFrom);
+    registerType(
+        213, PresenceMessage.PresenceRefusal.class, PresenceMessage.PresenceRefusal::readFrom);
     registerType(44, ClientMessage.RequireHistory.class, ClientMessage.RequireHistory::readFrom);
     registerType(40, ClientMessage.EraseData.class, ClientMessage.EraseData::readFrom);
     registerType(46, ClientMessage.FetchStatistics.class, ClientMessage.FetchStatistics::readFrom);

@@ -19,6 +19,8 @@ import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
 import io.gemlog.protocol.message.ClientMessage.VerifyCursor;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PresenceMessage.SetPresence;
+import io.gemlog.protocol.message.PresenceMessage.WatchPresence;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
@@ -67,7 +69,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
   public void onMessage(Message message) {
     Message denial = findDenial(message);
     if (denial == null) {
-      node.onMessage(message);
+      node.onMessage(message instanceof SetPresence set ? stampSubject(set) : message);
       return;
     }
     connection.send(denial);
@@ -75,6 +77,12 @@ public final class RequestAuthorizer implements ConnectionHandler {
       connection.close();
       node.onClose(false, goodbye.reason());
     }
+  }
+
+  private SetPresence stampSubject(SetPresence request) {
+    return new SetPresence(
+        request.requestId(),
+        request.changes().stream().map(change -> change.withSubject(token.getSubject())).toList());
   }
 
   private @Nullable Message findDenial(Message message) {
@@ -88,6 +96,8 @@ public final class RequestAuthorizer implements ConnectionHandler {
       return findLogDenial(verification.requestId(), Operation.READ, verification.name());
     } else if (message instanceof Subscribe subscribe) {
       return findLogDenial(subscribe.requestId(), Operation.READ, subscribe.name());
+    } else if (message instanceof WatchPresence watch) {
+      return findLogDenial(watch.requestId(), Operation.READ, watch.name());
     } else if (message instanceof ListLogs list) {
       return token.permitsPrefix(Operation.READ, list.prefix())
           ? null
@@ -110,6 +120,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
   private static boolean isPermittedToAll(Message message) {
     return message instanceof GrantCredit
         || message instanceof RequireHistory
+        || message instanceof SetPresence
         || message instanceof Unsubscribe
         || message instanceof Ping
         || message instanceof FetchView

@@ -4,6 +4,8 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
+import io.gemlog.http.presence.PresenceApi;
+import io.gemlog.http.presence.PresenceMemory;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.HttpSettings;
@@ -31,6 +33,7 @@ import java.util.concurrent.Executors;
 public final class StreamApi {
   private static final String STREAM_PREFIX = "/v1/stream/";
   private static final String TRIM_PREFIX = "/v1/trim/";
+  private static final String PRESENCE_PREFIX = "/v1/presence/";
   private static final String LIST_PATH = "/v1/streams";
   private static final String SOCKET_PATH = "/v1/socket";
 
@@ -50,6 +53,7 @@ public final class StreamApi {
   private final long operationTimeoutNanos;
   private final LiveReaders liveReaders;
   private final YjsRequests yjsRequests;
+  private final PresenceApi presence;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
   private final GemlogClient bulkClient;
@@ -70,6 +74,7 @@ public final class StreamApi {
       EventLoop loop,
       Settings settings,
       ReaderLimit readerLimit,
+      PresenceMemory presenceMemory,
       PageMemory memory) {
     this.client = client;
     this.bulkClient = bulkClient;
@@ -79,7 +84,8 @@ public final class StreamApi {
     this.loop = loop;
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
-    this.yjsRequests = new YjsRequests(settings.get(HttpSettings.YJS_PREFIXES));
+    this.presence = new PresenceApi(client, loop, settings, presenceMemory);
+    this.yjsRequests = new YjsRequests(settings.get(HttpSettings.YJS_PREFIXES), presence);
     this.listedPages = new PageFetcher(operationTimeoutNanos);
     this.readPacer = new ReadPacer(loop::getNanoTime, operationTimeoutNanos, memory);
     this.longPollTimeoutNanos = settings.get(HttpSettings.LONG_POLL_TIMEOUT);
@@ -92,6 +98,8 @@ public final class StreamApi {
         this::handleStream,
         TRIM_PREFIX,
         this::trimLog,
+        PRESENCE_PREFIX,
+        this::joinPresence,
         LIST_PATH,
         this::listLogs,
         SOCKET_PATH,
@@ -112,7 +120,7 @@ public final class StreamApi {
     if (yjsRequests.isDisconnect(exchange, name)) {
       YjsRequests.respondToDisconnect(client, exchange, name);
     } else {
-      YjsRequests.resolveLog(client, exchange, name, log -> dispatchMethod(exchange, log));
+      yjsRequests.resolveLog(client, exchange, name, log -> dispatchMethod(exchange, log));
     }
   }
 
@@ -173,7 +181,11 @@ public final class StreamApi {
               splitter ->
                   new CreateRequest(client, exchange, log, splitter).startUnlessDisconnected());
       case "DELETE" ->
-          new RemoveRequest(client, exchange, log, condition -> client.deleteIf(log, condition))
+          new RemoveRequest(
+                  client,
+                  exchange,
+                  log,
+                  condition -> YjsRequests.deleteWithAwareness(client, log, condition))
               .startUnlessDisconnected();
       default -> throw new IllegalStateException("unchecked method=" + exchange.getMethod());
     }
@@ -272,6 +284,13 @@ public final class StreamApi {
             new RemoveRequest(
                     client, exchange, log, condition -> client.trimIf(log, condition, before))
                 .start());
+  }
+
+  private void joinPresence(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.POST);
+    String name = exchange.getPath().substring(PRESENCE_PREFIX.length());
+    exchange.getAuthorization().checkLog(Operation.READ, name);
+    presence.joinRoom(exchange, YjsRequests.getAddressedLog(exchange, name));
   }
 
   private void listLogs(Exchange exchange) {

@@ -3,18 +3,23 @@ package io.gemlog.http.stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.TEMPORARY_REDIRECT;
 
+import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.http.presence.PresenceApi;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the stock Yjs provider expects beyond the protocol. */
@@ -22,13 +27,21 @@ final class YjsRequests {
   private static final LogProperties AWARENESS_PROPERTIES =
       LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "3600"));
 
+  /** The only awareness name that the providers use. */
+  private static final String DEFAULT_AWARENESS = "default";
+
+  /** The awareness log has another shard, whose outage must not delay a delete for long. */
+  private static final Duration AWARENESS_DELETE_TIMEOUT = Duration.ofMillis(500);
+
   /** The provider loads an offset with this ending as a snapshot, and fails if that does. */
   private static final String UNDECLARED_SNAPSHOT_OFFSET = "undeclared_snapshot";
 
   private final List<String> prefixes;
+  private final PresenceApi presence;
 
   /** The rules that depart from the protocol apply only to logs with one of {@code prefixes}. */
-  YjsRequests(List<String> prefixes) {
+  YjsRequests(List<String> prefixes, PresenceApi presence) {
+    this.presence = presence;
     this.prefixes = prefixes;
   }
 
@@ -108,19 +121,42 @@ final class YjsRequests {
   /** Returns {@code documentLog}, or the awareness log of it that the request names. */
   static String getAddressedLog(Exchange exchange, String documentLog) {
     String awareness = exchange.findParameter("awareness");
-    return awareness == null ? documentLog : documentLog + "/.awareness/" + awareness;
+    return awareness == null ? documentLog : formatAwarenessLog(documentLog, awareness);
+  }
+
+  private static String formatAwarenessLog(String documentLog, String awareness) {
+    return documentLog + "/.awareness/" + awareness;
+  }
+
+  /** Deletes {@code log}, and then its editors' awareness log, which otherwise only expires. */
+  static CompletableFuture<Acknowledgment> deleteWithAwareness(
+      GemlogClient client, String log, WriteCondition condition) {
+    String awarenessLog = formatAwarenessLog(log, DEFAULT_AWARENESS);
+    return client
+        .deleteIf(log, condition)
+        .thenCompose(
+            acknowledgment ->
+                client
+                    .withTimeout(AWARENESS_DELETE_TIMEOUT)
+                    .getState(awarenessLog, PropertySummary.KEYS)
+                    .thenCompose(
+                        state ->
+                            state.exists()
+                                ? client.withTimeout(AWARENESS_DELETE_TIMEOUT).delete(awarenessLog)
+                                : CompletableFuture.completedFuture(acknowledgment))
+                    .handle((_, _) -> acknowledgment));
   }
 
   /**
    * Passes the log that a request addresses to {@code handler}. Awareness updates have the URL of
    * their document but must stay out of its log, so they get a log that the first one creates.
    */
-  static void resolveLog(
+  void resolveLog(
       GemlogClient client, Exchange exchange, String documentLog, Consumer<String> handler) {
     String log = getAddressedLog(exchange, documentLog);
     if (!addressesAwareness(exchange)
-        || (!exchange.getMethod().equals(HttpMethod.GET)
-            && !exchange.getMethod().equals(HttpMethod.POST))) {
+        || exchange.getMethod().equals(HttpMethod.HEAD)
+        || exchange.getMethod().equals(HttpMethod.DELETE)) {
       handler.accept(log);
       return;
     }
@@ -130,7 +166,11 @@ final class YjsRequests {
           if (!exchange.hasParameter("absent", "empty")) {
             StreamErrors.checkExists(documentLog, document);
           }
-          if (exchange.getMethod().equals(HttpMethod.GET)) {
+          if (log.equals(formatAwarenessLog(documentLog, DEFAULT_AWARENESS))
+              && !exchange.hasParameter("bridge", "true")) {
+            presence.recordAwarenessLogUse(log);
+          }
+          if (!exchange.getMethod().equals(HttpMethod.POST)) {
             handler.accept(log);
             return;
           }

@@ -63,6 +63,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private Runnable disconnectHandler = () -> {};
   private Runnable drainHandler = () -> {};
   private Runnable responseHandler = () -> {};
+  private @Nullable Consumer<byte[]> chunkHandler;
 
   Exchange(HttpWorker worker, Channel channel, HttpMethod method, String uri) {
     this.worker = worker;
@@ -274,6 +275,20 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   /** Runs {@code handler} if the client disconnects before the response is complete. */
   public void setDisconnectHandler(Runnable handler) {
     disconnectHandler = handler;
+  }
+
+  /**
+   * Passes to {@code handler} each chunk that the client of a WebSocket sends after its request.
+   */
+  public void setChunkHandler(Consumer<byte[]> handler) {
+    chunkHandler = handler;
+  }
+
+  void notifyChunk(byte[] chunk) {
+    Consumer<byte[]> handler = chunkHandler;
+    if (handler != null) {
+      runGuarded(() -> handler.accept(chunk));
+    }
   }
 
   /** Runs {@code handler} when the response starts, also if the client has disconnected. */

@@ -101,7 +101,7 @@ public final class HttpSettings {
           "2",
           "Event loops of the HTTP API, at most one per core. A further one starts when each has"
               + " 1,024 connections.");
-  static final Setting<Long> BUFFER_SIZE =
+  public static final Setting<Long> BUFFER_SIZE =
       Setting.ofPositiveBytes(
               "http-buffer-size",
               Setting.AUTOMATIC,

@@ -1,6 +1,7 @@
 package io.gemlog.http.transport;
 
 import io.gemlog.http.transport.SocketMessage.Kind;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -95,7 +96,13 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
           exchange.addContent(message.body(), message.kind() == Kind.END);
         }
       }
-      case CHUNK_END, HELLO, DRAINING ->
+      case CHUNK_END -> {
+        SocketExchange exchange = exchanges.get(message.requestId());
+        if (exchange != null) {
+          exchange.notifyChunk(ByteBufUtil.getBytes(message.body()));
+        }
+      }
+      case HELLO, DRAINING ->
           throw new DecoderException("only a server may send kind=" + message.kind());
     }
   }
