@@ -75,7 +75,7 @@ export class AppendQueue {
     this.onIdle();
   }
 
-  /** A conditional append is a batch of its own, and a batch has one `createdAfter`. */
+  /** A conditional append is a batch of its own, and a batch has one `createdAfter` and `snapshotted`. */
   private selectBatch(): QueuedAppend[] {
     const selected: QueuedAppend[] = [];
     let sizeBytes = 0;
@@ -89,6 +89,7 @@ export class AppendQueue {
         selected.length > 0 &&
         (conditional ||
           append.createdAfter !== selected[0]?.createdAfter ||
+          append.snapshotted !== selected[0]?.snapshotted ||
           sizeBytes > MAX_BATCH_BYTES ||
           entryCount > MAX_BODY_ENTRIES)
       ) {

@@ -30,11 +30,20 @@ import { PresenceSession } from "./presence.js";
 import { createReadRequest } from "./read-request.js";
 import { Operations } from "./operations.js";
 import { Attempts, Requester } from "./requester.js";
+import {
+  createRetentionRequest,
+  createSnapshotListRequest,
+  createSnapshotRequest,
+  encodeSnapshot,
+  parseSnapshot,
+  parseSnapshotList,
+} from "./snapshots.js";
 import { StatusTracker } from "./status-tracker.js";
 import { addAbortListener, sleep } from "./timing.js";
 import { TokenCache } from "./token-cache.js";
 import type {
   AppendData,
+  AppendOptions,
   ClientOptions,
   ClientStatus,
   EntryRange,
@@ -43,8 +52,14 @@ import type {
   Page,
   Presence,
   PresenceOptions,
+  PutSnapshotOptions,
   ReadOptions,
   RequestOptions,
+  Retention,
+  Snapshot,
+  SnapshotInfo,
+  SnapshotOptions,
+  SnapshotPosition,
   SubscribeOptions,
   Subscription,
 } from "./types.js";
@@ -54,6 +69,7 @@ const DEFAULT_MAX_QUEUED_REQUESTS = 100_000;
 const MAX_SUBSCRIPTIONS = 1000;
 const PROBE_INTERVAL_MILLIS = 5000;
 const REQUEST_OPTIONS = ["signal", "createdAfter"];
+const SNAPSHOT_OPTIONS = [...REQUEST_OPTIONS, "name", "at"];
 const READ_OPTIONS = [
   ...REQUEST_OPTIONS,
   "from",
@@ -125,7 +141,7 @@ export class GemlogClient {
   async append(
     log: LogAddress,
     data: AppendData,
-    options?: RequestOptions,
+    options?: AppendOptions,
   ): Promise<EntryRange | undefined> {
     return this.queueAppend(log, encodeEntries(data), options);
   }
@@ -135,7 +151,7 @@ export class GemlogClient {
     log: LogAddress,
     expected: number | { cursor: string },
     data: AppendData,
-    options?: RequestOptions,
+    options?: AppendOptions,
   ): Promise<EntryRange> {
     const expectedCursor =
       typeof expected === "object" ? checkCursor(expected.cursor) : undefined;
@@ -158,17 +174,19 @@ export class GemlogClient {
   private queueAppend(
     log: LogAddress,
     append: Append,
-    options?: RequestOptions,
+    options?: AppendOptions,
   ): Promise<EntryRange | undefined> {
-    checkOptions("append", options, REQUEST_OPTIONS);
+    checkOptions("append", options, [...REQUEST_OPTIONS, "snapshotted"]);
     return this.requests.runOperation(
       (signal) =>
-        this.appendQueues
-          .getQueue(log)
-          .addAppend(
-            { ...append, createdAfter: options?.createdAfter },
-            signal,
-          ),
+        this.appendQueues.getQueue(log).addAppend(
+          {
+            ...append,
+            createdAfter: options?.createdAfter,
+            snapshotted: options?.snapshotted,
+          },
+          signal,
+        ),
       options?.signal,
       append.body.length,
     );
@@ -202,28 +220,33 @@ export class GemlogClient {
     );
   }
 
+  private sendReadIfPresent(
+    request: HttpRequest,
+    options?: RequestOptions,
+  ): Promise<HttpResponse | undefined> {
+    return this.sendRead(request, options).catch((error: unknown) => {
+      if (!hasCode(error, "not-found")) {
+        throw error;
+      }
+      return undefined;
+    });
+  }
+
   /** Returns the number of the first retained entry, or undefined if `log` is empty or absent. */
   async findFirstEntryNumber(
     log: string,
     options?: RequestOptions,
   ): Promise<number | undefined> {
     checkOptions("findFirstEntryNumber", options, REQUEST_OPTIONS);
-    try {
-      const response = await this.sendRead(
-        {
-          method: "HEAD",
-          target: formatTarget(log),
-          headers: formatIdentity(options?.createdAfter),
-        },
-        options,
-      );
-      return parseEntryRange(response, 0, 1)?.firstEntryNumber;
-    } catch (error) {
-      if (hasCode(error, "not-found")) {
-        return undefined;
-      }
-      throw error;
-    }
+    const response = await this.sendReadIfPresent(
+      {
+        method: "HEAD",
+        target: formatTarget(log),
+        headers: formatIdentity(options?.createdAfter),
+      },
+      options,
+    );
+    return response && parseEntryRange(response, 0, 1)?.firstEntryNumber;
   }
 
   async getLastEntryNumber(
@@ -268,6 +291,81 @@ export class GemlogClient {
     await this.changeCurrentLog(
       log,
       { method: "POST", headers: { "stream-closed": "true" } },
+      options,
+    );
+  }
+
+  /** Stores `data` for the entries through `at`, as a named version or in place of an earlier snapshot. It trims nothing. */
+  async putSnapshot(
+    log: string,
+    at: SnapshotPosition,
+    data: Uint8Array | string,
+    options?: PutSnapshotOptions,
+  ): Promise<void> {
+    checkOptions("putSnapshot", options, [
+      ...REQUEST_OPTIONS,
+      "name",
+      "confirm",
+    ]);
+    const request = createSnapshotRequest("PUT", log, { ...options, at });
+    await this.sendWrite({ ...request, body: encodeSnapshot(data) }, options);
+  }
+
+  /** Returns undefined if `log` is absent or has no such snapshot. */
+  async getSnapshot(
+    log: string,
+    options?: SnapshotOptions,
+  ): Promise<Snapshot | undefined> {
+    checkOptions("getSnapshot", options, SNAPSHOT_OPTIONS);
+    const response = await this.sendReadIfPresent(
+      createSnapshotRequest("GET", log, options ?? {}),
+      options,
+    );
+    return response && parseSnapshot(response, options?.name);
+  }
+
+  /** Returns the snapshots and versions of `log`, by position. */
+  async listSnapshots(
+    log: string,
+    options?: RequestOptions,
+  ): Promise<SnapshotInfo[]> {
+    checkOptions("listSnapshots", options, REQUEST_OPTIONS);
+    const response = await this.sendReadIfPresent(
+      createSnapshotListRequest(log, options?.createdAfter),
+      options,
+    );
+    return response ? parseSnapshotList(response) : [];
+  }
+
+  /** Removes a snapshot, if it exists. A repeated attempt never removes one at another position. */
+  async discardSnapshot(log: string, options?: SnapshotOptions): Promise<void> {
+    checkOptions("discardSnapshot", options, SNAPSHOT_OPTIONS);
+    const { name, at, ...listOptions } = options ?? {};
+    const position =
+      at ??
+      (await this.listSnapshots(log, listOptions))
+        .filter((info) => info.name === name)
+        .at(-1);
+    if (position !== undefined) {
+      await this.sendWrite(
+        createSnapshotRequest("DELETE", log, { ...options, at: position }),
+        options,
+        ["not-found"],
+      );
+    }
+  }
+
+  /** Replaces the retention of an existing log. */
+  async setRetention(
+    log: string,
+    retention: Retention,
+    options?: RequestOptions,
+  ): Promise<void> {
+    checkOptions("setRetention", retention, ["entries", "seconds"]);
+    checkOptions("setRetention", options, REQUEST_OPTIONS);
+    const { createdAfter } = await this.read(log, { ...options, from: "end" });
+    await this.sendWrite(
+      createRetentionRequest(log, retention, createdAfter),
       options,
     );
   }
@@ -320,6 +418,7 @@ export class GemlogClient {
             attempts,
           }),
         options?.signal,
+        request.body?.length,
       );
     } catch (error) {
       if (!hasCode(error, ...successCodes)) {

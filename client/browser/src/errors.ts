@@ -28,6 +28,8 @@ export type RejectionCode =
   | "offset-beyond-end"
   | "sealed"
   | "slow-sender"
+  | "snapshot-exists"
+  | "snapshot-superseded"
   | "storage-full"
   | "too-large"
   | "unauthorized"

@@ -24,7 +24,7 @@ import type {
 } from "./types.js";
 
 export interface HttpRequest {
-  method: "DELETE" | "GET" | "HEAD" | "POST";
+  method: "DELETE" | "GET" | "HEAD" | "POST" | "PUT";
   target: string;
   headers?: Head;
   body?: Uint8Array;
@@ -46,7 +46,7 @@ export const MAX_BODY_ENTRIES = 10_000;
 export const MAX_BODY_BYTES = 10 << 20;
 const LENGTH_PREFIX_BYTES = 4;
 
-function encodeName(parameter: string, name: string): string {
+export function encodeName(parameter: string, name: string): string {
   if (typeof name !== "string" || name === "" || /\p{Surrogate}/u.test(name)) {
     throw new RejectedError(
       "invalid",

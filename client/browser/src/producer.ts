@@ -25,6 +25,7 @@ export interface AppendCondition {
   /** The cursor that has `expectedLastEntryNumber`, if the caller gave one. */
   expectedCursor?: string;
   createdAfter?: number;
+  snapshotted?: boolean;
 }
 
 export interface Write extends AppendCondition {
@@ -44,6 +45,8 @@ export class Producer {
   private epoch = 0;
   /** That of the next write, or 0 if it needs a new epoch. */
   private sequence = 0;
+  /** Whether a write of this epoch has declared the log snapshotted. */
+  private declaredSnapshotted = false;
 
   constructor(
     private readonly requester: Requester,
@@ -65,6 +68,7 @@ export class Producer {
         });
         if (isSuccess(response)) {
           this.sequence++;
+          this.declaredSnapshotted ||= write.snapshotted === true;
           return response;
         }
         this.handleRefusal(response, write);
@@ -87,6 +91,7 @@ export class Producer {
       },
     });
     this.sequence = 1;
+    this.declaredSnapshotted = false;
   }
 
   /** Throws, unless the write may be sent again in a new epoch. */
@@ -122,6 +127,7 @@ export class Producer {
     expectedLastEntryNumber,
     expectedCursor,
     createdAfter,
+    snapshotted,
   }: Write): HttpRequest {
     return {
       method: "POST",
@@ -131,6 +137,10 @@ export class Producer {
         "producer-id": this.identity.id,
         "producer-epoch": String(this.epoch),
         "producer-seq": String(this.sequence),
+        "gemlog-snapshotted":
+          snapshotted && this.sequence > 0 && !this.declaredSnapshotted
+            ? "true"
+            : undefined,
         "if-match":
           expectedLastEntryNumber === undefined
             ? undefined

@@ -29,6 +29,11 @@ export interface RequestOptions {
   createdAfter?: number;
 }
 
+export interface AppendOptions extends RequestOptions {
+  /** Declares that the log is useless without its first entries. Retention then trims it only through a confirmed snapshot. */
+  snapshotted?: boolean;
+}
+
 /** An entry number, the first retained entry, the next new entry, the last `last` entries, or what follows the `cursor` of a page. */
 export type StartPosition =
   number | "start" | "end" | { last: number } | { cursor: string };
@@ -82,6 +87,46 @@ export interface Page {
   upToDate: boolean;
   /** Whether the log is closed, and has no entry after this page. */
   closed: boolean;
+}
+
+/** The position after an entry number, or the `cursor` of a page or a snapshot. */
+export type SnapshotPosition = number | { cursor: string };
+
+/** Selects a snapshot. The default is the latest unnamed one. */
+export interface SnapshotOptions extends RequestOptions {
+  /** A named version. */
+  name?: string;
+  /** Only a snapshot at this position. */
+  at?: SnapshotPosition;
+}
+
+export interface PutSnapshotOptions extends RequestOptions {
+  /** Stores a version, which stays until it is discarded. */
+  name?: string;
+  /** Lets retention trim the entries that this unnamed snapshot stands for. It needs `manage`. */
+  confirm?: boolean;
+}
+
+export interface SnapshotInfo {
+  /** Undefined unless it is a named version. */
+  name?: string;
+  /** The snapshot stands for the entries through this one. */
+  entryNumber: number;
+  /** The position after that entry, from which a read or a subscription continues. */
+  cursor: string;
+  sizeBytes: number;
+  timestampMillis: number;
+  confirmed: boolean;
+}
+
+export interface Snapshot extends SnapshotInfo, Pick<Page, "createdAfter"> {
+  data: Uint8Array;
+}
+
+/** The server trims whatever is beyond either limit. An absent one does not apply. */
+export interface Retention {
+  entries?: number;
+  seconds?: number;
 }
 
 export interface SubscribeOptions extends Pick<

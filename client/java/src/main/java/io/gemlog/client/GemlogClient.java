@@ -1,5 +1,6 @@
 package io.gemlog.client;
 
+import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogCursor;
@@ -124,6 +125,19 @@ public interface GemlogClient extends SnapshotClient, AutoCloseable {
   /** Trims like {@link #trim} if the condition holds. */
   CompletableFuture<Acknowledgment> trimIf(
       String log, WriteCondition condition, long beforeEntryNumber);
+
+  /**
+   * Replaces the retention of an existing log that is not closed, or else conflicts. A log with the
+   * property {@code snapshotted} is trimmed only through a {@linkplain #putConfirmedSnapshot
+   * confirmed snapshot}.
+   */
+  default CompletableFuture<Acknowledgment> setRetention(String log, Retention retention) {
+    var exists =
+        new WriteCondition(
+            WriteCondition.ANY_ENTRY_NUMBER, WriteCondition.Existence.PRESENT, LogProperties.EMPTY);
+    return DefaultClient.rejectIfInvalid(
+        () -> appendBatchIf(log, exists, List.of(), retention.toPropertyUpdates()));
+  }
 
   /** Removes all entries and properties. A later append continues from the last entry number. */
   default CompletableFuture<Acknowledgment> delete(String log) {

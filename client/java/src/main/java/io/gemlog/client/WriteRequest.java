@@ -235,6 +235,14 @@ final class WriteRequest extends Request {
       return new ConflictException(
           "expectedLastEntryNumber=" + expected + " does not match" + suffix, last);
     }
+    if (operation instanceof WriteOperation.DiscardSnapshot discard) {
+      return new ConflictException(
+          "there is no " + discard.id() + ", or the condition is false, at" + suffix, last);
+    }
+    if (operation instanceof WriteOperation.PutSnapshot put) {
+      return new ConflictException(
+          "the " + put.id() + " is not within the log, or conflicts with another, at" + suffix, last);
+    }
     if (getRequiredId() == 0) {
       return new ConflictException(
           "the condition is false, or the log is closed, at" + suffix, last);

@@ -41,10 +41,11 @@ public final class LifecycleProperties {
 
   /** Returns whether the primary must act on the log without a request: to delete or to trim it. */
   public static boolean needsTimer(LogState state) {
-    return hasTimerKey(state)
-        && (canExpire(state)
-            || getNumber(state, RETAIN_ENTRIES) >= 0
-            || getNumber(state, RETAIN_SECONDS) >= 0);
+    return hasTimerKey(state) && (canExpire(state) || hasRetention(state));
+  }
+
+  public static boolean hasRetention(LogState state) {
+    return getNumber(state, RETAIN_ENTRIES) >= 0 || getNumber(state, RETAIN_SECONDS) >= 0;
   }
 
   /** Every request asks this, so it encodes no key. */

@@ -82,10 +82,19 @@ public record BackupRestore(
           LogState state = part.getValue().state();
           if (state.exists() && state.createdAfter() > 0) {
             // The deleted predecessor gives the log its identity.
-            restoreState(name, LogState.ofDeleted(state.createdAfter()), window, budget);
+            LogState predecessor = LogState.ofDeleted(state.createdAfter());
+            createIfEmpty(name, predecessor, window);
+            restoreState(name, predecessor, window, budget);
           }
           reader.readEntries(
               part.getValue(), entries -> importEntries(name, entries, window, budget));
+          createIfEmpty(name, state, window);
+          for (LogImage.StoredSnapshot stored : part.getValue().snapshots()) {
+            byte[] data = reader.readSnapshot(log, stored);
+            window.addRequest(
+                budget.sendRequest(data.length, () -> client.importSnapshot(name, stored.info(), data)),
+                data.length);
+          }
           restoreState(name, state, window, budget);
         }
         progress.addLog();
@@ -128,12 +137,15 @@ public record BackupRestore(
     progress.addEntries(entries);
   }
 
-  /** Follows the entries, because a property may close the log. */
-  private void restoreState(String log, LogState state, RequestWindow window, ByteBudget budget) {
-    WriteCondition complete = WriteCondition.ofLastEntryNumber(state.lastEntryNumber());
+  private void createIfEmpty(String log, LogState state, RequestWindow window) {
     if (state.firstEntryNumber() > state.lastEntryNumber()) {
       window.addRequest(client.importEntries(log, state.firstEntryNumber(), 0, List.of()), 0);
     }
+  }
+
+  /** Follows the entries and snapshots, because a property may close the log or trim it. */
+  private void restoreState(String log, LogState state, RequestWindow window, ByteBudget budget) {
+    WriteCondition complete = WriteCondition.ofLastEntryNumber(state.lastEntryNumber());
     if (!state.exists()) {
       window.addRequest(client.deleteIf(log, complete), 0);
     } else if (!state.properties().isEmpty()) {
@@ -147,7 +159,7 @@ public record BackupRestore(
     }
   }
 
-  /** Returns updates that each fit a write. Only the last can close the log or make it expire. */
+  /** Returns updates that each fit a write. Only the last can close, trim or expire the log. */
   private static List<LogProperties> splitProperties(LogProperties properties) {
     List<List<String>> keyGroups = new ArrayList<>();
     properties.values().keySet().stream()

@@ -1,5 +1,8 @@
 package io.gemlog.backup;
 
+import java.util.Arrays;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.NamePage;
@@ -22,6 +25,9 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
           try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
             for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
               reader.readEntries(log, progress::addEntries);
+              for (LogImage.StoredSnapshot stored : log.snapshots()) {
+                reader.readSnapshot(log, stored);
+              }
               progress.addLog();
             }
           }
@@ -30,7 +36,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
 
   /**
    * Also compares the snapshot with a cluster. The exported cluster may have later writes; any
-   * other must be identical, except for expired logs.
+   * other must be identical, except for expired logs and what retention has trimmed.
    */
   public void verifyCluster(BackupClient client) throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
@@ -79,7 +85,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     window.addRequest(
         progress
             .acceptSealed(name, client.readWithProperties(name, 0, 0, 1))
-            .thenAccept(actual -> compareStates(name, expected, actual.state(), exact)),
+            .thenAccept(actual -> compareStates(name, log, actual.state(), exact)),
         expected.properties().estimateBytes());
     reader.readEntries(
         log,
@@ -87,13 +93,42 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
           window.addRequest(compareEntries(client, name, entries), Entry.getCostBytes(entries));
           progress.addEntries(entries);
         });
+    for (LogImage.StoredSnapshot stored : log.snapshots()) {
+      byte[] data = reader.readSnapshot(log, stored);
+      window.addRequest(
+          progress
+              .acceptSealed(name, client.readSnapshot(name, stored.info().getId()))
+              .thenAccept(slice -> compareSnapshot(name, stored.info(), data, slice)),
+          data.length);
+    }
   }
 
-  private static void compareStates(String log, LogState expected, LogState actual, boolean exact) {
-    boolean expired = mayHaveExpired(expected) && actual.equals(expected.toDeleted());
-    if (exact ? !actual.equals(expected) && !expired : LogCopier.isBehind(actual, expected)) {
+  /** Skips one that the cluster no longer has, which {@link #compareStates} judges. */
+  private static void compareSnapshot(String log, SnapshotInfo info, byte[] data, LogSlice slice) {
+    if (new SnapshotCatalog(slice.state().properties()).listSnapshots().contains(info)
+        && !Arrays.equals(slice.entries().getFirst().data(), data)) {
+      throw createDifference(
+          "the %s of log=%s differs between the cluster and the backup".formatted(info.getId(), log));
+    }
+  }
+
+  private static void compareStates(String log, LogImage image, LogState state, boolean exact) {
+    var catalog = new SnapshotCatalog(state.properties());
+    LogState actual = state.withProperties(catalog.omitRows());
+    LogState expected = image.state();
+    if (exact && mayHaveExpired(expected) && actual.equals(expected.toDeleted())) {
+      return;
+    }
+    if (LifecycleProperties.hasRetention(expected) && !LogCopier.isBehind(actual, expected)) {
+      expected = expected.withEntryRange(actual.firstEntryNumber(), expected.lastEntryNumber());
+    }
+    if (exact ? !actual.equals(expected) : LogCopier.isBehind(actual, expected)) {
       throw createDifference(
           "log=%s has %s in the cluster, but %s in the backup".formatted(log, actual, expected));
+    }
+    List<SnapshotInfo> stored = image.snapshots().stream().map(LogImage.StoredSnapshot::info).toList();
+    if (exact && !catalog.listSnapshots().equals(stored)) {
+      throw createDifference("the snapshots of log=" + log + " differ between the cluster and the backup");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.backup;
 
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
@@ -122,7 +123,8 @@ final class LogCopier {
   private void copyLog(PendingLog pending) throws IOException {
     LogName name = pending.previous().name();
     long copiedEntryNumber = pending.previous().state().lastEntryNumber();
-    LogSlice page = pending.firstPage().join();
+    var snapshots = new SnapshotCopier(client, data, progress, pending.previous());
+    LogSlice page = copySnapshots(snapshots, pending.firstPage().join(), name, copiedEntryNumber);
     boolean large = Entry.getCostBytes(page.entries()) > LARGE_PAGE_BYTES;
     pendingLimit = large ? 1 : Math.min(pendingLimit + 1, MAX_PENDING_LOGS);
     LogState state = page.state();
@@ -162,6 +164,7 @@ final class LogCopier {
       } else {
         page = readPage(name, copiedEntryNumber + 1, PAGE_BYTES).join();
         if (page.state().firstEntryNumber() > copiedEntryNumber + 1) {
+          page = copySnapshots(snapshots, page, name, copiedEntryNumber);
           state = page.state();
           offset = data.getOffset();
         }
@@ -169,8 +172,16 @@ final class LogCopier {
     }
     long firstEntryNumber = state.firstEntryNumber();
     extents.removeIf(extent -> extent.lastEntryNumber() < firstEntryNumber);
-    index.appendFrame(new LogImage(name, state, extents)::writeTo);
+    LogState stored = state.withProperties(new SnapshotCatalog(state.properties()).omitRows());
+    index.appendFrame(new LogImage(name, stored, extents, snapshots.listCopies(state))::writeTo);
     progress.addLog();
+  }
+
+  private LogSlice copySnapshots(
+      SnapshotCopier snapshots, LogSlice page, LogName name, long copiedEntryNumber)
+      throws IOException {
+    return snapshots.copySnapshots(
+        page, () -> readPage(name, copiedEntryNumber + 1, FIRST_PAGE_BYTES).join());
   }
 
   private static boolean hasEntriesAfter(LogState state, long entryNumber) {

@@ -1,5 +1,7 @@
 package io.gemlog.backup;
 
+import java.util.ArrayList;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.protocol.LifecycleProperties;
@@ -19,8 +21,34 @@ import java.util.SequencedMap;
  *
  * @param extents hold every entry that {@code state} retains, in order. The first may start with
  *     trimmed entries. A gap stands for entries that a salvage did not find
+ * @param snapshots those of the log, whose catalog {@code state} lacks
  */
-record LogImage(LogName name, LogState state, List<Extent> extents) {
+record LogImage(LogName name, LogState state, List<Extent> extents, List<StoredSnapshot> snapshots) {
+  /** A snapshot of a log, whose bytes are the only entry of the frame at {@code offset}. */
+  record StoredSnapshot(SnapshotInfo info, long offset) {
+    void writeTo(ByteWriter writer) {
+      writer.writeString(info.name()).writeVarLong(info.entryNumber());
+      writer.writeVarLong(info.sizeBytes()).writeInt(info.checksum());
+      writer.writeLong(info.timestampMillis()).writeBoolean(info.confirmed()).writeVarLong(offset);
+    }
+
+    static StoredSnapshot readFrom(ByteReader reader) {
+      var info =
+          new SnapshotInfo(
+              reader.readString(),
+              reader.readVarLong(),
+              reader.readVarInt(),
+              reader.readInt(),
+              reader.readLong(),
+              reader.readBoolean());
+      return new StoredSnapshot(info, reader.readVarLong());
+    }
+  }
+
+  LogImage(LogName name, LogState state, List<Extent> extents) {
+    this(name, state, extents, List.of());
+  }
+
   /** Adjacent frames of a data file, from {@code offset} to the one that ends with the entry. */
   record Extent(long offset, long lastEntryNumber) {
     private static final long GAP_OFFSET = Long.MAX_VALUE;
@@ -37,6 +65,7 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
   /**
    * Returns the logs that a restore writes for this one, by name. A log cannot have a gap, so it
    * ends at its first, and the entries after each gap form another log. None of these is closed.
+   * A snapshot goes to the first that has reached its entry.
    *
    * @param clusterId that of the snapshot, which keeps the names of two restores distinct
    */
@@ -45,10 +74,11 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
     String partName = name.toString();
     long firstEntryNumber = state.firstEntryNumber();
     int start = 0;
+    List<StoredSnapshot> unassigned = new ArrayList<>(snapshots);
     for (int end = 0; end < extents.size(); end++) {
       if (extents.get(end).isGap()) {
         if (start == 0 || end > start) {
-          parts.put(partName, createPart(firstEntryNumber, extents.subList(start, end)));
+          parts.put(partName, createPart(firstEntryNumber, extents.subList(start, end), unassigned));
         }
         firstEntryNumber = extents.get(end).lastEntryNumber() + 1;
         partName = formatPartName(clusterId, firstEntryNumber);
@@ -57,21 +87,24 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
     }
     if (start == 0) {
       parts.put(partName, this);
-    } else if (start < extents.size()) {
-      parts.put(partName, createPart(firstEntryNumber, extents.subList(start, extents.size())));
+    } else if (start < extents.size() || !unassigned.isEmpty()) {
+      parts.put(partName, createPart(firstEntryNumber, extents.subList(start, extents.size()), unassigned));
     }
     return parts;
   }
 
-  private LogImage createPart(long firstEntryNumber, List<Extent> partExtents) {
+  private LogImage createPart(long firstEntryNumber, List<Extent> partExtents, List<StoredSnapshot> unassigned) {
     long lastEntryNumber =
         partExtents.isEmpty() ? firstEntryNumber - 1 : partExtents.getLast().lastEntryNumber();
+    List<StoredSnapshot> assigned =
+        unassigned.stream().filter(stored -> stored.info().entryNumber() <= lastEntryNumber).toList();
+    unassigned.subList(0, assigned.size()).clear();
     LogProperties properties =
         state.properties().merge(LogProperties.of(Map.of(LifecycleProperties.CLOSED, "")));
     return new LogImage(
         name,
         state.withEntryRange(firstEntryNumber, lastEntryNumber).withProperties(properties),
-        partExtents);
+        partExtents, assigned);
   }
 
   private String formatPartName(String clusterId, long firstEntryNumber) {
@@ -87,6 +120,9 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
         extents,
         (extent, output) ->
             output.writeVarLong(extent.offset()).writeVarLong(extent.lastEntryNumber()));
+    if (!snapshots.isEmpty()) {
+      writer.writeList(snapshots, StoredSnapshot::writeTo);
+    }
   }
 
   /** An export of version 0.2.0 has no {@link LogState#createdAfter}. */
@@ -99,6 +135,7 @@ record LogImage(LogName name, LogState state, List<Extent> extents) {
     return new LogImage(
         LogName.readFrom(reader),
         readState(reader),
-        reader.readList(input -> new Extent(input.readVarLong(), input.readVarLong())));
+        reader.readList(input -> new Extent(input.readVarLong(), input.readVarLong())),
+ reader.hasRemaining() ? reader.readList(StoredSnapshot::readFrom) : List.of());
   }
 }

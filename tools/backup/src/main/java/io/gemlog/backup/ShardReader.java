@@ -1,5 +1,6 @@
 package io.gemlog.backup;
 
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import io.gemlog.protocol.Entry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -79,6 +80,20 @@ final class ShardReader implements Closeable {
         return page.entries().getLast();
       }
     }
+  }
+
+  /** Returns the bytes of one of the snapshots of {@code log}, or throws if they are missing. */
+  byte[] readSnapshot(LogImage log, LogImage.StoredSnapshot snapshot) throws IOException {
+    data.seek(snapshot.offset());
+    EntryPage page = data.readFrame(EntryPage::readFrom);
+    byte[] bytes = page.entries().size() == 1 ? page.entries().getFirst().data() : null;
+    if (bytes == null
+        || !page.name().equals(log.name())
+        || SnapshotInfo.computeChecksum(bytes, 0, bytes.length) != snapshot.info().checksum()) {
+      throw data.createDamageError(
+          "the %s of log=%s is missing".formatted(snapshot.info().getId(), log.name()));
+    }
+    return bytes;
   }
 
   private IOException createMissingEntryError(LogImage log, long entryNumber) {

@@ -35,6 +35,8 @@ public final class GemlogCommand {
           "append",
           "read",
           "trim",
+          "retain",
+          "snapshot",
           "delete",
           "list",
           "admin",
@@ -122,6 +124,8 @@ public final class GemlogCommand {
       case "dump" -> NodeCommand.createDumpCommand();
       case "append" -> new AppendCommand();
       case "read" -> new ReadCommand();
+      case "retain" -> new RetainCommand();
+      case "snapshot" -> new SnapshotCommand();
       case "trim" -> new TrimCommand();
       case "delete" -> new DeleteCommand();
       case "list" -> new ListCommand();

@@ -1,5 +1,9 @@
 package io.gemlog.cli;
 
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.Retention;
+import io.gemlog.protocol.snapshot.SnapshotId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -144,6 +148,41 @@ class BackupCommandTest {
   }
 
   @Test
+  void restoresSnapshotsAndRetention() throws Exception {
+    client.append("doc", encode("predecessor")).join();
+    client.delete("doc").join();
+    client.appendBatch("doc", List.of(encode("a"), encode("b"), encode("c"))).join();
+    client.putNamedSnapshot("doc", "kept", LogCursor.ofEntryNumber(2), new byte[1 << 20]).join();
+    client.putNamedSnapshot("doc", "discarded", LogCursor.ofEntryNumber(2), encode("a")).join();
+    client.putSnapshot("doc", LogCursor.ofEntryNumber(2), encode("a")).join();
+    runBackup(source, "export").assertSuccess();
+    client.discardSnapshot("doc", SnapshotId.ofName("discarded")).join();
+    client.putConfirmedSnapshot("doc", LogCursor.ofEntryNumber(3), encode("ab")).join();
+    client.putSnapshot("doc", LogCursor.ofEntryNumber(4), encode("abc")).join();
+    client.setRetention("doc", Retention.ofEntries(1)).join();
+    client.appendBatchIf("doc", WriteCondition.NONE, List.of(), CLOSED).join();
+    runBackup(source, "export").assertSuccess();
+    runBackup(source, "verify", "--compare").assertSuccess();
+    Path dataFile = backup.resolve("data/shard-" + LogName.of("doc").getShard(2));
+    assertThat(Files.size(dataFile)).isBetween(1L << 20, 2L << 20);
+
+    LocalCluster target = startCluster(1, 7);
+    runBackup(target, "restore").assertSuccess();
+
+    BackupClient restored = connect(target);
+    while (restored.getState("doc").join().firstEntryNumber() < 4) {
+      Thread.sleep(50);
+    }
+    runBackup(target, "verify", "--compare").assertSuccess();
+    assertThat(restored.listSnapshots("doc").join())
+        .hasSize(3)
+        .isEqualTo(client.listSnapshots("doc").join());
+    assertThat(restored.getSnapshot("doc").join().orElseThrow().data()).isEqualTo(encode("abc"));
+    restored.discardSnapshot("doc", SnapshotId.ofName("kept")).join();
+    runBackup(target, "verify", "--compare").assertFailure(1, "the snapshots of log=doc differ");
+  }
+
+  @Test
   void exportsWhileLogIsAppendedAndTrimmed() {
     AtomicBoolean stopped = new AtomicBoolean();
     List<byte[]> batch = Collections.nCopies(8, new byte[32 << 10]);
@@ -153,6 +192,9 @@ class BackupCommandTest {
             () -> {
               while (!stopped.get()) {
                 long last = client.appendBatch("busy", batch).join().lastEntryNumber();
+                if (last % 64 == 0) {
+                client.putConfirmedSnapshot("busy", LogCursor.ofEntryNumber(last), batch.getFirst()).join();
+                }
                 client.trim("busy", last - 10).join();
               }
             });

@@ -42,6 +42,29 @@ final class LogCommandsTest {
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
   @Test
+  void snapshotsAreStoredListedAndDiscarded() throws Exception {
+    appendInput("state", "a\nb\nc\n").assertSuccess();
+    byte[] data = {0, '\n', -1};
+    CLUSTER.runCommand(data, "snapshot", "put", "state", "--at=1", "--name=draft").assertSuccess();
+    CLUSTER.runCommand(data, "snapshot", "put", "state", "--at=2", "--confirm").assertSuccess();
+    CLUSTER.runCommand("snapshot", "put", "state", "--at=1").assertFailure(3, "entryNumber=2");
+    CLUSTER.runCommand("snapshot", "put", "state").assertFailure(2, "--at");
+    CLUSTER.runCommand("retain", "state").assertFailure(2, "--entries");
+
+    CommandResult latest = CLUSTER.runCommand("snapshot", "get", "state");
+    assertThat(latest.output()).isEqualTo(data);
+    assertThat(latest.error()).contains("entryNumber=2");
+    assertThat(runCommand("snapshot", "list", "state")).contains("draft", "yes").hasLineCount(3);
+    runCommand("snapshot", "discard", "state", "--name=draft");
+    CLUSTER.runCommand("snapshot", "get", "state", "--name=draft").assertFailure(1, "has no");
+    assertThat(CLUSTER.runCommand("snapshot", "list", "state", "--json").parseJson().get("confirmed").asBoolean()).isTrue();
+    runCommand("retain", "state", "--entries=1");
+    while (!runCommand("read", "state").equals("c\n")) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void readSelectsRanges() {
     assertThat(appendInput("ranges", "a\nb\nc\nd\n").assertSuccess()).isEqualTo("4\n");
 

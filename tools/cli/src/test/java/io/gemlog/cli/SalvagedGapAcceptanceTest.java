@@ -53,6 +53,7 @@ final class SalvagedGapAcceptanceTest {
     LocalNode witness = replaceWithWitness(members.getLast());
     runCommand(source, "append", "doc", "lost").assertSuccess();
     replaceWithWitness(witness);
+    runCommand(source, "snapshot", "put", "doc", "--at=2").assertSuccess();
     runCommand(source, "append", "doc", "last").assertSuccess();
 
     List<LocalNode> servers = source.getNodes(NodeId.Role.SERVER);
@@ -88,6 +89,8 @@ final class SalvagedGapAcceptanceTest {
       HttpResponse<String> lastPage = readNextPage(api, gap);
       assertThat(lastPage.body()).isEqualTo("last");
       HttpApi.assertError(readNextPage(api, lastPage), 423, "may have lost entries");
+      HttpApi.assertError(api.send("GET", "/v1/snapshot/doc", ""), 423, "may have lost entries");
+      assertThat(api.send("GET", "/v1/snapshot/doc?surviving=true", "").statusCode()).isEqualTo(200);
     }
   }
 
@@ -106,6 +109,7 @@ final class SalvagedGapAcceptanceTest {
       assertThat(restore.error()).contains(partName);
       assertThat(runCommand(target, "read", "doc").assertSuccess()).isEqualTo("first\n");
       assertThat(runCommand(target, "read", partName).assertSuccess()).isEqualTo("last\n");
+      assertThat(runCommand(target, "snapshot", "get", partName).error()).isEqualTo("gemlog: entryNumber=2\n");
       runBackup(target, "verify", "--compare").assertSuccess();
     }
   }

@@ -62,12 +62,12 @@ sealed class AppendRequest extends WriteRequest permits YjsAppendRequest {
     if (closing) {
       exchange.getAuthorization().checkLog(Operation.MANAGE, log);
     }
-    this.updates = closing ? CLOSING_UPDATES : LogProperties.EMPTY;
+    this.updates = RetentionHeaders.parseSnapshotted(exchange).addUpdates(closing ? CLOSING_UPDATES : LogProperties.EMPTY);
     this.createsLog = exchange.hasParameter("absent", "empty");
     this.order =
         new AppendOrder(
             ProducerHeaders.parseProducer(exchange), exchange.findHeader(StreamHeaders.SEQUENCE));
-    byte[] body = getBody();
+    byte[] body = getUnencodedBody(exchange);
     String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
     if ("length-prefixed".equals(exchange.findParameter("format"))) {
       this.contentType = null;

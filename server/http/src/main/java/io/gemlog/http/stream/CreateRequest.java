@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import java.util.stream.Stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -40,10 +41,12 @@ final class CreateRequest extends WriteRequest {
 
   private final ContentType contentType;
   private final boolean closing;
+  private final LogProperties retention;
   private final LogProperties properties;
   private final List<byte[]> entries;
 
-  CreateRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter) {
+  /** {@code mark} is the update that declares the log snapshotted, or empty. */
+  CreateRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter, LogProperties mark) {
     super(client, exchange, log);
     if (exchange.findHeader(StreamHeaders.FORKED_FROM) != null) {
       throw StreamErrors.createUnsupported("forks (Stream-Forked-From)");
@@ -68,13 +71,14 @@ final class CreateRequest extends WriteRequest {
     if (closing) {
       values.put(LifecycleProperties.CLOSED, "true");
     }
-    if (!values.isEmpty()) {
+    this.retention = RetentionHeaders.parseLimits(exchange);
+    if (!values.isEmpty() || !retention.isEmpty()) {
       exchange.getAuthorization().checkLog(Operation.MANAGE, log);
     }
     contentType.addProperties(values);
     values.values().removeIf(String::isEmpty);
-    this.properties = LogProperties.of(values);
-    this.entries = replaceBody(splitter.splitBody(contentType, getBody()));
+    this.properties = LogProperties.of(values).merge(retention).merge(mark);
+    this.entries = replaceBody(splitter.splitBody(contentType, getUnencodedBody(exchange)));
   }
 
   /** Creates an empty log with {@code properties}, or fails with a conflict if it exists. */
@@ -128,7 +132,8 @@ final class CreateRequest extends WriteRequest {
     if ("*".equals(exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH))) {
       throw new HttpError(PRECONDITION_FAILED, "precondition-failed", "log=" + log + " exists");
     }
-    for (String key : CONFIGURATION_KEYS) {
+    // A request without a limit, such as that of a stock client, accepts any.
+    for (String key : Stream.concat(CONFIGURATION_KEYS.stream(), retention.values().keySet().stream()).toList()) {
       String stored = state.properties().getValue(key);
       if (!stored.equals(properties.getValue(key))) {
         String message =

@@ -34,6 +34,7 @@ public final class StreamApi {
   private static final String STREAM_PREFIX = "/v1/stream/";
   private static final String TRIM_PREFIX = "/v1/trim/";
   private static final String PRESENCE_PREFIX = "/v1/presence/";
+  private static final String RETENTION_PREFIX = "/v1/retention/";
   private static final String LIST_PATH = "/v1/streams";
   private static final String SOCKET_PATH = "/v1/socket";
 
@@ -98,6 +99,12 @@ public final class StreamApi {
         this::handleStream,
         TRIM_PREFIX,
         this::trimLog,
+        RETENTION_PREFIX,
+        this::setRetention,
+        SnapshotRequest.SNAPSHOT_PREFIX,
+        this::handleSnapshot,
+        SnapshotRequest.LIST_PREFIX,
+        this::handleSnapshot,
         PRESENCE_PREFIX,
         this::joinPresence,
         LIST_PATH,
@@ -172,14 +179,14 @@ public final class StreamApi {
       case "GET" -> readLog(exchange, log);
       case "HEAD" ->
           exchange.await(
-              client.readWithProperties(log, 1, 0, 1, PropertySummary.KEYS),
+              client.readWithProperties(log, 1, 0, 1, PropertySummary.STORED_KEYS),
               slice -> describeLog(exchange, log, slice));
       case "PUT" ->
           BodySplitter.prepareSplitter(
               exchange,
               jsonWorker,
               splitter ->
-                  new CreateRequest(client, exchange, log, splitter).startUnlessDisconnected());
+                  new CreateRequest(client, exchange, log, splitter, yjsRequests.selectSnapshottedUpdate(exchange, log)).startUnlessDisconnected());
       case "DELETE" ->
           new RemoveRequest(
                   client,
@@ -266,6 +273,7 @@ public final class StreamApi {
     if (expiresAtMillis >= 0) {
       headers.add(StreamHeaders.EXPIRES_AT, Instant.ofEpochMilli(expiresAtMillis).toString());
     }
+    RetentionHeaders.addLimits(headers, state);
     exchange.respond(OK, headers);
   }
 
@@ -291,6 +299,24 @@ public final class StreamApi {
     String name = exchange.getPath().substring(PRESENCE_PREFIX.length());
     exchange.getAuthorization().checkLog(Operation.READ, name);
     presence.joinRoom(exchange, YjsRequests.getAddressedLog(exchange, name));
+  }
+
+  private void setRetention(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.PUT);
+    RangeParameters.checkSupported(exchange);
+    String log = exchange.getPath().substring(RETENTION_PREFIX.length());
+    exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    discovery.runOnceKnown(
+        exchange,
+        operationTimeoutNanos,
+        () ->
+            new RetentionRequest(client, exchange, log, yjsRequests.selectSnapshottedUpdate(exchange, log))
+                .startUnlessDisconnected());
+  }
+
+  private void handleSnapshot(Exchange exchange) {
+    var request = new SnapshotRequest(client, bulkClient, readPacer, exchange);
+    discovery.runOnceKnown(exchange, operationTimeoutNanos, request::start);
   }
 
   private void listLogs(Exchange exchange) {

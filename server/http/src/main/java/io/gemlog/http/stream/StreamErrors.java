@@ -1,5 +1,8 @@
 package io.gemlog.http.stream;
 
+import java.util.concurrent.CompletionException;
+import io.gemlog.client.TrimmedException;
+import io.gemlog.client.DeletedException;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -34,6 +37,18 @@ final class StreamErrors {
           .withHeader(StreamHeaders.CREATED_AFTER, state.createdAfter())
           .withHeader(StreamHeaders.FIRST_ENTRY, state.firstEntryNumber());
     }
+  }
+
+  /** Returns the failure of the future from which that of {@code failure} was derived. */
+  static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  static HttpError createRemoved(TrimmedException removal) {
+    String code = removal instanceof DeletedException ? "deleted" : "trimmed";
+    return new HttpError(GONE, code, String.valueOf(removal.getMessage()))
+        .withHeader(StreamHeaders.FIRST_ENTRY, removal.getFirstEntryNumber());
   }
 
   static void checkAttemptCount(String log, int attemptCount) {

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * usual request needs no read. After a conflict, the request reads the state, and from that either
  * responds or tries again. Each response is thus right at the instant of one write or one read.
  */
-abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveRequest {
+abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveRequest, RetentionRequest {
   final GemlogClient client;
   final Exchange exchange;
   final String log;
@@ -56,7 +56,7 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
   /**
    * Returns the body. An encoded one is refused, since readers would get it without its encoding.
    */
-  final byte[] getBody() {
+  static byte[] getUnencodedBody(Exchange exchange) {
     String encoding = exchange.findHeader(HttpHeaderNames.CONTENT_ENCODING);
     if (encoding != null && !encoding.isEmpty() && !encoding.equalsIgnoreCase("identity")) {
       throw StreamErrors.createUnsupported("Content-Encoding=" + encoding);
@@ -74,7 +74,7 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
   }
 
   final void awaitAttempt(CompletableFuture<Acknowledgment> attempt) {
-    exchange.await(attempt, this::handleAcknowledgment, this::handleFailure);
+    exchange.await(attempt, this::handleAcknowledgment, failure -> handleFailure(StreamErrors.unwrapFailure(failure)));
   }
 
   final void countAttempt() {
@@ -84,7 +84,7 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
   final void readState() {
     countAttempt();
     exchange.await(
-        client.readWithProperties(log, 1, 0, 1, PropertySummary.KEYS),
+        client.readWithProperties(log, 1, 0, 1, PropertySummary.STORED_KEYS),
         slice -> precondition.checkSlice(client, slice, this::handleState, this::readState));
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.TEMPORARY_REDIRECT;
 
@@ -47,6 +48,13 @@ final class YjsRequests {
 
   private boolean isDocument(String log) {
     return prefixes.stream().anyMatch(log::startsWith);
+  }
+
+  /** Returns the update that keeps retention from trimming a document, or what the request asks. */
+  LogProperties selectSnapshottedUpdate(Exchange exchange, String log) {
+    return isDocument(log) && !addressesAwareness(exchange)
+        ? SnapshotCatalog.SNAPSHOTTED_UPDATE
+        : RetentionHeaders.parseSnapshotted(exchange);
   }
 
   /**

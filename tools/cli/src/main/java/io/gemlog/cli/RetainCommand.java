@@ -1,0 +1,39 @@
+package io.gemlog.cli;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.Retention;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(description = "Set what a log retains. The server trims whatever is beyond either limit.")
+final class RetainCommand extends LogCommand {
+  @Option(names = "--entries", paramLabel = "N", description = "Keep the last N entries.")
+  private @Nullable Long entryCount;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Keep each entry for N seconds.")
+  private @Nullable Long seconds;
+
+  @Option(names = "--all", description = "Remove both limits.")
+  private boolean all;
+
+  @Override
+  void run(StandardStreams streams) throws IOException {
+    if (all == (entryCount != null || seconds != null)) {
+      throw createUsageError("give either --all, or one or both of --entries and --seconds");
+    }
+    if (entryCount != null) {
+      checkMinimum("--entries", entryCount, 1);
+    }
+    if (seconds != null) {
+      checkMinimum("--seconds", seconds, 1);
+    }
+    var retention = new Retention(entryCount, seconds == null ? null : Duration.ofSeconds(seconds));
+    try (GemlogClient client =
+        clientOptions.createClientBuilder().storesEntryNumbers(false).build()) {
+      client.setRetention(log, retention).join();
+    }
+  }
+}
