@@ -31,5 +31,9 @@
       <groupId>io.gemlog</groupId>
       <artifactId>gemlog-controller</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.gemlog</groupId>
+      <artifactId>gemlog-check</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -53,6 +53,7 @@ public record Coverage(Map<Promise, String> gaps) {
               history,
               read -> read.outcome() instanceof Outcome.Property,
               "no read of properties succeeded");
+      case SNAPSHOTS -> require(!history.snapshotChecks().isEmpty(), "no snapshot was compared");
       case COPY_COUNT ->
           requireOperation(
               history,

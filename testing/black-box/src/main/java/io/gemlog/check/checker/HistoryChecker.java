@@ -50,6 +50,9 @@ public final class HistoryChecker {
               listingCheck.addLog(log);
             });
     history.operations().forEach(listingCheck::checkListing);
+    history.snapshotChecks().stream()
+        .filter(check -> check.violation() != null)
+        .forEach(check -> violations.addViolation(Promise.SNAPSHOTS, check.log(), "%s", check));
     history.faults().forEach(fault -> checkFault(fault, history.operations(), violations));
     history
         .operations()

@@ -11,5 +11,6 @@ import java.util.List;
 public record History(
     List<Operation> operations,
     List<SubscriptionTrace> subscriptions,
+    List<SnapshotCheck> snapshotChecks,
     List<FaultWindow> faults,
     long finalReadNanos) {}

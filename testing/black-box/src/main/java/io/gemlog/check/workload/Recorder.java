@@ -1,5 +1,6 @@
 package io.gemlog.check.workload;
 
+import io.gemlog.check.history.SnapshotCheck;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Operation;
@@ -25,6 +26,7 @@ public final class Recorder {
   private final AtomicInteger lastHttpClientId = new AtomicInteger();
   private final Queue<CompletableFuture<Operation>> operations = new ConcurrentLinkedQueue<>();
   private final Queue<RecordingSubscriber> subscribers = new ConcurrentLinkedQueue<>();
+  private final Queue<SnapshotCheck> snapshotChecks = new ConcurrentLinkedQueue<>();
 
   /** Returns the time since the start of the history. */
   public long getTimeNanos() {
@@ -64,6 +66,10 @@ public final class Recorder {
     return subscriber;
   }
 
+  void recordSnapshotCheck(SnapshotCheck check) {
+    snapshotChecks.add(check);
+  }
+
   List<RecordingSubscriber> getSubscribers() {
     return List.copyOf(subscribers);
   }
@@ -77,6 +83,7 @@ public final class Recorder {
     return new History(
         awaitOperations(),
         subscribers.stream().map(RecordingSubscriber::getTrace).toList(),
+        List.copyOf(snapshotChecks),
         faults,
         finalReadNanos);
   }

@@ -58,6 +58,8 @@ public final class Workload implements AutoCloseable {
   private static final Duration LISTING_PAUSE = Duration.ofMillis(300);
   private static final Duration HISTORY_PAUSE = Duration.ofSeconds(2);
   private static final int HISTORY_LOG_COUNT = 4;
+  private static final int SNAPSHOT_LOG_COUNT = 2;
+  private static final int MAX_SNAPSHOT_BYTES = 64 << 10;
   private static final Duration FLOOD_PAUSE = Duration.ofSeconds(10);
   private static final Duration OVERSIZED_BATCH_PAUSE = Duration.ofSeconds(2);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -133,6 +135,17 @@ public final class Workload implements AutoCloseable {
         new LargeEntryUser(
             clients.get(1), usesHttp ? http : null, prefix + "large/", seeds.split());
     startLoop(LARGE_ENTRY_PAUSE, _ -> largeEntryUser.performAction());
+    for (int index = 0; index < SNAPSHOT_LOG_COUNT; index++) {
+      // The listings of the prefix must not find these logs, whose writes the history lacks.
+      var snapshotUser =
+          new SnapshotUser(
+              clients.get(index).client(),
+              prefix.replaceFirst("/$", "-snapshots/") + index,
+              MAX_SNAPSHOT_BYTES,
+              seeds.split(),
+              recorder::recordSnapshotCheck);
+      startLoop(SHORT_LOG_PAUSE, _ -> snapshotUser.performStep().join());
+    }
   }
 
   /** Starts clients of their own that repeatedly overload the shards of new logs. */

@@ -1,5 +1,8 @@
 package io.gemlog.verification.workload;
 
+import io.gemlog.check.workload.SnapshotUser;
+import io.gemlog.check.history.SnapshotCheck;
+import io.gemlog.verification.history.Invariant;
 import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
 
 import io.gemlog.client.GemlogClient;
@@ -98,6 +101,33 @@ public final class Workload {
       machines.add(machine);
       clients.add(createClient(machine.startProcess(), choices.drawMillis(300, 15_000)));
       runOperations(index);
+    }
+    startSnapshotUser(choices.drawElement(machines).getProcess());
+  }
+
+  private void startSnapshotUser(SimulatedProcess process) {
+    GemlogClient client =
+        GemlogClient.builder(bootstrapAddresses)
+            .timeout(choices.drawMillis(300, 15_000))
+            .build(process, process.getNetwork());
+    Consumer<SnapshotCheck> checker =
+        check ->
+            Callbacks.runChecks(
+                simulation, () -> Invariant.SNAPSHOTS.check(check.violation() == null, "%s", check));
+    runSnapshotSteps(
+        process, new SnapshotUser(client, "snapshots", maxFillerBytes, choices.random(), checker));
+  }
+
+  private void runSnapshotSteps(SimulatedProcess process, SnapshotUser user) {
+    Runnable nextStep =
+        () ->
+            simulation.schedule(
+                choices.drawMillis(1, maxIntervalMillis), () -> runSnapshotSteps(process, user));
+    if (!stopped) {
+      process.runNow(
+          () -> {
+            var _ = user.performStep().thenRun(nextStep);
+          });
     }
   }
 

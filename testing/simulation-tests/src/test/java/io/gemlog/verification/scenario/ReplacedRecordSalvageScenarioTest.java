@@ -1,5 +1,7 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.snapshot.SnapshotId;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,6 +123,26 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     assertSalvageYields(List.of("a"), List.of("2=b", "3=c"));
   }
 
+  @Test
+  void salvageKeepsASnapshotWhoseCommitIsNotOnTheDisk() {
+    storeWrite(/* acknowledged= */ true, writer -> writer.putSnapshot(LOG, LogCursor.ofEntryNumber(1), encode("state")));
+    failOverAndAppend(backup1);
+
+    assertSalvageYields(List.of("a"), List.of());
+    assertSurvivingSnapshot(LOG, List.of("state"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotWithoutABoundaryIsUnconfirmed(boolean acknowledged) {
+    storeWrite(acknowledged, writer -> writer.putSnapshot(LOG, LogCursor.ofEntryNumber(1), encode("state")));
+    failOverWithoutBoundary();
+
+    assertSalvageYields(List.of("a"), List.of());
+    assertSurvivingSnapshot(LOG, List.of());
+    assertSurvivingSnapshot(listUnconfirmedLogs(LOG).getFirst(), List.of("state"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deleteWithoutABoundaryMakesItsEntriesUnconfirmed(boolean acknowledged) {
@@ -234,6 +256,11 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     runFor(ofSeconds(10));
 
     salvageAsAdvised();
+  }
+
+  private void assertSurvivingSnapshot(String log, List<String> expected) {
+    assertThat(decode(awaitSurvivingSlice(client.readSnapshot(log, SnapshotId.LATEST)).entries()))
+        .isEqualTo(expected);
   }
 
   private void appendCommitted(String data) {

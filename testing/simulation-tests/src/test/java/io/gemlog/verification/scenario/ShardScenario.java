@@ -1,5 +1,8 @@
 package io.gemlog.verification.scenario;
 
+import java.util.Map;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,6 +94,15 @@ abstract class ShardScenario extends SingleShardScenario {
     Caller connected = createCaller(addresses);
     awaitResult(connected.client().getLastEntryNumber(LOG));
     return connected;
+  }
+
+  final CompletableFuture<?> submitProperty(String key, String value) {
+    return client.appendBatchIf(
+        LOG, WriteCondition.NONE, List.of(), LogProperties.of(Map.of(key, value)));
+  }
+
+  final void updateProperty(String key, String value) {
+    awaitResult(submitProperty(key, value));
   }
 
   final Acknowledgment append(String data) {
