@@ -80,11 +80,11 @@ test("an edit with a read-only token is unsaved, until the token permits it", as
   expect(errors).toEqual([]);
 });
 
-test("a token that cannot trim appends no snapshot", async () => {
+test("a token that cannot trim confirms no snapshot", async () => {
   const token = createToken("read,append");
   const client = openClientWith(() => token);
   const editor = await loadEditor(client, "uncompacted", {
-    compactionThresholdBytes: 1,
+    snapshotThresholdBytes: 1,
   });
   await editor.saveText("edit");
   const { provider } = await loadEditor(client, "uncompacted");

@@ -6,7 +6,11 @@ import { openClient, pollValue } from "./client-fixtures.js";
 import { launchChromium } from "./chromium.js";
 import { Cluster } from "./cluster.js";
 import { FaultProxy } from "./fault-proxy.js";
-import { isDocumentAppend, loadEditor } from "./yjs-fixtures.js";
+import {
+  compactAndTrim,
+  isDocumentAppend,
+  loadEditor,
+} from "./yjs-fixtures.js";
 
 vi.setConfig({ testTimeout: 180_000 });
 
@@ -158,7 +162,7 @@ test("a tab that was offline across a compaction catches up and saves", async ()
     openClient(serverUrls[1]),
     "canvas/docs/trim",
   );
-  await drawDuring(tabs, () => provider.compact());
+  await drawDuring(tabs, () => compactAndTrim(provider));
   proxy.setOnline(true);
   await expectSavedDrawing(tabs, () => openTab("trim"));
 });

@@ -4,7 +4,7 @@ import * as Y from "yjs";
 import { sleep } from "../../client/browser/src/timing.js";
 
 /** A session in the format of github.com/josephg/editing-traces. */
-interface Trace {
+export interface Trace {
   startContent: string;
   endContent: string;
   txns: { patches: [index: number, deleteCount: number, inserted: string][] }[];
@@ -13,6 +13,18 @@ interface Trace {
 const TRANSACTION_INTERVAL_MILLIS = 5;
 const UNPACED_BATCH_SIZE = 500;
 const CONVERGENCE_TIMEOUT_MILLIS = 60_000;
+
+export function applyTransaction(
+  doc: Y.Doc,
+  { patches }: Trace["txns"][number],
+): void {
+  doc.transact(() => {
+    for (const [index, deleteCount, inserted] of patches) {
+      doc.getText().delete(index, deleteCount);
+      doc.getText().insert(index, inserted);
+    }
+  });
+}
 
 /** Replays a trace from an editor to a viewer. Each has its own client, which starts at the first of `urls`. */
 export class TraceReplay {
@@ -92,18 +104,9 @@ export class TraceReplay {
   }
 
   private applyTransactions(count: number): void {
-    const { doc } = this.editor;
-    for (const { patches } of this.trace.txns.slice(
-      this.transactionIndex,
-      this.transactionIndex + count,
-    )) {
-      doc.transact(() => {
-        for (const [index, deleteCount, inserted] of patches) {
-          doc.getText().delete(index, deleteCount);
-          doc.getText().insert(index, inserted);
-        }
-      });
-    }
+    this.trace.txns
+      .slice(this.transactionIndex, this.transactionIndex + count)
+      .forEach((transaction) => applyTransaction(this.editor.doc, transaction));
     this.transactionIndex += count;
   }
 

@@ -1,13 +1,15 @@
 import type { GemlogProvider } from "@gemlog/client/yjs";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
-import {
-  encodeEntry,
-  encodeSnapshotEntry,
-} from "../../client/browser/src/yjs/entry-format.js";
+import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
-import { loadEditor, openEditor } from "./yjs-fixtures.js";
+import {
+  compactAndTrim,
+  encodeSnapshotEntry,
+  loadEditor,
+  openEditor,
+} from "./yjs-fixtures.js";
 
 let cluster: Cluster;
 let url: string;
@@ -49,7 +51,7 @@ test.each([
     } else {
       const other = await loadEditor(openClient(url), cause);
       await other.saveText("second");
-      await (await loadEditor(openClient(url), cause)).provider.compact();
+      await compactAndTrim((await loadEditor(openClient(url), cause)).provider);
     }
 
     proxy.setOnline(true);
@@ -63,7 +65,7 @@ test.each([
 
 test("101,000 small edits at once are saved", async () => {
   const { provider, doc } = await loadEditor(openClient(url), "rows", {
-    compactionThresholdBytes: Infinity,
+    snapshotThresholdBytes: Infinity,
   });
   for (let index = 0; index < 101_000; index++) {
     doc.getMap("rows").set(`row-${index}`, "x".repeat(100));
@@ -178,22 +180,6 @@ test("a reader applies a snapshot before the earlier entries that depend on it",
   expect(hadPendingUpdates).toBe(false);
 });
 
-test("loading its own edits again starts no compaction", async () => {
-  const client = openClient(url);
-  const { provider, doc, saveText } = await loadEditor(client, "reloaded", {
-    compactionThresholdBytes: Infinity,
-  });
-  await saveText("x".repeat(200_000));
-  provider.destroy();
-  const trim = vi.spyOn(client, "trim");
-
-  const editor = await loadEditor(client, "reloaded", {}, doc);
-  expect(trim).not.toHaveBeenCalled();
-
-  await editor.saveText("x".repeat(100_000));
-  await pollValue(() => trim).toHaveBeenCalled();
-});
-
 test("the echo of its own updates splits no item of a document", async () => {
   const client = openClient(url);
   const { provider, doc, getText } = await loadEditor(client, "echoed");
@@ -244,7 +230,7 @@ test("over 10 MiB of transactions are saved after a small edit from before conne
 
 test("a document of over 10 MiB saves a backlog after an edit between disconnect and connect", async () => {
   const { provider, doc, text } = await loadEditor(openClient(url), "album", {
-    compactionThresholdBytes: Infinity,
+    snapshotThresholdBytes: Infinity,
   });
   const pushImages = () => {
     for (let index = 0; index < 11; index++) {

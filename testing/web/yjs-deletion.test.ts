@@ -2,7 +2,7 @@ import { afterAll, beforeAll, expect, test } from "vitest";
 import * as Y from "yjs";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
-import { loadEditor, openEditor } from "./yjs-fixtures.js";
+import { compactAndTrim, loadEditor, openEditor } from "./yjs-fixtures.js";
 
 const DELETED = { name: "RejectedError", code: "deleted" };
 const SECRET = "CONFIDENTIAL";
@@ -96,7 +96,7 @@ test.each(["offline", "disconnected", "replaced", "restored", "destroyed"])(
     const successor = await loadEditor(openClient(url), log);
     await successor.saveText("new");
     await pollValue(() => readStoredBytes(log)).toContain("new");
-    await (await loadEditor(openClient(url), log)).provider.compact();
+    await compactAndTrim((await loadEditor(openClient(url), log)).provider);
 
     let flushed: Promise<void> | undefined;
     if (log === "destroyed") {

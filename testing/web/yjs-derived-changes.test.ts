@@ -9,7 +9,7 @@ import {
 import { StoredDocument } from "../../client/browser/src/yjs/stored-document.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
-import { loadEditor, openEditor } from "./yjs-fixtures.js";
+import { compactAndTrim, loadEditor, openEditor } from "./yjs-fixtures.js";
 
 let cluster: Cluster;
 let url: string;
@@ -108,9 +108,7 @@ test("a snapshot deletes no format mark that the log has", () => {
     ),
   );
 
-  const { structs, ds } = Y.decodeUpdate(
-    decodeEntry(stored.encodeSnapshot())[1],
-  );
+  const { structs, ds } = Y.decodeUpdateV2(stored.getState().update);
 
   expect(structs).toHaveLength(6);
   expect(ds.clients.size).toBe(0);
@@ -255,7 +253,7 @@ test("a snapshot keeps deleted content if gc is turned off after the provider's 
   await (await loadEditor(client, "no-gc")).saveText("second version");
   await pollValue(() => text.toJSON()).toBe("second version");
 
-  await provider.compact();
+  await compactAndTrim(provider);
 
   const reader = await loadEditor(
     client,

@@ -9,7 +9,12 @@ import { StoredDocument } from "../../client/browser/src/yjs/stored-document.js"
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { connectProvider } from "./editor.js";
-import { isDocumentAppend, loadEditor, openEditor } from "./yjs-fixtures.js";
+import {
+  compactAndTrim,
+  isDocumentAppend,
+  loadEditor,
+  openEditor,
+} from "./yjs-fixtures.js";
 
 let cluster: Cluster;
 let url: string;
@@ -204,7 +209,7 @@ test("a compaction does not make other editors load the log again", async () => 
   });
   for (const word of ["two", "three"]) {
     const other = await loadEditor(client, "compacted");
-    await other.provider.compact();
+    await compactAndTrim(other.provider);
     await other.saveText(word);
     await pollValue(first.getText).toContain(word);
     await first.saveText(" ");
@@ -218,7 +223,7 @@ test("concurrent editors and compactions lose nothing", async () => {
     [..."abcd"].map(async (letter) => ({
       letter,
       ...(await loadEditor(openClient(url), "busy", {
-        compactionThresholdBytes: 200,
+        snapshotThresholdBytes: 200,
       })),
     })),
   );
@@ -231,7 +236,7 @@ test("concurrent editors and compactions lose nothing", async () => {
           provider.disconnect();
           provider.connect();
         } else if (index % 7 === 0 && provider.synced) {
-          await provider.compact();
+          await compactAndTrim(provider);
         }
         await provider.flush();
       }
@@ -247,24 +252,13 @@ test("concurrent editors and compactions lose nothing", async () => {
   }
 }, 120_000);
 
-test("a log is compacted once its updates reach the threshold", async () => {
-  const client = openClient(url);
-  const { saveText } = await loadEditor(client, "long");
-  await saveText("start");
-  await saveText("x".repeat(128 << 10));
-  await pollValue(async () =>
-    (await client.read("long")).entries.map(({ number }) => number),
-  ).toEqual([3]);
-  expect(await readStoredText("long")).toHaveLength(5 + (128 << 10));
-});
-
 test("a snapshot keeps an update whose predecessor is not stored yet", async () => {
   const client = openClient(url);
   const [first, second] = createUpdates("one ", "two");
   await client.append("gap", encodeEntry([second]));
   const { provider } = await loadEditor(client, "gap");
   expect(provider.saveState).toBe("saved");
-  await provider.compact();
+  await compactAndTrim(provider);
   provider.destroy();
   await client.append("gap", encodeEntry([first]));
   expect(await readStoredText("gap")).toBe("one two");
@@ -274,7 +268,7 @@ test("an entry of another format is reported, skipped and never trimmed", async 
   const client = openClient(url);
   await client.append("foreign", "hello");
   const { provider, errors, saveText } = await loadEditor(client, "foreign", {
-    compactionThresholdBytes: 1,
+    snapshotThresholdBytes: 1,
   });
   await saveText("edit");
   expect(await readStoredText("foreign")).toBe("edit");

@@ -12,7 +12,7 @@ import {
 } from "./user-context.js";
 
 const DOCUMENT_LOG = "document";
-const COMPACTION_THRESHOLD_BYTES = 1000;
+const SNAPSHOT_THRESHOLD_BYTES = 1000;
 const MAX_VALUE_COUNT = 500;
 
 const getValues = ({ doc }: GemlogProvider) => doc.getArray<string>();
@@ -45,6 +45,7 @@ export class DocumentUser {
       [full ? 90 : 20, () => this.deleteValue()],
       [10, () => this.flushEdits()],
       [3, () => (this.pendingLoad ??= this.loadDocument())],
+      [0.3, () => void this.compactLog()],
       [0.3, () => provider.disconnect()],
       [5, () => this.connect()],
       [0.1, () => this.replaceEditor(provider.doc)],
@@ -96,10 +97,19 @@ export class DocumentUser {
     this.loadClient.close();
   }
 
+  private async compactLog(): Promise<void> {
+    const { provider } = this;
+    try {
+      await provider.client.trim(DOCUMENT_LOG, (await provider.compact()) + 1);
+    } catch {
+      // The editor is not synced, or was replaced.
+    }
+  }
+
   private openEditor(doc: Y.Doc): GemlogProvider {
     const client = createClient(this.options, this.backend);
     const provider = new GemlogProvider(client, DOCUMENT_LOG, doc, {
-      compactionThresholdBytes: COMPACTION_THRESHOLD_BYTES,
+      snapshotThresholdBytes: SNAPSHOT_THRESHOLD_BYTES,
     });
     provider.on("save-state", () => this.pollSaveState());
     return provider;

@@ -1,6 +1,7 @@
 /**
- * A compacted log begins with the entries that were appended during its snapshot's upload, and which
- * depend on that snapshot. Yjs takes quadratic time for updates that precede their dependencies.
+ * The provider of release 0.2.0 appends a snapshot as an entry, and trims the log. That log begins with
+ * the entries that were appended during the upload, and which depend on that snapshot. Yjs takes
+ * quadratic time for updates that precede their dependencies.
  */
 
 import type { Entry, Page } from "../types.js";
@@ -17,13 +18,18 @@ export function joinFirstPages(onPage: (page: Page) => void) {
     page.entries.forEach((entry) => entries.push(entry));
     if (
       page.upToDate ||
-      entries[0]?.number === 1 ||
+      entries[0]?.number === page.createdAfter + 1 ||
       page.entries.some((entry) => isBaseSnapshot(entry, entries))
     ) {
       heldEntries = undefined;
       onPage({ ...page, entries });
     }
   };
+}
+
+/** `entries` must begin with the log's first retained entry. */
+export function hasBaseSnapshot(entries: readonly Entry[]): boolean {
+  return entries.some((entry) => isBaseSnapshot(entry, entries));
 }
 
 /** `entries` must begin with the log's first retained entry. */

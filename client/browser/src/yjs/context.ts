@@ -19,7 +19,7 @@ export interface Context {
   /** The origin of the changes that come from the log. */
   origin: unknown;
   progress: SaveProgress;
-  compactionThresholdBytes: number;
+  snapshotThresholdBytes: number;
   /** Stops the part. */
   signal: AbortSignal;
   onStateChange: () => void;

@@ -2,28 +2,29 @@ import * as Y from "yjs";
 import { hasCode, toError, TrimmedError } from "../errors.js";
 import { addAbortListener, sleep } from "../timing.js";
 import type { Page } from "../types.js";
-import { joinFirstPages } from "./base-snapshot.js";
-import { Compactor } from "./compactor.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
-
-import { followLog } from "./follow-log.js";
-
-import { StoredDocument } from "./stored-document.js";
-import { applyUpdates, groupUpdates } from "./update-application.js";
+import { DocumentReader, type ReadStart } from "./document-reader.js";
+import { confirmSnapshot, SnapshotPublisher } from "./snapshot-publisher.js";
+import type { StoredDocument } from "./stored-document.js";
+import {
+  applyState,
+  applyUpdates,
+  groupUpdates,
+} from "./update-application.js";
 import { UpdateQueue } from "./update-queue.js";
 import { UpdateSender } from "./update-sender.js";
 
-/** The state of one gapless read of the log, from its first retained entry. */
+/** The state of one gapless read of the log, from a snapshot or from its first retained entry. */
 interface LogRead {
   context: Context;
   controller: AbortController;
   stored: StoredDocument;
-  compactor: Compactor;
+  publisher: SnapshotPublisher;
   /** Exists once the read has reached the end of the log. */
   sender?: UpdateSender;
 }
 
-/** Exchanges updates between a document and its log. After a trim, it reads the whole log again. */
+/** Exchanges updates between a document and its log. After a trim, it loads the document again. */
 export class DocumentSync {
   private readonly queue = new UpdateQueue();
 
@@ -84,8 +85,8 @@ export class DocumentSync {
     }
   }
 
-  async compactLog(): Promise<void> {
-    await this.read?.compactor.compactLog();
+  confirmSnapshot(): Promise<number> {
+    return confirmSnapshot(this.context);
   }
 
   private async readRepeatedly(): Promise<void> {
@@ -109,60 +110,62 @@ export class DocumentSync {
       controller.abort(),
     );
     const context = { ...this.context, signal: controller.signal };
-    const stored = new StoredDocument(context.doc);
-    const read = {
-      context,
-      controller,
-      stored,
-      compactor: new Compactor(this.context, stored),
-    };
-    this.read = read;
-    const error = await followLog(
-      context,
-      context.log,
-      "start",
-      joinFirstPages((page) => this.handlePage(read, page)),
-    );
+    const error = await new DocumentReader(context).followDocument((start) => {
+      const read = this.startRead(context, controller, start);
+      return (page, updates) => this.handlePage(read, page, updates);
+    });
     this.read = undefined;
     removeListener();
     controller.abort();
     return error;
   }
 
-  private applyUpdates(updates: Uint8Array[]): void {
+  private startRead(
+    context: Context,
+    controller: AbortController,
+    start: ReadStart,
+  ): LogRead {
+    const { stored, snapshot } = start;
+    const publisher = new SnapshotPublisher(context, start);
+    const read = { context, controller, stored, publisher };
+    this.read = read;
+    if (snapshot) {
+      this.bindLog(snapshot);
+      this.runTransaction(() => applyState(context.doc, snapshot.update));
+    }
+    return read;
+  }
+
+  private bindLog({ createdAfter }: Pick<Page, "createdAfter">): void {
+    const { binding } = this.context;
+    binding.createdAfter = Math.min(
+      binding.createdAfter ?? Infinity,
+      createdAfter,
+    );
+  }
+
+  private runTransaction(action: () => void): void {
     const { doc, origin, onError } = this.context;
     this.hadPendingDeletions = doc.store.pendingDs !== null;
     try {
-      Y.transact(
-        doc,
-        () =>
-          applyUpdates(
-            doc,
-            updates.map((update) => ({ update })),
-          ),
-        origin,
-        /* local= */ false,
-      );
+      Y.transact(doc, action, origin, /* local= */ false);
     } catch (observerError) {
       onError(toError(observerError));
     }
   }
 
-  private handlePage(read: LogRead, page: Page): void {
-    const { binding, onError, onStateChange } = this.context;
-    binding.createdAfter = Math.min(
-      binding.createdAfter ?? Infinity,
-      page.createdAfter,
-    );
-    for (const updates of groupUpdates(read.stored.applyPage(page, onError))) {
-      this.applyUpdates(updates);
-      if (read.context.signal.aborted) {
-        return; // An observer has disconnected the provider.
+  private handlePage(read: LogRead, page: Page, updates: Uint8Array[]): void {
+    const { doc, signal, onStateChange } = read.context;
+    this.bindLog(page);
+    for (const group of groupUpdates(updates.map((update) => ({ update })))) {
+      if (!signal.aborted) {
+        this.runTransaction(() => applyUpdates(doc, group));
       }
     }
-    page.entries.forEach(({ data }) =>
-      read.compactor.recordEntry(data, this.isLoaded()),
-    );
+    if (signal.aborted) {
+      return; // An observer has disconnected the provider.
+    }
+    read.publisher.recordPage(page, updates.length);
     if (page.upToDate && !read.sender) {
       read.sender = new UpdateSender(
         read.context,

@@ -3,13 +3,13 @@
 import * as decoding from "lib0/decoding";
 import * as encoding from "lib0/encoding";
 
-/** Other providers apply this without effect, and ignore the bytes that follow it. */
+/** Starts a snapshot entry, followed by its range, which Yjs ignores. */
 const EMPTY_UPDATE = new Uint8Array([0, 0]);
 
 /** A size below this takes one byte. */
 const MIN_LONG_SIZE = 0x80;
 
-/** The entries that a snapshot was made from. */
+/** The entries from which the provider of release 0.2.0 made a snapshot entry. */
 export interface SnapshotRange {
   firstEntryNumber: number;
   nextEntryNumber: number;
@@ -28,18 +28,6 @@ export function decodeEntry(data: Uint8Array): Uint8Array[] {
     updates.push(decoding.readVarUint8Array(decoder));
   }
   return updates;
-}
-
-export function encodeSnapshotEntry(
-  state: Uint8Array,
-  range: SnapshotRange,
-): Uint8Array {
-  const marker = encoding.encode((encoder) => {
-    encoding.writeUint8Array(encoder, EMPTY_UPDATE);
-    encoding.writeVarUint(encoder, range.firstEntryNumber);
-    encoding.writeVarUint(encoder, range.nextEntryNumber);
-  });
-  return encodeEntry([marker, state]);
 }
 
 /** The marker is the only empty update that has further bytes. */

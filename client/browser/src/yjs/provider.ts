@@ -22,13 +22,13 @@ import type {
   SaveState,
 } from "./types.js";
 
-const DEFAULT_COMPACTION_THRESHOLD_BYTES = 128 << 10;
+const DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128 << 10;
 
 /** Keeps a Yjs document in the log `log`. Its interface follows that of y-websocket's provider. */
 export class GemlogProvider extends ObservableV2<ProviderEvents> {
   readonly awareness: Awareness;
   private readonly ownsAwareness: boolean;
-  private readonly compactionThresholdBytes: number;
+  private readonly snapshotThresholdBytes: number;
   private readonly progress = new SaveProgress();
   private readonly tracker: DocumentTracker;
   private readonly binding: LogBinding;
@@ -63,17 +63,17 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       awareness,
       connect = true,
       createdAfter,
-      compactionThresholdBytes = DEFAULT_COMPACTION_THRESHOLD_BYTES,
+      snapshotThresholdBytes = DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
     }: ProviderOptions = {},
   ) {
     super();
-    if (compactionThresholdBytes !== Infinity) {
-      checkInteger("compactionThresholdBytes", compactionThresholdBytes, 1);
+    if (snapshotThresholdBytes !== Infinity) {
+      checkInteger("snapshotThresholdBytes", snapshotThresholdBytes, 1);
     }
     if (createdAfter !== undefined) {
       checkInteger("createdAfter", createdAfter, 0);
     }
-    this.compactionThresholdBytes = compactionThresholdBytes;
+    this.snapshotThresholdBytes = snapshotThresholdBytes;
     this.awareness = awareness ?? new Awareness(doc);
     this.ownsAwareness = !awareness;
     const { clientID } = doc;
@@ -169,7 +169,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       doc: this.doc,
       origin: this,
       progress: this.progress,
-      compactionThresholdBytes: this.compactionThresholdBytes,
+      snapshotThresholdBytes: this.snapshotThresholdBytes,
       signal: controller.signal,
       onStateChange: () => this.scheduleEvents(),
       onDelete: (error) => this.stopPermanently(error),
@@ -222,12 +222,15 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     ]);
   }
 
-  /** Replaces the entries that the provider has read with a snapshot. The token needs `manage`. */
-  async compact(): Promise<void> {
+  /**
+   * Stores a confirmed snapshot, through which the log's retention may trim it, and returns the number
+   * of its last entry. It trims nothing. The token needs `manage`.
+   */
+  async compact(): Promise<number> {
     if (!this.connection?.sync.isLoaded()) {
       throw new RejectedError("invalid", `log=${this.log} is not synced`);
     }
-    await this.connection.sync.compactLog();
+    return this.connection.sync.confirmSnapshot();
   }
 
   /** Leaves the client open, which goes on saving the unsaved changes. Only `flush` waits for them. */

@@ -120,7 +120,7 @@ export class RemovedDocument {
         doc: this.doc,
         origin: this,
         progress: this.progress,
-        compactionThresholdBytes: Infinity,
+        snapshotThresholdBytes: Infinity,
         signal: controller.signal,
         onStateChange: handleChange,
         onDelete: (error) => this.stopSaving(error),

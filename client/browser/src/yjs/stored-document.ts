@@ -1,13 +1,13 @@
 import * as Y from "yjs";
 import { toError } from "../errors.js";
-import type { Entry, Page } from "../types.js";
+import type { Entry, Page, SnapshotInfo } from "../types.js";
 import { moveBaseSnapshotFirst } from "./base-snapshot.js";
 import {
   decodeEntry,
   decodeSnapshotRange,
-  encodeSnapshotEntry,
   isSnapshotEntry,
 } from "./entry-format.js";
+import type { DocumentState } from "./snapshot-format.js";
 import {
   applyUpdates,
   groupUpdates,
@@ -18,19 +18,51 @@ import {
 /** The content of a log's entries below `nextEntryNumber`, without any local edit. */
 export class StoredDocument {
   nextEntryNumber = 1;
+  /** The position before `nextEntryNumber`, once a page has arrived. */
+  cursor = "";
   /** The entries from this one on have all of the content. A trim may remove only those below it. */
   baseEntryNumber?: number;
   private firstEntryNumber?: number;
   /** Describes the first entry that is not a sequence of Yjs updates. */
   formatError?: Error;
   private readonly doc = new Y.Doc();
+  private hasDeletedContent = true;
 
   /** The application may change `gcOptions` at any time. */
   constructor(private readonly gcOptions: Pick<Y.Doc, "gc" | "gcFilter">) {}
 
+  /** Starts an empty document from a snapshot, or throws and leaves it unusable. */
+  applyState(
+    { update, hasDeletedContent }: DocumentState,
+    { entryNumber }: SnapshotInfo,
+  ): void {
+    this.hasDeletedContent = hasDeletedContent;
+    this.runTransaction(() => Y.applyUpdateV2(this.doc, update));
+    this.nextEntryNumber =
+      this.firstEntryNumber =
+      this.baseEntryNumber =
+        entryNumber + 1;
+  }
+
+  /** The update includes those that still wait for a predecessor. */
+  getState(): DocumentState {
+    const { doc, hasDeletedContent } = this;
+    return { update: Y.encodeStateAsUpdateV2(doc), hasDeletedContent };
+  }
+
+  hasPendingUpdates(): boolean {
+    const { pendingStructs, pendingDs } = this.doc.store;
+    return pendingStructs !== null || pendingDs !== null;
+  }
+
+  getClock(client: number): number {
+    return Y.getState(this.doc.store, client);
+  }
+
   /** Returns the updates of the valid entries, in the order in which to apply them. */
   applyPage(page: Page, onError: (error: Error) => void): Uint8Array[] {
     this.nextEntryNumber = page.nextEntryNumber;
+    this.cursor = page.cursor;
     const entries =
       this.firstEntryNumber === undefined
         ? moveBaseSnapshotFirst(page.entries)
@@ -68,19 +100,24 @@ export class StoredDocument {
       .map(({ update }) => update);
   }
 
-  /** Yjs deletes redundant format marks after a remote transaction, and `applyUpdate` makes it one. */
   private applyInGroups<T extends UpdateItem>(
     updates: T[],
     runStep?: StepRunner<T>,
   ): void {
+    for (const group of groupUpdates(updates)) {
+      this.runTransaction(() => applyUpdates(this.doc, group, runStep));
+    }
+  }
+
+  /** Yjs deletes redundant format marks after a remote transaction, and `applyUpdate` makes it one. */
+  private runTransaction(action: () => void): void {
     this.doc.gc = this.gcOptions.gc;
     this.doc.gcFilter = this.gcOptions.gcFilter;
-    for (const group of groupUpdates(updates)) {
-      this.doc.transact((transaction) => {
-        applyUpdates(this.doc, group, runStep);
-        transaction.local = true;
-      });
-    }
+    this.hasDeletedContent &&= !this.doc.gc;
+    this.doc.transact((transaction) => {
+      action();
+      transaction.local = true;
+    });
   }
 
   /** Returns whether the log has everything that `transaction` of another document has inserted. */
@@ -128,15 +165,7 @@ export class StoredDocument {
   }
 
   private hasClock(client: number, clock: number): boolean {
-    return clock <= Y.getState(this.doc.store, client);
-  }
-
-  /** The entry includes the updates that still wait for a predecessor. */
-  encodeSnapshot(): Uint8Array {
-    return encodeSnapshotEntry(Y.encodeStateAsUpdate(this.doc), {
-      firstEntryNumber: this.firstEntryNumber ?? this.nextEntryNumber,
-      nextEntryNumber: this.nextEntryNumber,
-    });
+    return clock <= this.getClock(client);
   }
 }
 

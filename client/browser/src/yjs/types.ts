@@ -5,8 +5,8 @@ export interface ProviderOptions {
   awareness?: Awareness;
   /** Whether to connect at once. The default is true. */
   connect?: boolean;
-  /** The minimum size of the updates between two snapshots. The default is 128 KiB; `Infinity` keeps every entry. */
-  compactionThresholdBytes?: number;
+  /** The minimum size of the updates between two snapshots, in which each counts 200 bytes more. The default is 128 KiB; `Infinity` stores no snapshot. */
+  snapshotThresholdBytes?: number;
   /** For a document from local storage, the `createdAfter` of the provider that loaded it. */
   createdAfter?: number;
 }
@@ -27,6 +27,6 @@ export interface ProviderEvents {
   /** `error` is why the state is `offline`. */
   "save-state": (event: { state: SaveState; error?: Error }) => void;
   "connection-error": (error: Error) => void;
-  /** A failure that does not prevent saving: of an entry's format, an observer, compaction or awareness. */
+  /** A failure that does not prevent saving: of an entry's format, an observer, a snapshot or awareness. */
   error: (error: Error) => void;
 }

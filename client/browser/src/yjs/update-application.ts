@@ -70,6 +70,16 @@ function mergePairwise(updates: Uint8Array[]): Uint8Array {
   );
 }
 
+/** Like {@link applyUpdate}, for an update of version 2. */
+export function applyState(doc: Y.Doc, update: Uint8Array): void {
+  Y.applyUpdateV2(
+    doc,
+    doc.store.clients.size === 0
+      ? update
+      : Y.diffUpdateV2(update, Y.encodeStateVector(doc)),
+  );
+}
+
 /** Skips known insertions, for each of which Yjs would split and copy the item that contains it. */
 function applyUpdate(doc: Y.Doc, update: Uint8Array): void {
   const { to } = Y.parseUpdateMeta(update);

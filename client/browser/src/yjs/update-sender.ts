@@ -3,6 +3,7 @@ import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { omitDeletedContent } from "./deleted-content.js";
+import { tryAdvanceBase } from "./document-reader.js";
 import { encodeEntry } from "./entry-format.js";
 import type { StoredDocument } from "./stored-document.js";
 import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
@@ -103,7 +104,11 @@ export class UpdateSender {
     const { updates, version } = selectBatch(queue);
     try {
       await Promise.all([
-        client.append(log, encodeEntry(updates), { ...binding, signal }),
+        client.append(log, encodeEntry(updates), {
+          ...binding,
+          signal,
+          snapshotted: true,
+        }),
         this.checkBaseEntry(),
       ]);
       signal.throwIfAborted();
@@ -139,7 +144,10 @@ export class UpdateSender {
     const firstEntryNumber =
       (await client.findFirstEntryNumber(log, { signal })) ?? Infinity;
     const { baseEntryNumber, nextEntryNumber } = this.stored;
-    if (firstEntryNumber > (baseEntryNumber ?? nextEntryNumber)) {
+    if (
+      firstEntryNumber > (baseEntryNumber ?? nextEntryNumber) &&
+      !(await tryAdvanceBase(this.context, this.stored, firstEntryNumber))
+    ) {
       this.onGap(
         new TrimmedError(`log=${log} was deleted or trimmed`, firstEntryNumber),
       );

@@ -1,12 +1,12 @@
 package io.gemlog.client;
 
-import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
+import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.producer.AppendOrder;
 import java.time.Duration;

@@ -241,7 +241,8 @@ final class WriteRequest extends Request {
     }
     if (operation instanceof WriteOperation.PutSnapshot put) {
       return new ConflictException(
-          "the " + put.id() + " is not within the log, or conflicts with another, at" + suffix, last);
+          "the " + put.id() + " is not within the log, or conflicts with another, at" + suffix,
+          last);
     }
     if (getRequiredId() == 0) {
       return new ConflictException(

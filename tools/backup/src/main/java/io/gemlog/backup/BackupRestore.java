@@ -92,7 +92,8 @@ public record BackupRestore(
           for (LogImage.StoredSnapshot stored : part.getValue().snapshots()) {
             byte[] data = reader.readSnapshot(log, stored);
             window.addRequest(
-                budget.sendRequest(data.length, () -> client.importSnapshot(name, stored.info(), data)),
+                budget.sendRequest(
+                    data.length, () -> client.importSnapshot(name, stored.info(), data)),
                 data.length);
           }
           restoreState(name, state, window, budget);

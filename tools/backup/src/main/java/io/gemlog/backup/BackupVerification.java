@@ -1,16 +1,16 @@
 package io.gemlog.backup;
 
-import java.util.Arrays;
-import io.gemlog.protocol.snapshot.SnapshotInfo;
-import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.NamePage;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -108,7 +108,8 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     if (new SnapshotCatalog(slice.state().properties()).listSnapshots().contains(info)
         && !Arrays.equals(slice.entries().getFirst().data(), data)) {
       throw createDifference(
-          "the %s of log=%s differs between the cluster and the backup".formatted(info.getId(), log));
+          "the %s of log=%s differs between the cluster and the backup"
+              .formatted(info.getId(), log));
     }
   }
 
@@ -126,9 +127,11 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
       throw createDifference(
           "log=%s has %s in the cluster, but %s in the backup".formatted(log, actual, expected));
     }
-    List<SnapshotInfo> stored = image.snapshots().stream().map(LogImage.StoredSnapshot::info).toList();
+    List<SnapshotInfo> stored =
+        image.snapshots().stream().map(LogImage.StoredSnapshot::info).toList();
     if (exact && !catalog.listSnapshots().equals(stored)) {
-      throw createDifference("the snapshots of log=" + log + " differ between the cluster and the backup");
+      throw createDifference(
+          "the snapshots of log=" + log + " differ between the cluster and the backup");
     }
   }
 

@@ -1,11 +1,11 @@
 package io.gemlog.backup;
 
-import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

@@ -1,7 +1,5 @@
 package io.gemlog.backup;
 
-import java.util.ArrayList;
-import io.gemlog.protocol.snapshot.SnapshotInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.protocol.LifecycleProperties;
@@ -11,6 +9,8 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,8 @@ import java.util.SequencedMap;
  *     trimmed entries. A gap stands for entries that a salvage did not find
  * @param snapshots those of the log, whose catalog {@code state} lacks
  */
-record LogImage(LogName name, LogState state, List<Extent> extents, List<StoredSnapshot> snapshots) {
+record LogImage(
+    LogName name, LogState state, List<Extent> extents, List<StoredSnapshot> snapshots) {
   /** A snapshot of a log, whose bytes are the only entry of the frame at {@code offset}. */
   record StoredSnapshot(SnapshotInfo info, long offset) {
     void writeTo(ByteWriter writer) {
@@ -64,8 +65,8 @@ record LogImage(LogName name, LogState state, List<Extent> extents, List<StoredS
 
   /**
    * Returns the logs that a restore writes for this one, by name. A log cannot have a gap, so it
-   * ends at its first, and the entries after each gap form another log. None of these is closed.
-   * A snapshot goes to the first that has reached its entry.
+   * ends at its first, and the entries after each gap form another log. None of these is closed. A
+   * snapshot goes to the first that has reached its entry.
    *
    * @param clusterId that of the snapshot, which keeps the names of two restores distinct
    */
@@ -78,7 +79,8 @@ record LogImage(LogName name, LogState state, List<Extent> extents, List<StoredS
     for (int end = 0; end < extents.size(); end++) {
       if (extents.get(end).isGap()) {
         if (start == 0 || end > start) {
-          parts.put(partName, createPart(firstEntryNumber, extents.subList(start, end), unassigned));
+          parts.put(
+              partName, createPart(firstEntryNumber, extents.subList(start, end), unassigned));
         }
         firstEntryNumber = extents.get(end).lastEntryNumber() + 1;
         partName = formatPartName(clusterId, firstEntryNumber);
@@ -88,23 +90,29 @@ record LogImage(LogName name, LogState state, List<Extent> extents, List<StoredS
     if (start == 0) {
       parts.put(partName, this);
     } else if (start < extents.size() || !unassigned.isEmpty()) {
-      parts.put(partName, createPart(firstEntryNumber, extents.subList(start, extents.size()), unassigned));
+      parts.put(
+          partName,
+          createPart(firstEntryNumber, extents.subList(start, extents.size()), unassigned));
     }
     return parts;
   }
 
-  private LogImage createPart(long firstEntryNumber, List<Extent> partExtents, List<StoredSnapshot> unassigned) {
+  private LogImage createPart(
+      long firstEntryNumber, List<Extent> partExtents, List<StoredSnapshot> unassigned) {
     long lastEntryNumber =
         partExtents.isEmpty() ? firstEntryNumber - 1 : partExtents.getLast().lastEntryNumber();
     List<StoredSnapshot> assigned =
-        unassigned.stream().filter(stored -> stored.info().entryNumber() <= lastEntryNumber).toList();
+        unassigned.stream()
+            .filter(stored -> stored.info().entryNumber() <= lastEntryNumber)
+            .toList();
     unassigned.subList(0, assigned.size()).clear();
     LogProperties properties =
         state.properties().merge(LogProperties.of(Map.of(LifecycleProperties.CLOSED, "")));
     return new LogImage(
         name,
         state.withEntryRange(firstEntryNumber, lastEntryNumber).withProperties(properties),
-        partExtents, assigned);
+        partExtents,
+        assigned);
   }
 
   private String formatPartName(String clusterId, long firstEntryNumber) {
@@ -136,6 +144,6 @@ record LogImage(LogName name, LogState state, List<Extent> extents, List<StoredS
         LogName.readFrom(reader),
         readState(reader),
         reader.readList(input -> new Extent(input.readVarLong(), input.readVarLong())),
- reader.hasRemaining() ? reader.readList(StoredSnapshot::readFrom) : List.of());
+        reader.hasRemaining() ? reader.readList(StoredSnapshot::readFrom) : List.of());
   }
 }

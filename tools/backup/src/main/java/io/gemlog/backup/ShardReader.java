@@ -1,7 +1,7 @@
 package io.gemlog.backup;
 
-import io.gemlog.protocol.snapshot.SnapshotInfo;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

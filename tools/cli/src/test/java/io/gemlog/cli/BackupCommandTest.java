@@ -1,9 +1,5 @@
 package io.gemlog.cli;
 
-import io.gemlog.protocol.LogCursor;
-import io.gemlog.protocol.LogName;
-import io.gemlog.protocol.Retention;
-import io.gemlog.protocol.snapshot.SnapshotId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,8 +22,12 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.snapshot.SnapshotId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,7 +193,9 @@ class BackupCommandTest {
               while (!stopped.get()) {
                 long last = client.appendBatch("busy", batch).join().lastEntryNumber();
                 if (last % 64 == 0) {
-                client.putConfirmedSnapshot("busy", LogCursor.ofEntryNumber(last), batch.getFirst()).join();
+                  client
+                      .putConfirmedSnapshot("busy", LogCursor.ofEntryNumber(last), batch.getFirst())
+                      .join();
                 }
                 client.trim("busy", last - 10).join();
               }

@@ -57,7 +57,13 @@ final class LogCommandsTest {
     assertThat(runCommand("snapshot", "list", "state")).contains("draft", "yes").hasLineCount(3);
     runCommand("snapshot", "discard", "state", "--name=draft");
     CLUSTER.runCommand("snapshot", "get", "state", "--name=draft").assertFailure(1, "has no");
-    assertThat(CLUSTER.runCommand("snapshot", "list", "state", "--json").parseJson().get("confirmed").asBoolean()).isTrue();
+    assertThat(
+            CLUSTER
+                .runCommand("snapshot", "list", "state", "--json")
+                .parseJson()
+                .get("confirmed")
+                .asBoolean())
+        .isTrue();
     runCommand("retain", "state", "--entries=1");
     while (!runCommand("read", "state").equals("c\n")) {
       Thread.sleep(50);

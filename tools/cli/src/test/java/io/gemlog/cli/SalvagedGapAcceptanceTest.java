@@ -90,7 +90,8 @@ final class SalvagedGapAcceptanceTest {
       assertThat(lastPage.body()).isEqualTo("last");
       HttpApi.assertError(readNextPage(api, lastPage), 423, "may have lost entries");
       HttpApi.assertError(api.send("GET", "/v1/snapshot/doc", ""), 423, "may have lost entries");
-      assertThat(api.send("GET", "/v1/snapshot/doc?surviving=true", "").statusCode()).isEqualTo(200);
+      assertThat(api.send("GET", "/v1/snapshot/doc?surviving=true", "").statusCode())
+          .isEqualTo(200);
     }
   }
 
@@ -109,7 +110,8 @@ final class SalvagedGapAcceptanceTest {
       assertThat(restore.error()).contains(partName);
       assertThat(runCommand(target, "read", "doc").assertSuccess()).isEqualTo("first\n");
       assertThat(runCommand(target, "read", partName).assertSuccess()).isEqualTo("last\n");
-      assertThat(runCommand(target, "snapshot", "get", partName).error()).isEqualTo("gemlog: entryNumber=2\n");
+      assertThat(runCommand(target, "snapshot", "get", partName).error())
+          .isEqualTo("gemlog: entryNumber=2\n");
       runBackup(target, "verify", "--compare").assertSuccess();
     }
   }

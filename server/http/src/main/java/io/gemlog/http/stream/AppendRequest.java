@@ -62,7 +62,9 @@ sealed class AppendRequest extends WriteRequest permits YjsAppendRequest {
     if (closing) {
       exchange.getAuthorization().checkLog(Operation.MANAGE, log);
     }
-    this.updates = RetentionHeaders.parseSnapshotted(exchange).addUpdates(closing ? CLOSING_UPDATES : LogProperties.EMPTY);
+    this.updates =
+        RetentionHeaders.parseSnapshotted(exchange)
+            .addUpdates(closing ? CLOSING_UPDATES : LogProperties.EMPTY);
     this.createsLog = exchange.hasParameter("absent", "empty");
     this.order =
         new AppendOrder(

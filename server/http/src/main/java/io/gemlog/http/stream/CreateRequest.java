@@ -1,6 +1,5 @@
 package io.gemlog.http.stream;
 
-import java.util.stream.Stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** PUT: creates a log, or confirms that it exists with the same configuration. */
 final class CreateRequest extends WriteRequest {
@@ -46,7 +46,12 @@ final class CreateRequest extends WriteRequest {
   private final List<byte[]> entries;
 
   /** {@code mark} is the update that declares the log snapshotted, or empty. */
-  CreateRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter, LogProperties mark) {
+  CreateRequest(
+      GemlogClient client,
+      Exchange exchange,
+      String log,
+      BodySplitter splitter,
+      LogProperties mark) {
     super(client, exchange, log);
     if (exchange.findHeader(StreamHeaders.FORKED_FROM) != null) {
       throw StreamErrors.createUnsupported("forks (Stream-Forked-From)");
@@ -133,7 +138,8 @@ final class CreateRequest extends WriteRequest {
       throw new HttpError(PRECONDITION_FAILED, "precondition-failed", "log=" + log + " exists");
     }
     // A request without a limit, such as that of a stock client, accepts any.
-    for (String key : Stream.concat(CONFIGURATION_KEYS.stream(), retention.values().keySet().stream()).toList()) {
+    for (String key :
+        Stream.concat(CONFIGURATION_KEYS.stream(), retention.values().keySet().stream()).toList()) {
       String stored = state.properties().getValue(key);
       if (!stored.equals(properties.getValue(key))) {
         String message =

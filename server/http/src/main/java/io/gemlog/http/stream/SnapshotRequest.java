@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -56,7 +55,8 @@ final class SnapshotRequest {
   private final String log;
 
   /** Checks the method, the parameters and the token, or throws {@link HttpError}. */
-  SnapshotRequest(GemlogClient client, GemlogClient bulkClient, ReadPacer pacer, Exchange exchange) {
+  SnapshotRequest(
+      GemlogClient client, GemlogClient bulkClient, ReadPacer pacer, Exchange exchange) {
     this.client = client;
     this.bulkClient = bulkClient;
     this.pacer = pacer;
@@ -157,7 +157,8 @@ final class SnapshotRequest {
             case NAME_TAKEN -> new HttpError(CONFLICT, "snapshot-exists", message);
             case SUPERSEDED -> new HttpError(CONFLICT, "snapshot-superseded", message);
           };
-      case ConflictException _ -> HttpError.ofUnavailable("the log has changed meanwhile: " + message);
+      case ConflictException _ ->
+          HttpError.ofUnavailable("the log has changed meanwhile: " + message);
       case TrimmedException removal -> StreamErrors.createRemoved(removal);
       default -> failure;
     };

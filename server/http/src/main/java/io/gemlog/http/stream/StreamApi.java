@@ -186,7 +186,13 @@ public final class StreamApi {
               exchange,
               jsonWorker,
               splitter ->
-                  new CreateRequest(client, exchange, log, splitter, yjsRequests.selectSnapshottedUpdate(exchange, log)).startUnlessDisconnected());
+                  new CreateRequest(
+                          client,
+                          exchange,
+                          log,
+                          splitter,
+                          yjsRequests.selectSnapshottedUpdate(exchange, log))
+                      .startUnlessDisconnected());
       case "DELETE" ->
           new RemoveRequest(
                   client,
@@ -310,7 +316,8 @@ public final class StreamApi {
         exchange,
         operationTimeoutNanos,
         () ->
-            new RetentionRequest(client, exchange, log, yjsRequests.selectSnapshottedUpdate(exchange, log))
+            new RetentionRequest(
+                    client, exchange, log, yjsRequests.selectSnapshottedUpdate(exchange, log))
                 .startUnlessDisconnected());
   }
 

@@ -1,15 +1,15 @@
 package io.gemlog.http.stream;
 
-import java.util.concurrent.CompletionException;
-import io.gemlog.client.TrimmedException;
-import io.gemlog.client.DeletedException;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 
+import io.gemlog.client.DeletedException;
+import io.gemlog.client.TrimmedException;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
+import java.util.concurrent.CompletionException;
 
 /** The errors that depend on the state of a log. */
 final class StreamErrors {

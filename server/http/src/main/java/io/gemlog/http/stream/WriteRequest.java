@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * usual request needs no read. After a conflict, the request reads the state, and from that either
  * responds or tries again. Each response is thus right at the instant of one write or one read.
  */
-abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveRequest, RetentionRequest {
+abstract sealed class WriteRequest
+    permits AppendRequest, CreateRequest, RemoveRequest, RetentionRequest {
   final GemlogClient client;
   final Exchange exchange;
   final String log;
@@ -74,7 +75,10 @@ abstract sealed class WriteRequest permits AppendRequest, CreateRequest, RemoveR
   }
 
   final void awaitAttempt(CompletableFuture<Acknowledgment> attempt) {
-    exchange.await(attempt, this::handleAcknowledgment, failure -> handleFailure(StreamErrors.unwrapFailure(failure)));
+    exchange.await(
+        attempt,
+        this::handleAcknowledgment,
+        failure -> handleFailure(StreamErrors.unwrapFailure(failure)));
   }
 
   final void countAttempt() {

@@ -1,6 +1,5 @@
 package io.gemlog.http.stream;
 
-import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.TEMPORARY_REDIRECT;
 
@@ -15,6 +14,7 @@ import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;

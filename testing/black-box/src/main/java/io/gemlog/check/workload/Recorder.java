@@ -1,11 +1,11 @@
 package io.gemlog.check.workload;
 
-import io.gemlog.check.history.SnapshotCheck;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
+import io.gemlog.check.history.SnapshotCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

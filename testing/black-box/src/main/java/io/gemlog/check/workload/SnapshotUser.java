@@ -73,7 +73,11 @@ public final class SnapshotUser {
     LogState state = checkedState;
     checkedState = null;
     return (state == null ? compareLog() : writeLog(state, possibleModels.getFirst()))
-        .exceptionally(failure -> { handleFailure(failure); return null; });
+        .exceptionally(
+            failure -> {
+              handleFailure(failure);
+              return null;
+            });
   }
 
   private void handleFailure(Throwable failure) {
@@ -106,7 +110,8 @@ public final class SnapshotUser {
     }
     SnapshotInfo discarded = choice < 20 ? drawSnapshot(model) : null;
     return discarded != null && !discarded.confirmed()
-        ? recordWrite(client.discardSnapshot(log, discarded.getId()), model.discardSnapshot(discarded))
+        ? recordWrite(
+            client.discardSnapshot(log, discarded.getId()), model.discardSnapshot(discarded))
         : putSnapshot(state, model);
   }
 
@@ -139,7 +144,8 @@ public final class SnapshotUser {
             possibleModels.removeIf(_ -> cause == null);
             possibleModels.add(result);
           } else if (cause == null) {
-            throw new AssertionError("a put succeeded although it conflicts with " + possibleModels);
+            throw new AssertionError(
+                "a put succeeded although it conflicts with " + possibleModels);
           } else if (result != null || !(cause instanceof ConflictException)) {
             throw cause instanceof GemlogException known ? known : new CompletionException(cause);
           }

@@ -1,10 +1,9 @@
 package io.gemlog.verification.workload;
 
-import io.gemlog.check.workload.SnapshotUser;
-import io.gemlog.check.history.SnapshotCheck;
-import io.gemlog.verification.history.Invariant;
 import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
 
+import io.gemlog.check.history.SnapshotCheck;
+import io.gemlog.check.workload.SnapshotUser;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.ReadRange;
@@ -13,6 +12,7 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.Choices;
 import io.gemlog.verification.durability.CopyLedger;
+import io.gemlog.verification.history.Invariant;
 import io.gemlog.verification.history.LogHistory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,7 +113,8 @@ public final class Workload {
     Consumer<SnapshotCheck> checker =
         check ->
             Callbacks.runChecks(
-                simulation, () -> Invariant.SNAPSHOTS.check(check.violation() == null, "%s", check));
+                simulation,
+                () -> Invariant.SNAPSHOTS.check(check.violation() == null, "%s", check));
     runSnapshotSteps(
         process, new SnapshotUser(client, "snapshots", maxFillerBytes, choices.random(), checker));
   }

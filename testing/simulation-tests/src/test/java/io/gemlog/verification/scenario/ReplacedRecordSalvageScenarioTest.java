@@ -1,16 +1,16 @@
 package io.gemlog.verification.scenario;
 
-import io.gemlog.protocol.LogCursor;
-import io.gemlog.protocol.snapshot.SnapshotId;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,7 +125,9 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
 
   @Test
   void salvageKeepsASnapshotWhoseCommitIsNotOnTheDisk() {
-    storeWrite(/* acknowledged= */ true, writer -> writer.putSnapshot(LOG, LogCursor.ofEntryNumber(1), encode("state")));
+    storeWrite(
+        /* acknowledged= */ true,
+        writer -> writer.putSnapshot(LOG, LogCursor.ofEntryNumber(1), encode("state")));
     failOverAndAppend(backup1);
 
     assertSalvageYields(List.of("a"), List.of());
@@ -135,7 +137,9 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void snapshotWithoutABoundaryIsUnconfirmed(boolean acknowledged) {
-    storeWrite(acknowledged, writer -> writer.putSnapshot(LOG, LogCursor.ofEntryNumber(1), encode("state")));
+    storeWrite(
+        acknowledged,
+        writer -> writer.putSnapshot(LOG, LogCursor.ofEntryNumber(1), encode("state")));
     failOverWithoutBoundary();
 
     assertSalvageYields(List.of("a"), List.of());

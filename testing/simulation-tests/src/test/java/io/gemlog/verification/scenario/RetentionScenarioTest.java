@@ -7,11 +7,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LogCursor;
-import io.gemlog.protocol.LogProperties;
-import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The primary trims what is beyond a log's retention. The log starts with the entry "a". */

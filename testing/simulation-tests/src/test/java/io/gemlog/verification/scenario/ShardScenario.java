@@ -1,8 +1,5 @@
 package io.gemlog.verification.scenario;
 
-import java.util.Map;
-import io.gemlog.protocol.LogProperties;
-import io.gemlog.protocol.WriteCondition;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +10,8 @@ import io.gemlog.client.GemlogException;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.Report;
@@ -22,6 +21,7 @@ import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 

@@ -14,15 +14,12 @@ import io.gemlog.client.SnapshotConflictException.Reason;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogCursor;
-import io.gemlog.protocol.LogProperties;
-import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -149,7 +146,8 @@ final class SnapshotScenarioTest extends DiskExchangeScenario {
     awaitResult(client.putSnapshot(LOG, inherited, encode("inherited")));
 
     Snapshot snapshot = awaitResult(client.getSnapshot(LOG)).orElseThrow();
-    assertThat(awaitResult(client.verifyCursor(LOG, snapshot.cursor()))).isEqualTo(snapshot.cursor());
+    assertThat(awaitResult(client.verifyCursor(LOG, snapshot.cursor())))
+        .isEqualTo(snapshot.cursor());
     assertThat(readSnapshot(SnapshotId.LATEST)).isEqualTo("1=inherited");
   }
 

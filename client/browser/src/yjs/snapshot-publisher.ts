@@ -1,0 +1,188 @@
+import { hasCode, OutcomeUnknownError, toError } from "../errors.js";
+import { addAbortListener } from "../timing.js";
+import type { Page } from "../types.js";
+import type { Context } from "./context.js";
+import {
+  DocumentReader,
+  listUnnamedSnapshots,
+  type ReadStart,
+} from "./document-reader.js";
+import { encodeState } from "./snapshot-format.js";
+import type { StoredDocument } from "./stored-document.js";
+
+/** Applying an update takes about as long as loading this much more of a snapshot. */
+const UPDATE_COST_BYTES = 200;
+
+/** An upload delays the edits behind it, so it waits for such a pause, up to twice the threshold. */
+const IDLE_MILLIS = 1000;
+
+/**
+ * Stores a snapshot when the entries after the latest one have become slow to load: directly after
+ * loading them, or after an own edit. See journal/yjs-snapshots.md.
+ */
+export class SnapshotPublisher {
+  private readonly stored: StoredDocument;
+  /** Keeps the editors of a document from publishing together. */
+  private readonly thresholdFactor = 1 + Math.random() / 4;
+  /** That of the latest known snapshot or attempt. */
+  private entryNumber: number;
+  private stateBytes: number;
+  private tailCostBytes = 0;
+  private ownClock?: number;
+  private running = false;
+  private forbidden = false;
+  private timer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly context: Context,
+    { stored, snapshot }: ReadStart,
+  ) {
+    this.stored = stored;
+    this.entryNumber = snapshot?.entryNumber ?? 0;
+    this.stateBytes = snapshot?.update.length ?? 0;
+    addAbortListener(context.signal, () => clearTimeout(this.timer));
+  }
+
+  /** Follows each page that `stored` has applied. */
+  recordPage({ entries, upToDate }: Page, updateCount: number): void {
+    this.tailCostBytes += entries.reduce(
+      (sum, { data }) => sum + data.length,
+      updateCount * UPDATE_COST_BYTES,
+    );
+    const previousClock = this.ownClock;
+    if (!upToDate && previousClock === undefined) {
+      return;
+    }
+    this.ownClock = this.stored.getClock(this.context.doc.clientID);
+    if (previousClock === undefined) {
+      // The editor may leave at once, so this precedes its first append.
+      void this.runIfDue(() => this.publishSnapshot());
+    } else if (this.ownClock > previousClock && this.isDue()) {
+      clearTimeout(this.timer);
+      this.timer = setTimeout(
+        () => void this.runIfDue(() => this.publishUnlessSuperseded()),
+        this.isDue(2) ? 0 : IDLE_MILLIS,
+      );
+    }
+  }
+
+  private isDue(factor = 1): boolean {
+    const thresholdBytes = Math.max(
+      this.context.snapshotThresholdBytes,
+      this.stateBytes / 2,
+    );
+    return (
+      !this.forbidden &&
+      this.tailCostBytes >= factor * this.thresholdFactor * thresholdBytes
+    );
+  }
+
+  private async runIfDue(action: () => Promise<void>): Promise<void> {
+    if (this.running || !this.isDue()) {
+      return;
+    }
+    this.running = true;
+    try {
+      await action();
+    } catch (error) {
+      this.forbidden = hasCode(error, "forbidden");
+      if (!isExpected(error) && !this.context.signal.aborted) {
+        this.context.onError(toError(error));
+      }
+    } finally {
+      this.running = false;
+    }
+  }
+
+  /** A snapshot is no entry, so an editor learns of another's only by asking. */
+  private async publishUnlessSuperseded(): Promise<void> {
+    const latest = (await listUnnamedSnapshots(this.context)).at(-1);
+    if (latest && latest.entryNumber > this.entryNumber) {
+      const lastEntryNumber = this.stored.nextEntryNumber - 1;
+      this.tailCostBytes *=
+        Math.max(0, lastEntryNumber - latest.entryNumber) /
+        Math.max(1, lastEntryNumber - this.entryNumber);
+      this.entryNumber = latest.entryNumber;
+    }
+    if (this.isDue()) {
+      await this.publishSnapshot();
+    }
+  }
+
+  /** The upload outlasts the provider, until its client closes. */
+  private async publishSnapshot(): Promise<void> {
+    const { client, log, binding } = this.context;
+    const { cursor, nextEntryNumber } = this.stored;
+    const state = this.stored.getState();
+    this.entryNumber = nextEntryNumber - 1;
+    this.stateBytes = state.update.length;
+    this.tailCostBytes = 0;
+    await client.putSnapshot(
+      log,
+      { cursor },
+      await encodeState(state),
+      binding,
+    );
+  }
+}
+
+function isExpected(error: unknown): boolean {
+  return (
+    error instanceof OutcomeUnknownError ||
+    hasCode(
+      error,
+      "forbidden",
+      "snapshot-superseded",
+      "deleted",
+      "not-found",
+      "client-closed",
+    )
+  );
+}
+
+/**
+ * Stores a confirmed snapshot of the log's entries, and returns the number of the last. Its content
+ * comes from no snapshot that an editor could have got wrong.
+ */
+export async function confirmSnapshot(context: Context): Promise<number> {
+  const { client, log, binding, signal } = context;
+  const stored = await readConfirmedContent(context);
+  const { cursor, nextEntryNumber, formatError, baseEntryNumber } = stored;
+  if (formatError) {
+    throw formatError; // The snapshot would lack that entry.
+  }
+  if (baseEntryNumber !== undefined) {
+    const data = await encodeState(stored.getState());
+    await client
+      .putSnapshot(log, { cursor }, data, { ...binding, signal, confirm: true })
+      .catch((error: unknown) => {
+        if (!hasCode(error, "snapshot-superseded")) {
+          throw error;
+        }
+      });
+  }
+  return nextEntryNumber - 1;
+}
+
+async function readConfirmedContent(context: Context): Promise<StoredDocument> {
+  const controller = new AbortController();
+  const removeListener = addAbortListener(context.signal, (reason) =>
+    controller.abort(reason),
+  );
+  let complete: StoredDocument | undefined;
+  const reader = new DocumentReader(
+    { ...context, signal: controller.signal },
+    /* confirmedOnly= */ true,
+  );
+  const error = await reader.followDocument(({ stored }) => (page) => {
+    if (page.upToDate) {
+      complete = stored;
+      controller.abort();
+    }
+  });
+  removeListener();
+  if (!complete) {
+    throw error;
+  }
+  return complete;
+}
