@@ -2,6 +2,7 @@ import { GemlogClient } from "@gemlog/client";
 import { GemlogProvider } from "@gemlog/client/yjs";
 import * as Y from "yjs";
 import { bindDrawing, getElement } from "./drawing.js";
+import { bindPeople } from "./people.js";
 
 /** @type {string[]} */
 // @ts-expect-error The bundler in site.js defines it.
@@ -30,7 +31,7 @@ function showStatus(state, problem) {
 function showSaveState({ saveState, error, hasUnsavedChanges }) {
   if (error) {
     const warning = hasUnsavedChanges
-      ? "Some strokes are not saved yet. Keep this page open.\n"
+      ? "Some strokes are not saved yet.\n"
       : "";
     showStatus(saveState, warning + error.message);
   } else {
@@ -53,7 +54,9 @@ function openDrawing() {
   addEventListener("beforeunload", (event) => {
     if (provider.hasUnsavedChanges) event.preventDefault();
   });
-  bindDrawing(doc, provider.awareness, { editable: !parameters.has("view") });
+  const options = { editable: !parameters.has("view") };
+  bindDrawing(doc, provider.awareness, options);
+  bindPeople(provider.awareness, options);
 }
 
 try {

@@ -1,11 +1,11 @@
-// The drawing and the cursors, as a view of a Yjs document. Nothing here depends on Gemlog.
+// The drawing, as a view of a Yjs document. Nothing here depends on Gemlog.
 
 /** @import * as Y from "yjs" */
 /** @import { Awareness } from "y-protocols/awareness" */
 /** @typedef {[x: number, y: number]} Point */
 /** @typedef {{ from: Point, to: Point, color: string }} Segment */
 
-const canvas = /** @type {HTMLCanvasElement} */ (getElement("canvas"));
+export const canvas = /** @type {HTMLCanvasElement} */ (getElement("canvas"));
 const context = /** @type {CanvasRenderingContext2D} */ (
   canvas.getContext("2d")
 );
@@ -24,13 +24,12 @@ export function bindDrawing(doc, awareness, { editable }) {
     cancelAnimationFrame(frameId);
     frameId = requestAnimationFrame(() => drawSegments(segments));
   });
-  awareness.on("change", () => drawCursors(awareness));
-  if (editable) trackPointer(segments, awareness);
+  if (editable) trackPointers(segments, awareness);
 }
 
 /** @param {number} clientId */
-function getColor(clientId) {
-  return `hsl(${clientId % 360} 70% 40%)`;
+export function getColor(clientId) {
+  return `hsl(${clientId % 360} 70% 30%)`;
 }
 
 /**
@@ -51,41 +50,33 @@ function drawSegments(segments) {
   getElement("#count").textContent = String(segments.length);
 }
 
-/** @param {Awareness} awareness */
-function drawCursors(awareness) {
-  const cursors = [];
-  for (const [clientId, { cursor }] of awareness.getStates()) {
-    if (!cursor || clientId === awareness.clientID) continue;
-    const element = document.createElement("div");
-    Object.assign(element.style, {
-      color: getColor(clientId),
-      left: `${cursor[0]}px`,
-      top: `${cursor[1]}px`,
-    });
-    cursors.push(element);
-  }
-  getElement("#cursors").replaceChildren(...cursors);
+/** The canvas shrinks with a narrow window. @param {PointerEvent} event @returns {Point} */
+function getPoint({ offsetX, offsetY }) {
+  const scale = canvas.width / canvas.clientWidth;
+  return [Math.round(offsetX * scale), Math.round(offsetY * scale)];
 }
 
-/** @param {Y.Array<Segment>} segments @param {Awareness} awareness */
-function trackPointer(segments, awareness) {
+/** Each finger draws a stroke of its own. @param {Y.Array<Segment>} segments @param {Awareness} awareness */
+function trackPointers(segments, awareness) {
   const color = getColor(awareness.clientID);
-  /** @type {Point | null} */
-  let previousPoint = null;
+  /** @type {Map<number, Point>} */
+  const pointsByPointerId = new Map();
   canvas.addEventListener("pointerdown", (event) => {
     canvas.setPointerCapture(event.pointerId);
-    previousPoint = [event.offsetX, event.offsetY];
+    pointsByPointerId.set(event.pointerId, getPoint(event));
   });
   canvas.addEventListener("pointermove", (event) => {
-    /** @type {Point} */
-    const point = [event.offsetX, event.offsetY];
-    awareness.setLocalStateField("cursor", point);
-    if (previousPoint === null) return;
+    const point = getPoint(event);
+    const previousPoint = pointsByPointerId.get(event.pointerId);
+    if (event.isPrimary) awareness.setLocalStateField("cursor", point);
+    if (!previousPoint) return;
     segments.push([{ from: previousPoint, to: point, color }]);
-    previousPoint = point;
+    pointsByPointerId.set(event.pointerId, point);
   });
-  canvas.addEventListener("lostpointercapture", () => (previousPoint = null));
-  canvas.addEventListener("pointerleave", () =>
-    awareness.setLocalStateField("cursor", null),
+  canvas.addEventListener("lostpointercapture", (event) =>
+    pointsByPointerId.delete(event.pointerId),
   );
+  canvas.addEventListener("pointerleave", (event) => {
+    if (event.isPrimary) awareness.setLocalStateField("cursor", null);
+  });
 }
