@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The UDP port of a loop, which owns it. A datagram is one frame that holds one message. */
 final class DatagramEndpoint {
-  /** Fits an Ethernet packet, so that no datagram is fragmented. */
-  static final int MAX_DATAGRAM_BYTES = 1400;
+  /** Fits IPv6's minimum MTU, so that not even a tunnel such as WireGuard fragments a datagram. */
+  static final int MAX_DATAGRAM_BYTES = 1232;
 
   private final LoopThread loop;
   private final Sockets sockets;

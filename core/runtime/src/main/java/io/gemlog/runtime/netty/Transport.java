@@ -12,14 +12,30 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import org.slf4j.LoggerFactory;
 
 /** The Netty socket implementations. */
 enum Transport {
   EPOLL,
   NIO;
 
+  private static final Transport BEST = selectTransport();
+
   static Transport findBest() {
-    return Epoll.isAvailable() ? EPOLL : NIO;
+    return BEST;
+  }
+
+  private static Transport selectTransport() {
+    if (Epoll.isAvailable()) {
+      return EPOLL;
+    }
+    if (System.getProperty("os.name", "").equals("Linux")) {
+      LoggerFactory.getLogger(Transport.class)
+          .warn(
+              "Using NIO, which is slower and cannot limit a socket's unsent bytes, because epoll is unavailable: {}",
+              Epoll.unavailabilityCause().toString());
+    }
+    return NIO;
   }
 
   IoHandlerFactory createIoHandlerFactory() {
