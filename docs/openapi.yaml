@@ -251,6 +251,16 @@ paths:
             application/json:
               schema: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/presence/{name}:
+    post:
+      operationId: joinPresence
+      summary: Join a log's presence, only within the WebSocket, as presence.md specifies
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/awareness"
+      responses:
+        "200": { description: A stream of chunks. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/socket:
     get:
       operationId: openSocket

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.Presence;
 import io.gemlog.client.RejectedException;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.cluster.LocalCredentials;
@@ -34,6 +35,7 @@ import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.protocol.presence.PresenceState;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.ClientTls;
 import io.gemlog.runtime.security.Operation;
@@ -49,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -87,6 +90,39 @@ final class SecurityAcceptanceTest {
         delivered.addAll(entries.takeEntries());
       }
       assertThat(delivered).extracting(Entry::number).containsExactly(1L, 2L, 3L, 4L);
+    }
+  }
+
+  @Test
+  void presenceNeedsOnlyReadAndHasTheSubjectOfTheToken() throws Exception {
+    var states = new LinkedBlockingQueue<PresenceState>();
+    var denial = new CompletableFuture<Void>();
+    try (GemlogClient reader = createBuilder().token(issueToken(HOUR, READ)).build();
+        GemlogClient watcher = createBuilder().token(issueToken(HOUR, READ)).build()) {
+      watcher.presence(log, states::addAll);
+      reader.presence(log, _ -> {}).addDelegate("forged", 1, 1, DATA, new IgnoringListener(denial));
+      reader.presence("other", new IgnoringListener(denial));
+
+      assertThat(states.take().subject()).isEqualTo("editor");
+      assertForbidden(denial, "operation=read on log=other");
+    }
+  }
+
+  /** Reports only the end of a presence. */
+  private record IgnoringListener(CompletableFuture<Void> end)
+      implements Presence.Listener, Presence.DelegateListener {
+    @Override
+    public void onChanges(List<PresenceState> changes) {}
+
+    @Override
+    public void onRefusal(String message) {}
+
+    @Override
+    public void onSuperseded() {}
+
+    @Override
+    public void onError(Throwable failure) {
+      end.completeExceptionally(failure);
     }
   }
 
