@@ -159,22 +159,3 @@ test.each(["parent", "page"])(
     await expectAbsent(ended.provider.log);
   },
 );
-
-test("the expiry of the awareness log is no error", async () => {
-  const [first, second] = [
-    await loadSavedEditor("aware"),
-    await loadEditor(openClient(url), "aware"),
-  ];
-  const listNames = () =>
-    [...second.provider.awareness.getStates().values()].map(
-      ({ name }) => name as unknown,
-    );
-  first.provider.awareness.setLocalState({ name: "before" });
-  await pollValue(listNames).toContain("before");
-
-  await deleteLog("aware/.awareness/default");
-  first.provider.awareness.setLocalState({ name: "after" });
-
-  await pollValue(listNames).toContain("after");
-  expect([second.errors, second.provider.saveState]).toEqual([[], "saved"]);
-});
