@@ -13,8 +13,9 @@ import type { StoredDocument } from "./stored-document.js";
 /** Applying an update takes about as long as loading this much more of a snapshot. */
 const UPDATE_COST_BYTES = 200;
 
-/** An upload delays the edits behind it, so it waits for such a pause, up to twice the threshold. */
+/** An upload delays the edits behind it, so it waits for such a pause, up to a multiple of the threshold. */
 const IDLE_MILLIS = 1000;
+const MAX_DELAY_FACTOR = 1.5;
 
 /**
  * Stores a snapshot when the entries after the latest one have become slow to load: directly after
@@ -61,7 +62,7 @@ export class SnapshotPublisher {
       clearTimeout(this.timer);
       this.timer = setTimeout(
         () => void this.runIfDue(() => this.publishUnlessSuperseded()),
-        this.isDue(2) ? 0 : IDLE_MILLIS,
+        this.isDue(MAX_DELAY_FACTOR) ? 0 : IDLE_MILLIS,
       );
     }
   }

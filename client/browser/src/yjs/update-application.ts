@@ -83,9 +83,9 @@ export function applyState(doc: Y.Doc, update: Uint8Array): void {
 /** Skips known insertions, for each of which Yjs would split and copy the item that contains it. */
 function applyUpdate(doc: Y.Doc, update: Uint8Array): void {
   const { to } = Y.parseUpdateMeta(update);
-  const known = [...to].every(
-    ([client, clock]) => clock <= Y.getState(doc.store, client),
-  );
+  const known =
+    to.size > 0 &&
+    [...to].every(([client, clock]) => clock <= Y.getState(doc.store, client));
   Y.applyUpdate(
     doc,
     known ? Y.diffUpdate(update, Y.encodeStateVector(to)) : update,
