@@ -22,6 +22,9 @@ paths:
           in: header
           description: Fail with 412 if the log exists.
           schema: { type: string, enum: ["*"] }
+        - $ref: "#/components/parameters/retainEntries"
+        - $ref: "#/components/parameters/retainSeconds"
+        - $ref: "#/components/parameters/snapshotted"
         - name: Stream-TTL
           in: header
           description: Delete the log after this many seconds without a write, a GET or an open live read.
@@ -45,6 +48,7 @@ paths:
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
         - $ref: "#/components/parameters/streamClosed"
+        - $ref: "#/components/parameters/snapshotted"
         - $ref: "#/components/parameters/absent"
         - name: format
           in: query
@@ -220,6 +224,101 @@ paths:
       responses:
         "204": { description: The entries are removed. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/retention/{name}:
+    put:
+      operationId: setRetention
+      summary: Change the given limits of an existing log
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/createdAfter"
+        - $ref: "#/components/parameters/retainEntries"
+        - $ref: "#/components/parameters/retainSeconds"
+        - $ref: "#/components/parameters/snapshotted"
+      responses:
+        "204": { description: The retention is durable. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/snapshot/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/createdAfter"
+      - name: name
+        in: query
+        description: A named version, of up to 256 bytes. Without it, the request concerns the unnamed snapshots.
+        schema: { type: string }
+      - name: at
+        in: query
+        description: The offset or the number of the last entry that the snapshot stands for. PUT needs it, and the default is the latest.
+        schema: { type: string }
+    put:
+      operationId: putSnapshot
+      summary: Store a version, or replace the unnamed snapshot at a lower offset
+      parameters:
+        - name: confirm
+          in: query
+          description: Lets retention trim through this unnamed snapshot. It needs manage.
+          schema: { type: boolean, enum: [true] }
+      requestBody:
+        description: Up to 10 MiB.
+        content:
+          "*/*":
+            schema: { type: string, format: binary }
+      responses:
+        "204": { description: The snapshot is durable. }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: getSnapshot
+      summary: Read a snapshot
+      parameters:
+        - $ref: "#/components/parameters/survivingSnapshots"
+      responses:
+        "200":
+          description: The bytes as they were stored.
+          headers:
+            Stream-Next-Offset: { $ref: "#/components/headers/Stream-Next-Offset" }
+            Gemlog-Created-After: { $ref: "#/components/headers/Gemlog-Created-After" }
+            Gemlog-Snapshot-Timestamp:
+              description: When it was stored, in Unix milliseconds.
+              schema: { $ref: "#/components/schemas/Number" }
+            Gemlog-Snapshot-Confirmed:
+              description: Present if it is confirmed.
+              schema: { type: boolean }
+          content:
+            application/octet-stream:
+              schema: { type: string, format: binary }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: discardSnapshot
+      summary: Remove a snapshot. Give name or at, so that a repetition removes no other
+      responses:
+        "204": { description: The snapshot is removed. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/snapshots/{name}:
+    get:
+      operationId: listSnapshots
+      summary: List the snapshots and versions of a log, by offset
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/createdAfter"
+        - $ref: "#/components/parameters/survivingSnapshots"
+      responses:
+        "200":
+          description: The snapshots, without their bytes.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [offset, entryNumber, sizeBytes, timestampMillis, confirmed]
+                  properties:
+                    name: { type: string }
+                    offset: { type: string }
+                    entryNumber: { $ref: "#/components/schemas/Number" }
+                    sizeBytes: { type: integer }
+                    timestampMillis: { $ref: "#/components/schemas/Number" }
+                    confirmed: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /v1/streams:
     get:
       operationId: listLogs
@@ -302,6 +401,26 @@ components:
       in: header
       description: Restricts the request to the log that reported this value, or 0. After its deletion, the request gets 410.
       schema: { $ref: "#/components/schemas/Number" }
+    retainEntries:
+      name: Gemlog-Retain-Entries
+      in: header
+      description: Trim all but this many entries. It needs manage, and HEAD returns it.
+      schema: { type: string, pattern: "^([1-9][0-9]*|none)$" }
+    retainSeconds:
+      name: Gemlog-Retain-Seconds
+      in: header
+      description: Trim the entries that are older than this. It needs manage, and HEAD returns it.
+      schema: { type: string, pattern: "^([1-9][0-9]*|none)$" }
+    snapshotted:
+      name: Gemlog-Snapshotted
+      in: header
+      description: From now on, retention trims the log only through a confirmed snapshot.
+      schema: { type: boolean }
+    survivingSnapshots:
+      name: surviving
+      in: query
+      description: Accepts what has survived of a sealed log, instead of 423.
+      schema: { type: boolean, enum: [true] }
     streamClosed:
       name: Stream-Closed
       in: header
@@ -353,7 +472,7 @@ components:
         | 404 | not-found, unknown-path |
         | 405 | method-not-allowed |
         | 408 | slow-sender |
-        | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression |
+        | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded |
         | 410 | trimmed, deleted, history-changed, other-cluster |
         | 412 | precondition-failed |
         | 413, 414, 431 | too-large |

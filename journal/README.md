@@ -14,6 +14,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Trusting a disk that returns](returning-disks.md)
 - [Keeping a running client out of another history](replaced-history.md)
 - [The identity of a log in offsets and cursors](log-identity.md)
+- [Snapshots, versions and retention](snapshots.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The whole recovery history](recovery-archive.md)
 - [Records that a salvage can neither prove nor refute](unconfirmed-records.md)
@@ -94,6 +95,7 @@ One entry for each design decision, with the options, their measurements and the
 - [The cost of a browser tab](browser-tabs.md)
 - [A benchmark with one socket per tab](tabs-benchmark.md)
 - [A Yjs provider of our own](yjs-provider.md)
+- [Opening a Yjs document from a snapshot](yjs-snapshots.md)
 - [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
 - [A read that is not live returns everything](complete-reads.md)
 - [Bounded, backward and timed reads](reads-by-time.md)
