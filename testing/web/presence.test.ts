@@ -262,6 +262,7 @@ test("a stock provider and two of our own see each other, also after its log has
   const listAll = () => [ada.provider, bob.provider, stock].map(listNames);
   await pollValue(listAll).toEqual(Array(3).fill(["ada", "bob", "stock"]));
 
+  await ada.provider.client.append({ log, awareness: "default" }, "");
   const manager = connectAs("manager");
   await manager.delete(`${log}/.awareness/default`); // As when it expires.
   stock.awareness.setLocalState({ name: "renamed" });

@@ -18,7 +18,10 @@ export class AppendQueues {
 
   /** The caller must add an append at once. */
   getQueue(log: LogAddress): AppendQueue {
-    const target = formatTarget(log);
+    // Two producers of one log would fence each other.
+    const target = formatTarget(
+      typeof log === "object" ? { ...log, bridge: false } : log,
+    );
     const queue =
       this.queuesByTarget.get(target) ??
       new AppendQueue(new Producer(this.requester, this.identity, target), () =>

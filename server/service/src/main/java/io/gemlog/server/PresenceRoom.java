@@ -23,6 +23,9 @@ final class PresenceRoom {
   static final int MAX_STATE_COUNT = 10_000;
   static final int MAX_HEAP_BYTES = 16 << 20;
 
+  /** A room without states. It is charged without a test, since its first watch has had one. */
+  private static final int BASE_BYTES = 1536;
+
   /** Identifies a state across rooms. */
   record StateKey(PresenceRoom room, long connectionId) {}
 
@@ -42,6 +45,7 @@ final class PresenceRoom {
     this.shard = shard;
     this.broadcast = new PresenceBroadcast<>(rooms.loop, Function.identity());
     this.table = broadcast.getTable();
+    memory.addBytes(BASE_BYTES + name.getBytes().length);
   }
 
   void addWatch(PresenceWatch watch) {
@@ -132,6 +136,7 @@ final class PresenceRoom {
 
   private void removeIfUnused() {
     if (watches.isEmpty() && table.getStateCount() == 0) {
+      memory.addBytes(-BASE_BYTES - name.getBytes().length);
       rooms.removeRoom(this);
     }
   }

@@ -20,8 +20,7 @@ import java.util.Set;
  * which costs one probe per connection, however many states it has. Owned by the loop.
  */
 final class SessionPresence {
-  /** A watch, and the room that it may be the first to use. */
-  private static final int WATCH_BYTES = 2048;
+  private static final int WATCH_BYTES = 512;
 
   /** A client that only listens pings after 5 s without input. */
   private static final int PROBE_TICKS = 24;

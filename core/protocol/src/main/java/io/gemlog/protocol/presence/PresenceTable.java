@@ -35,11 +35,15 @@ public final class PresenceTable {
   /** A frame, and the cursor of a watcher that has received it. */
   public record Page(PresenceFrame frame, Cursor next) {}
 
+  /** The versions of the latest change of a connection, and of its first that is remembered. */
+  private record Versions(long latest, long first) {}
+
   private final NavigableMap<Long, PresenceState> statesByVersion = new TreeMap<>();
-  private final Map<Long, Long> versionsById = new HashMap<>();
+  private final Map<Long, Versions> versionsById = new HashMap<>();
   private final NavigableSet<Long> removalVersions = new TreeSet<>();
   private long version;
   private long forgottenVersion;
+  private long readVersion;
   private long heapBytes;
 
   public long getVersion() {
@@ -57,8 +61,8 @@ public final class PresenceTable {
 
   /** Returns the state of a connection that has a value. */
   public @Nullable PresenceState findState(long connectionId) {
-    Long stateVersion = versionsById.get(connectionId);
-    PresenceState state = stateVersion == null ? null : statesByVersion.get(stateVersion);
+    Versions versions = versionsById.get(connectionId);
+    PresenceState state = versions == null ? null : statesByVersion.get(versions.latest);
     return state == null || state.value() == null ? null : state;
   }
 
@@ -68,14 +72,23 @@ public final class PresenceTable {
     return state.getHeapBytes() - (previous == null ? 0 : previous.getHeapBytes());
   }
 
-  /** Sets or removes the state of one connection. */
+  /**
+   * Sets or removes the state of one connection. One that nobody can have read leaves no removal,
+   * so quick joins and leaves take no memory.
+   */
   public void putState(PresenceState state) {
     heapBytes += getGrowthBytes(state);
-    Long previousVersion = versionsById.put(state.connectionId(), ++version);
-    if (previousVersion != null) {
-      statesByVersion.remove(previousVersion);
-      removalVersions.remove(previousVersion);
+    version++;
+    Versions previous = versionsById.remove(state.connectionId());
+    if (previous != null) {
+      statesByVersion.remove(previous.latest);
+      removalVersions.remove(previous.latest);
     }
+    long firstVersion = previous == null ? version : previous.first;
+    if (state.value() == null && firstVersion > readVersion) {
+      return;
+    }
+    versionsById.put(state.connectionId(), new Versions(version, firstVersion));
     statesByVersion.put(version, state);
     if (state.value() == null) {
       removalVersions.add(version);
@@ -100,6 +113,7 @@ public final class PresenceTable {
 
   /** Returns the next changes after {@code cursor}, through {@code maxVersion} at most. */
   public Page readPage(Cursor cursor, long maxVersion) {
+    readVersion = Math.max(readVersion, maxVersion);
     boolean startsListing =
         cursor.equals(Cursor.START)
             || Math.max(cursor.version, cursor.listingVersion) < forgottenVersion;

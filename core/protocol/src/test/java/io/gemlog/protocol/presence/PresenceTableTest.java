@@ -78,10 +78,15 @@ final class PresenceTableTest {
   void retainsFewRemovals() {
     PresenceTable table = new PresenceTable();
     for (long connectionId = 0; connectionId < 1000; connectionId++) {
-      table.putState(new PresenceState(connectionId, 1, "", null));
+      var state = new PresenceState(connectionId, 1, "", new byte[0]);
+      table.putState(state);
+      if (connectionId % 2 == 0) {
+        table.readPage(Cursor.START, table.getVersion());
+      }
+      table.putState(state.toRemoval());
     }
+    assertThat(table.readPage(Cursor.START, table.getVersion()).frame().states()).hasSize(500);
     table.forgetRemovals(table.getVersion());
-
     assertThat(table.readPage(Cursor.START, table.getVersion()).frame().states()).hasSize(4);
   }
 }

@@ -43,7 +43,7 @@ public final class PresenceApi {
     this.client = client;
     this.loop = loop;
     this.memory = memory;
-    // A provider that only reads makes one request in each lifetime of a live read.
+    // A provider makes at least one read in each lifetime of a live read.
     this.logMarkerNanos = settings.get(HttpSettings.SSE_LIFETIME) + AWARENESS_TIMEOUT_NANOS;
     loop.execute(() -> loop.scheduleRepeatedly(SWEEP_INTERVAL_NANOS, this::removeExpiredStates));
   }

@@ -174,7 +174,8 @@ final class YjsRequests {
           if (!exchange.hasParameter("absent", "empty")) {
             StreamErrors.checkExists(documentLog, document);
           }
-          if (log.equals(formatAwarenessLog(documentLog, DEFAULT_AWARENESS))
+          if (exchange.getMethod().equals(HttpMethod.GET)
+              && log.equals(formatAwarenessLog(documentLog, DEFAULT_AWARENESS))
               && !exchange.hasParameter("bridge", "true")) {
             presence.recordAwarenessLogUse(log);
           }

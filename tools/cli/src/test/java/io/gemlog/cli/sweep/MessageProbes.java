@@ -25,11 +25,15 @@ import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.protocol.message.PresenceMessage.SetPresence;
+import io.gemlog.protocol.message.PresenceMessage.WatchPresence;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Relay;
+import io.gemlog.protocol.presence.PresenceChange;
+import io.gemlog.protocol.presence.PresenceState;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -93,6 +97,10 @@ final class MessageProbes {
             "resubscribe", (id, log) -> createSubscriptionStep(id, log, WriteCondition.NONE)),
         floodServer(
             "resubscribe-conditions", (id, log) -> createSubscriptionStep(id, log, largeCondition)),
+        floodServer("presence-watches", (id, _) -> new WatchPresence(id, LogName.of("room/" + id))),
+        floodServer(
+            "presence-states", (id, log) -> createPresenceStep(id, log, /* leaves= */ false)),
+        floodServer("presence-churn", (id, log) -> createPresenceStep(id, log, /* leaves= */ true)),
         floodServer("append", (id, log) -> createWrite(id, 0, log, SMALL_APPEND)),
         floodServer(
             "append-out-of-order",
@@ -154,6 +162,14 @@ final class MessageProbes {
       case 1 -> new Subscribe(1, log, 1, MAX_INT, condition);
       default -> new GrantCredit(1, MAX_INT);
     };
+  }
+
+  private static Message createPresenceStep(long step, LogName log, boolean leaves) {
+    byte[] value = new byte[leaves ? 0 : PresenceState.MAX_VALUE_BYTES];
+    var join = new PresenceChange(ThreadLocalRandom.current().nextLong(), 1, "", value, false);
+    return step == 1
+        ? new WatchPresence(1, log)
+        : new SetPresence(1, leaves ? List.of(join, join.withoutValue()) : List.of(join));
   }
 
   private static Message createInvalidCommand(long index) {
