@@ -460,6 +460,7 @@ components:
         Stream-Closed: { $ref: "#/components/headers/Stream-Closed" }
         Gemlog-First-Entry: { $ref: "#/components/headers/EntryNumber" }
         Gemlog-Last-Entry: { $ref: "#/components/headers/EntryNumber" }
+        Gemlog-First-Retained: { $ref: "#/components/headers/EntryNumber" }
         Producer-Epoch: { $ref: "#/components/headers/ProducerNumber" }
         Producer-Seq: { $ref: "#/components/headers/ProducerNumber" }
     Error:

@@ -1,13 +1,19 @@
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { decodeMessage } from "../../client/browser/src/messages.js";
 import {
   startBrowser,
   startWorkload,
   type ClientBrowser,
   type WorkloadHandle,
 } from "./browser.js";
-import { openClient, pollValue } from "./client-fixtures.js";
+import {
+  openClient,
+  pollValue,
+  recordSubscription,
+} from "./client-fixtures.js";
 import { Cluster, type NodeStatus } from "./cluster.js";
 import { FaultProxy, isAppend } from "./fault-proxy.js";
+import { startNginx } from "./nginx.js";
 import { readTexts } from "./workload.js";
 
 const TEST_TIMEOUT_MILLIS = 240_000;
@@ -21,7 +27,6 @@ beforeAll(async () => {
   cluster = await Cluster.start({
     GEMLOG_CORS_ORIGINS: browser.origin,
     GEMLOG_HTTP_DRAIN_DELAY: "1s",
-    GEMLOG_SSE_LIFETIME: "10m", // A restart of the live reads would hide a redundant subscription.
   });
   urls = (await cluster.getServers()).map(({ httpUrl }) => httpUrl);
 });
@@ -209,6 +214,64 @@ test(
       await cluster.waitUntilHealthy();
     }
     await checkHistories("paused", editors);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+test(
+  "behind a balancer, a tab repeats its write to a paused server, whose resumption doubles nothing",
+  async () => {
+    const nginx = await startNginx(
+      "http",
+      urls,
+      `location / {
+        proxy_pass http://gemlog;
+        proxy_http_version 1.1;
+        proxy_set_header Upgrade $http_upgrade;
+        proxy_set_header Connection upgrade;
+      }`,
+    );
+    onTestFinished(nginx.stop);
+    const tab = await openTab();
+    const sentWrites: string[] = [];
+    tab.on("websocket", (socket) =>
+      socket.on("framesent", ({ payload }) => {
+        const { head } = decodeMessage(
+          new Uint8Array(payload as Buffer).buffer,
+        );
+        if (head && isAppend(head)) {
+          sentWrites.push(JSON.stringify(head));
+        }
+      }),
+    );
+    const editor = await startWorkload(tab, [nginx.url], "balanced", "tab");
+    await waitForDeliveries([editor]);
+    const countRepetitions = () => sentWrites.length - new Set(sentWrites).size;
+    for (const server of await cluster.getServers()) {
+      await cluster.pauseServer(server, () => waitForDeliveries([editor]));
+      await cluster.waitUntilHealthy();
+    }
+    expect(countRepetitions()).toBeGreaterThan(0);
+    await checkHistories("balanced", [editor]);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+test(
+  "an idle subscriber leaves a server that answers pings but is cut off from its cluster",
+  async () => {
+    const [server] = await cluster.getServers();
+    const client = openClient(server.httpUrl);
+    const { pages } = recordSubscription(client, "idle");
+    await pollValue(() => pages).toHaveLength(1);
+    const errorMessages: unknown[] = [];
+    client.addStatusListener(({ error }) => errorMessages.push(error?.message));
+    await cluster.isolateServer(server, () =>
+      pollValue(() => errorMessages.join()).toContain(
+        "did not answer a request",
+      ),
+    );
+    await cluster.waitUntilHealthy();
   },
   TEST_TIMEOUT_MILLIS,
 );

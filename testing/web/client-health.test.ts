@@ -1,5 +1,8 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Connection } from "../../client/browser/src/connection.js";
+import {
+  Connection,
+  type ChunkSender,
+} from "../../client/browser/src/connection.js";
 import { MessageKind } from "../../client/browser/src/messages.js";
 import { FakeSocket } from "./fake-socket.js";
 
@@ -74,6 +77,29 @@ test("quick responses replace the round trip of a slow pong", async () => {
 
 test("an idle connection pings twice a minute, and a save on it notices a pause", async () => {
   expect(await countPings(60)).toBe(2);
+  await expectSaveToDetectPause();
+});
+
+test("heartbeats spare an idle connection its pings", async () => {
+  for (let count = 0; count < 3; count++) {
+    expect(await countPings(25)).toBe(0);
+    socket.emitMessage(MessageKind.Heartbeat);
+  }
+});
+
+test("old chunks of an open request do not extend a ping's timeout", async () => {
+  let sendChunk: ChunkSender | undefined;
+  void connection.sendRequest(
+    { method: "POST", target: "/" },
+    new AbortController().signal,
+    (_, sender) => (sendChunk = sender),
+  );
+  socket.deliverParts(0);
+  for (let count = 0; count < 80; count++) {
+    socket.emitMessage(MessageKind.ChunkEnd, 1);
+    void sendChunk!(new Uint8Array(150));
+    await vi.advanceTimersByTimeAsync(50);
+  }
   await expectSaveToDetectPause();
 });
 

@@ -7,6 +7,7 @@ import {
   MessageKind,
 } from "../../client/browser/src/messages.js";
 import { Requester } from "../../client/browser/src/requester.js";
+import { Standby } from "../../client/browser/src/standby.js";
 import { TokenCache } from "../../client/browser/src/token-cache.js";
 import { FakeSocket } from "./fake-socket.js";
 
@@ -49,7 +50,13 @@ function sendRequest(bodyBytes = 0): void {
 function fetchWithRetries(bodyBytes = 0) {
   // The fake connector has no other connection for a further attempt.
   void connection.closed.then(() => lifetime.abort());
-  const connector = { getConnection: () => Promise.resolve(connection) };
+  const connector = {
+    getConnection: () => Promise.resolve(connection),
+    standby: new Standby(
+      () => Promise.reject(new Error("no other server")),
+      lifetime.signal,
+    ),
+  };
   const tokens = new TokenCache(undefined, () => {}, lifetime);
   return new Requester(connector as unknown as Connector, tokens).fetchSuccess({
     createRequest: () => createRequest(bodyBytes),

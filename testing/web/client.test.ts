@@ -303,19 +303,6 @@ describe("with single faults", () => {
     expect(await readTexts(client, "trimmed")).toEqual(["b"]);
   });
 
-  test("an idle subscriber leaves a server that answers pings but cannot read", async () => {
-    const { client, proxy } = await openProxiedClient(url);
-    const errorMessages: unknown[] = [];
-    client.addStatusListener(({ error }) => errorMessages.push(error?.message));
-    proxy.injectFault("drop-request", (head) =>
-      head[":path"]!.includes("offset=now"),
-    );
-    recordSubscription(client, "idle");
-    await pollValue(() => errorMessages.join()).toContain(
-      "did not answer a request",
-    );
-  });
-
   test("queues up to its limits while offline", async () => {
     const { client, proxy } = await openProxiedClient(url, {
       maxQueuedRequests: 25_000,
@@ -404,6 +391,18 @@ describe("with single faults", () => {
       cause: expected,
     });
   });
+});
+
+test("an append reports the log's first retained entry, also after a lost response", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const numbers: number[] = [];
+  const options = { onFirstRetained: (number: number) => numbers.push(number) };
+  await client.append("retained", ["a", "b", "c"], options);
+  await client.trim("retained", 3);
+  await client.append("retained", "d", options);
+  proxy.injectFault("drop-response");
+  await client.append("retained", "e", options);
+  expect(numbers).toEqual([1, 3, 3]);
 });
 
 test("a HEAD request to a sealed log reports sealed", () => {

@@ -141,6 +141,20 @@ export class Cluster {
     await action().finally(() => process.kill(pid!, "SIGCONT"));
   }
 
+  /** Runs `action` while every node but `survivor` is paused. */
+  async isolateServer(
+    survivor: NodeStatus,
+    action: () => Promise<void>,
+  ): Promise<void> {
+    const others = (await this.getNodes()).filter(
+      ({ id }) => id !== survivor.id,
+    );
+    await others.reduce(
+      (inner, node) => () => this.pauseServer(node, inner),
+      action,
+    )();
+  }
+
   async stopNodes(): Promise<void> {
     await this.getNodes().finally(() => this.runClusterCommand("stop"));
     this.runningIds.clear();

@@ -12,6 +12,12 @@ export class FakeServer {
   readonly sockets: FakeSocket[] = [];
   /** Those of all requests so far. */
   readonly targets: string[] = [];
+  /** The epoch and the sequence of each producer's request so far. */
+  readonly writes: string[] = [];
+  private readonly instanceId = crypto.randomUUID();
+  /** Applies to the answers to later messages. */
+  delayMillis = 1;
+  writeStatus = 200;
   running = true;
   ready = true;
   answersRequests = true;
@@ -36,15 +42,22 @@ export class FakeServer {
     this.sockets.forEach((socket) => socket.onclose?.({ code: 1006 }));
   }
 
-  private acceptSocket(): FakeSocket {
-    const socket = new FakeSocket((message) =>
-      setTimeout(() => this.answerMessage(socket, message), 1),
-    );
+  acceptSocket(): FakeSocket {
+    const socket = new FakeSocket((message) => {
+      const { "producer-epoch": epoch, "producer-seq": sequence } =
+        message.head ?? {};
+      if (epoch) {
+        this.writes.push(`${epoch}:${sequence}`);
+      }
+      setTimeout(() => this.answerMessage(socket, message), this.delayMillis);
+    });
     this.sockets.push(socket);
     setTimeout(
       () =>
         this.running
-          ? socket.emitMessage(MessageKind.Hello)
+          ? socket.emitMessage(MessageKind.Hello, 0, {
+              instanceId: this.instanceId,
+            })
           : socket.onclose?.({ code: 1006 }),
       1,
     );
@@ -58,6 +71,11 @@ export class FakeServer {
     const target = head?.[":path"];
     if (kind === MessageKind.Ping) {
       socket.emitMessage(MessageKind.Ping);
+    } else if (head?.["producer-id"] && this.answersRequests) {
+      socket.emitMessage(MessageKind.End, requestId, {
+        ":status": String(this.writeStatus),
+        "gemlog-outcome": this.writeStatus < 300 ? undefined : "rejected",
+      });
     } else if (target && this.answersRequests) {
       this.targets.push(target);
       const status = target === "/ready" && !this.ready ? "503" : "200";

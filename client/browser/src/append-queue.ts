@@ -2,15 +2,20 @@ import { toError } from "./errors.js";
 import {
   MAX_BODY_ENTRIES,
   parseEntryRange,
+  parseFirstRetained,
   type EncodedEntries,
 } from "./http-api.js";
 import { concatenateBytes } from "./messages.js";
 import type { AppendCondition, Producer } from "./producer.js";
 import { Attempts } from "./requester.js";
 import { addAbortListener } from "./timing.js";
-import type { EntryRange } from "./types.js";
+import type { AppendOptions, EntryRange } from "./types.js";
 
-export interface Append extends EncodedEntries, AppendCondition {}
+export interface Append
+  extends
+    EncodedEntries,
+    AppendCondition,
+    Pick<AppendOptions, "onFirstRetained"> {}
 
 interface QueuedAppend extends Append {
   resolve(range: EntryRange | undefined): void;
@@ -117,6 +122,11 @@ export class AppendQueue {
       });
       let entryIndex = 0;
       for (const append of appends) {
+        // In a microtask, the callback's exception cannot fail the other appends.
+        const { onFirstRetained } = append;
+        if (onFirstRetained && awaited.has(append)) {
+          queueMicrotask(() => onFirstRetained(parseFirstRetained(response)));
+        }
         append.resolve(
           parseEntryRange(response, entryIndex, append.entryCount),
         );

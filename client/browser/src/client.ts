@@ -67,7 +67,6 @@ import type {
 const DEFAULT_MAX_QUEUED_BYTES = 32 << 20;
 const DEFAULT_MAX_QUEUED_REQUESTS = 100_000;
 const MAX_SUBSCRIPTIONS = 1000;
-const PROBE_INTERVAL_MILLIS = 5000;
 const REQUEST_OPTIONS = ["signal", "createdAfter"];
 const SNAPSHOT_OPTIONS = [...REQUEST_OPTIONS, "name", "at"];
 const READ_OPTIONS = [
@@ -90,7 +89,6 @@ const READ_OPTIONS = [
 export class GemlogClient {
   private readonly lifetime = new AbortController();
   private readonly statusTracker = new StatusTracker();
-  private readonly followers = new Map<LogFollower, AbortSignal>();
   private readonly requests: Operations;
   private readonly subscriptions: Operations;
   private readonly requester: Requester;
@@ -131,7 +129,6 @@ export class GemlogClient {
     addAbortListener(signal, (error) =>
       this.statusTracker.setConnectionStatus({ state: "closed", error }),
     );
-    void this.probeCluster();
   }
 
   /**
@@ -176,7 +173,11 @@ export class GemlogClient {
     append: Append,
     options?: AppendOptions,
   ): Promise<EntryRange | undefined> {
-    checkOptions("append", options, [...REQUEST_OPTIONS, "snapshotted"]);
+    checkOptions("append", options, [
+      ...REQUEST_OPTIONS,
+      "snapshotted",
+      "onFirstRetained",
+    ]);
     return this.requests.runOperation(
       (signal) =>
         this.appendQueues.getQueue(log).addAppend(
@@ -184,6 +185,7 @@ export class GemlogClient {
             ...append,
             createdAfter: options?.createdAfter,
             snapshotted: options?.snapshotted,
+            onFirstRetained: options?.onFirstRetained,
           },
           signal,
         ),
@@ -432,11 +434,7 @@ export class GemlogClient {
     const { onError } = options;
     const controller = new AbortController();
     const follower = new LogFollower(this.requester, log, options);
-    const cancel = () => {
-      this.followers.delete(follower);
-      controller.abort();
-    };
-    this.followers.set(follower, controller.signal);
+    const cancel = () => controller.abort();
     void this.subscriptions
       .runOperation((signal) => follower.followLog(signal), controller.signal)
       .catch((error) => controller.signal.aborted || onError(toError(error)))
@@ -452,21 +450,6 @@ export class GemlogClient {
       log,
       options,
     );
-  }
-
-  /** Probes one silent subscription at a time. */
-  private async probeCluster(): Promise<void> {
-    while (!this.lifetime.signal.aborted) {
-      await sleep(PROBE_INTERVAL_MILLIS, this.lifetime.signal);
-      const silent = [...this.followers].filter(([follower]) =>
-        follower.needsProbe(),
-      );
-      const selected = silent[Math.floor(Math.random() * silent.length)];
-      if (selected) {
-        const [follower, signal] = selected;
-        await follower.probeLog(signal);
-      }
-    }
   }
 
   getStatus(): ClientStatus {

@@ -13,10 +13,11 @@ import {
 import { SendWindow } from "./send-window.js";
 import { raceAbort } from "./timing.js";
 
-/** Identifies the server's cluster. */
+/** Identifies the server's cluster and process. */
 export interface Hello {
   clusterTag?: string;
   bootstrapId?: string;
+  instanceId?: string;
 }
 
 /** Sends a chunk on an open request, and resolves when that has had its turn on the socket. */
@@ -53,6 +54,9 @@ export class Connection implements MonitoredConnection {
   private readonly monitor: HealthMonitor;
   private resolveHello?: (hello: Hello) => void;
   private lastRequestId = 0;
+  private instanceId?: string;
+  /** The messages received so far. */
+  inputCount = 0;
 
   constructor(
     readonly url: string,
@@ -165,6 +169,18 @@ export class Connection implements MonitoredConnection {
     );
   }
 
+  getBytesInTransit(): number {
+    return this.sendWindow.getBytesInTransit();
+  }
+
+  getRoundTripMillis(): number {
+    return this.monitor.getRoundTripMillis();
+  }
+
+  sharesServerWith(other: Connection): boolean {
+    return this.instanceId === other.instanceId;
+  }
+
   findOldestUnansweredId(): number | undefined {
     const [requestId] = this.unansweredIds;
     return requestId;
@@ -176,9 +192,11 @@ export class Connection implements MonitoredConnection {
   }
 
   private handleMessage(message: Message): void {
+    this.inputCount++;
     this.monitor.recordInput();
     switch (message.kind) {
       case MessageKind.Hello:
+        this.instanceId = message.head?.instanceId;
         this.monitor.start();
         return this.resolveHello?.(message.head ?? {});
       case MessageKind.Ping:
@@ -186,6 +204,8 @@ export class Connection implements MonitoredConnection {
           this.monitor.restartResponseTimeout();
         }
         return this.sendWindow.handlePong();
+      case MessageKind.Heartbeat:
+        return;
       case MessageKind.Draining:
         return this.closeGracefully("the server is stopping");
       default:

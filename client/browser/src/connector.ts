@@ -2,6 +2,7 @@ import type { Connection, Hello } from "./connection.js";
 import { dialServers, formatSocketUrl } from "./dial.js";
 import { checkInteger, RejectedError, toError } from "./errors.js";
 import { HomeServer } from "./home-server.js";
+import { Standby } from "./standby.js";
 import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
 import type { ClientStatus } from "./types.js";
 
@@ -19,6 +20,7 @@ export class Connector {
   /** In the order of the next attempts, which is random so that the clients of a failed server spread. */
   private urls: readonly string[];
   private readonly home: HomeServer;
+  readonly standby: Standby;
   private connection?: Connection;
   private readonly waiters = new Set<(connection: Connection) => void>();
   private knownCluster: Hello = {};
@@ -33,6 +35,10 @@ export class Connector {
     urls.forEach(formatSocketUrl);
     this.urls = shuffle(urls);
     this.home = new HomeServer(this.urls[0]!);
+    this.standby = new Standby(
+      (main) => this.dialStandby(main),
+      lifetime.signal,
+    );
     lifetime.signal.addEventListener("abort", () =>
       this.connection?.close("the client is closed"),
     );
@@ -107,7 +113,26 @@ export class Connector {
     }
     const error = await connection.closed;
     this.lossTimesMillis.push(performance.now());
+    const standby = this.standby.takeConnection(connection);
+    if (standby) {
+      return this.useConnection(standby);
+    }
     this.onStatus({ state: "connecting", error });
+  }
+
+  private async dialStandby(main: Connection): Promise<Connection> {
+    const otherUrls = this.urls.filter((url) => url !== main.url);
+    const connection = await dialServers(
+      otherUrls.length > 0 ? otherUrls : this.urls,
+      {
+        timeoutMillis:
+          FIRST_DIAL_TIMEOUT_MILLIS + 4 * main.getRoundTripMillis(),
+        timeoutFactor: this.getTimeoutFactor(),
+        signal: this.lifetime.signal,
+      },
+    );
+    this.checkCluster(connection.url, await connection.hello);
+    return connection;
   }
 
   private checkCluster(url: string, hello: Hello): void {

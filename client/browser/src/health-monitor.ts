@@ -1,3 +1,5 @@
+import { MIN_TRANSFER_BYTES_PER_MILLI } from "./send-window.js";
+
 export interface MonitoredConnection {
   sendPing(onPong: () => void): void;
   getBytesBeforeInput(): number;
@@ -8,19 +10,17 @@ export interface MonitoredConnection {
 
 const TICK_MILLIS = 50;
 const IDLE_TICK_MILLIS = 1500;
-export const ACTIVITY_WINDOW_MILLIS = 30_000;
+const ACTIVITY_WINDOW_MILLIS = 30_000;
 /** While a request waits for its response. */
 const SILENT_TICKS_BEFORE_PING = 2;
 const ACTIVE_SILENT_TICKS_BEFORE_PING = 15;
-/** 28.5 s, which is below the idle timeouts of common proxies. */
+/** 28.5 s: below the idle timeouts of common proxies, and above the interval of the server's heartbeats. */
 const IDLE_SILENT_TICKS_BEFORE_PING = 19;
 const PING_TIMEOUT_MILLIS = 200;
 const RESPONSE_TIMEOUT_MILLIS = 750;
 const MAX_ROUND_TRIP_MILLIS = 1000;
 /** About one packet, whose transfer {@link PING_TIMEOUT_MILLIS} includes. */
 const PACKET_BYTES = 1400;
-/** Far below the server's minimum rate, because a retransmission stalls a slow link for seconds. */
-const MIN_TRANSFER_BYTES_PER_MILLI = 4;
 
 /**
  * Closes a connection whose server is silent, or answers pings but not a request. It counts silence
@@ -65,6 +65,10 @@ export class HealthMonitor {
   /** A busy connection has no silence in which a ping would correct a sample that was too slow. */
   recordResponse(elapsedMillis: number): void {
     this.roundTripMillis = Math.min(this.roundTripMillis, elapsedMillis);
+  }
+
+  getRoundTripMillis(): number {
+    return Math.min(this.roundTripMillis, MAX_ROUND_TRIP_MILLIS);
   }
 
   restartResponseTimeout(): void {
@@ -176,9 +180,6 @@ export class HealthMonitor {
   }
 
   private scaleTimeout(baseMillis: number): number {
-    return (
-      this.timeoutFactor * baseMillis +
-      2 * Math.min(this.roundTripMillis, MAX_ROUND_TRIP_MILLIS)
-    );
+    return this.timeoutFactor * baseMillis + 2 * this.getRoundTripMillis();
   }
 }

@@ -46,6 +46,16 @@ export const MAX_BODY_ENTRIES = 10_000;
 export const MAX_BODY_BYTES = 10 << 20;
 const LENGTH_PREFIX_BYTES = 4;
 
+const RETRYABLE_STATUSES = [408, 429, 500, 503, 504];
+
+export function isSuccess({ status }: HttpResponse): boolean {
+  return status < 300;
+}
+
+export function isRetryable({ status }: HttpResponse): boolean {
+  return RETRYABLE_STATUSES.includes(status);
+}
+
 export function encodeName(parameter: string, name: string): string {
   if (typeof name !== "string" || name === "" || /\p{Surrogate}/u.test(name)) {
     throw new RejectedError(
@@ -244,6 +254,11 @@ export function parseEntryRange(
     firstEntryNumber,
     lastEntryNumber: firstEntryNumber + entryCount - 1,
   };
+}
+
+/** Returns the log's first retained entry number, from the response to an append. */
+export function parseFirstRetained({ headers }: HttpResponse): number {
+  return Number(headers["gemlog-first-retained"] ?? 1);
 }
 
 /** The response to a HEAD request has no body. */

@@ -1,5 +1,4 @@
 import { hasCode } from "./errors.js";
-import { ACTIVITY_WINDOW_MILLIS } from "./health-monitor.js";
 import { parseEvents } from "./http-api.js";
 import { checkOptions } from "./options.js";
 import { createReadRequest } from "./read-request.js";
@@ -15,8 +14,6 @@ import type {
 
 /** Limits the rate of live reads that the server ends at once. */
 const MIN_READ_INTERVAL_MILLIS = 50;
-const ACTIVE_SILENCE_MILLIS = 2500;
-const IDLE_SILENCE_MILLIS = 22_500;
 
 /** Follows one log through consecutive live reads, each from the cursor of the previous page. */
 export class LogFollower {
@@ -29,10 +26,6 @@ export class LogFollower {
   private position: StartPosition;
   /** Applies until the first entry. */
   private since?: number;
-  /** When the server last showed that it reaches the log. */
-  private confirmedMillis = performance.now();
-  /** When the subscription started, or last had an entry that a user is watching. */
-  private activeMillis = performance.now();
 
   constructor(
     private readonly requester: Requester,
@@ -59,28 +52,6 @@ export class LogFollower {
         sleep(MIN_READ_INTERVAL_MILLIS, signal),
       ]);
     }
-  }
-
-  needsProbe(): boolean {
-    const nowMillis = performance.now();
-    const inactiveMillis = nowMillis - this.activeMillis;
-    return inactiveMillis < ACTIVITY_WINDOW_MILLIS
-      ? inactiveMillis >= ACTIVE_SILENCE_MILLIS
-      : nowMillis - this.confirmedMillis >= IDLE_SILENCE_MILLIS;
-  }
-
-  /**
-   * A server that is cut off from its cluster answers pings, and its subscriptions look idle. It
-   * cannot answer a read, which makes the connection's monitor leave it.
-   */
-  async probeLog(signal: AbortSignal): Promise<void> {
-    await this.requester
-      .fetchResponse({
-        createRequest: () => createReadRequest(this.log, { from: "end" }),
-        signal,
-      })
-      .catch(() => undefined); // The subscription has ended.
-    this.confirmedMillis = performance.now();
   }
 
   private async readLive(): Promise<void> {
@@ -122,13 +93,11 @@ export class LogFollower {
 
   private handlePage(page: Page): void {
     const hasEntries = page.entries.length > 0;
-    this.confirmedMillis = performance.now();
     if (hasEntries) {
       this.since = undefined;
     }
     // Every open tab renews its awareness state, so that is no sign of a user.
     if (hasEntries && typeof this.log === "string") {
-      this.activeMillis = this.confirmedMillis;
       this.connection?.recordActivity();
     }
     const flagsChanged =

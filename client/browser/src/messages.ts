@@ -10,6 +10,7 @@ export enum MessageKind {
   Ping,
   Hello,
   Draining,
+  Heartbeat,
 }
 
 /** Headers, with the pseudo-headers `:method` and `:path`, or `:status`. */

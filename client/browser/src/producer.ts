@@ -1,11 +1,12 @@
 import { ConflictError, hasCode } from "./errors.js";
 import {
   formatIdentity,
+  isSuccess,
   parseError,
   type HttpRequest,
   type HttpResponse,
 } from "./http-api.js";
-import { isSuccess, type Attempts, type Requester } from "./requester.js";
+import { type Attempts, type Requester } from "./requester.js";
 
 /** The producer id of one client, and its epochs, which rise over all logs. */
 export class ProducerIdentity {
@@ -65,6 +66,7 @@ export class Producer {
         const response = await this.requester.fetchResponse({
           ...write,
           createRequest: () => request,
+          hedging: "repeat",
         });
         if (isSuccess(response)) {
           this.sequence++;
@@ -85,6 +87,7 @@ export class Producer {
   private async startEpoch(write: Write): Promise<void> {
     await this.requester.fetchSuccess({
       signal: write.signal,
+      hedging: "ping",
       createRequest: () => {
         this.epoch = this.identity.createEpoch();
         return this.createRequest(write);

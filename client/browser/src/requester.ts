@@ -1,11 +1,17 @@
 import type { ChunkHandler, Connection } from "./connection.js";
 import type { Connector } from "./connector.js";
 import { hasCode, OutcomeUnknownError } from "./errors.js";
-import { parseError, type HttpRequest, type HttpResponse } from "./http-api.js";
+import { Hedger } from "./hedger.js";
+import {
+  isRetryable,
+  isSuccess,
+  parseError,
+  type HttpRequest,
+  type HttpResponse,
+} from "./http-api.js";
 import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
 import type { TokenCache } from "./token-cache.js";
 
-const RETRYABLE_STATUSES = [408, 429, 500, 503, 504];
 const REFUSALS_BEFORE_FAILOVER = 4;
 /** A link that stays too slow for a body would otherwise block the log's later appends for ever. */
 const MAX_SLOW_UPLOADS = 2;
@@ -29,15 +35,21 @@ export interface Call {
   createRequest: (connection: Connection) => HttpRequest;
   signal: AbortSignal;
   attempts?: Attempts;
+  /** For a producer's request: whether two attempts may be in progress at once, which requires that they are equal. */
+  hedging?: "repeat" | "ping";
   onChunk?: ChunkHandler;
 }
 
 /** Repeats requests through lost connections, overload and expired tokens. */
 export class Requester {
+  private readonly hedger: Hedger;
+
   constructor(
     readonly connector: Connector,
     private readonly tokens: TokenCache,
-  ) {}
+  ) {
+    this.hedger = new Hedger(connector.standby);
+  }
 
   /** Returns the first response that a retry would not change, or throws the reason of the signal. */
   async fetchResponse(call: Call): Promise<HttpResponse> {
@@ -48,12 +60,12 @@ export class Requester {
     for (;;) {
       const connection = await this.connector.getConnection(call.signal);
       const token = this.tokens.getToken();
-      const response = await sendAttempt(
+      const response = await this.sendHedgedAttempt(
         connection,
         await raceAbort(token, call.signal),
         call,
       );
-      if (response && !RETRYABLE_STATUSES.includes(response.status)) {
+      if (response && !isRetryable(response)) {
         if (tokenRefreshed || !refusesToken(response)) {
           return response;
         }
@@ -79,6 +91,25 @@ export class Requester {
     }
   }
 
+  private sendHedgedAttempt(
+    connection: Connection,
+    token: string | undefined,
+    call: Call,
+  ): Promise<HttpResponse | undefined> {
+    const response = sendAttempt(connection, token, call);
+    return call.onChunk
+      ? response
+      : this.hedger.awaitResponse({
+          connection,
+          response,
+          isWrite: call.hedging !== undefined,
+          repeat:
+            call.hedging === "repeat"
+              ? (standby) => sendAttempt(standby, token, call)
+              : undefined,
+        });
+  }
+
   /** Like {@link fetchResponse}, but throws the error of an unsuccessful response. */
   async fetchSuccess(call: Call): Promise<HttpResponse> {
     const response = await this.fetchResponse(call);
@@ -87,10 +118,6 @@ export class Requester {
     }
     return response;
   }
-}
-
-export function isSuccess({ status }: HttpResponse): boolean {
-  return status < 300;
 }
 
 function refusesToken(response: HttpResponse): boolean {

@@ -3,10 +3,13 @@ import { encodeMessage, MAX_PART_BYTES, MessageKind } from "./messages.js";
 const MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
 /** After this much of a download without a pong, the pongs are behind that download. */
 const MAX_BYTES_BETWEEN_PONGS = 64 << 10;
+/** Far below the server's minimum rate, because a retransmission stalls a slow link for seconds. */
+export const MIN_TRANSFER_BYTES_PER_MILLI = 4;
 
 interface SentPing {
   /** The bytes that were sent before this ping. */
   position: number;
+  bytesInTransit: number;
   onPong?: () => void;
 }
 
@@ -20,6 +23,8 @@ export class SendWindow {
   private sentBytes = 0;
   private acknowledgedBytes = 0;
   private bytesSincePong = 0;
+  /** When the slowest link will have carried the sent bytes. */
+  private drainedMillis = 0;
 
   constructor(private readonly socket: WebSocket) {}
 
@@ -57,15 +62,29 @@ export class SendWindow {
     this.runQueuedSends();
   }
 
+  /** Nothing acknowledges the chunks of an open request, so their age must show that they have arrived. */
+  getBytesInTransit(): number {
+    return Math.min(
+      this.getUnacknowledgedBytes(),
+      Math.max(0, this.drainedMillis - performance.now()) *
+        MIN_TRANSFER_BYTES_PER_MILLI,
+    );
+  }
+
+  private getUnacknowledgedBytes(): number {
+    return this.sentBytes - this.acknowledgedBytes;
+  }
+
   isUploading(): boolean {
-    return this.sentBytes - this.acknowledgedBytes >= MAX_PART_BYTES;
+    return this.getUnacknowledgedBytes() >= MAX_PART_BYTES;
   }
 
   /** Returns how many bytes the server must receive before it can send the next pong. */
   getBytesBeforePing(): number {
+    const { position = 0, bytesInTransit = 0 } = this.sentPings[0] ?? {};
     return Math.max(
       0,
-      (this.sentPings[0]?.position ?? 0) - this.acknowledgedBytes,
+      Math.min(position - this.acknowledgedBytes, bytesInTransit),
     );
   }
 
@@ -78,7 +97,7 @@ export class SendWindow {
     for (const send of this.queuedSends) {
       const pendingBytes =
         this.bytesSincePong < MAX_BYTES_BETWEEN_PONGS
-          ? this.sentBytes - this.acknowledgedBytes
+          ? this.getUnacknowledgedBytes()
           : this.socket.bufferedAmount;
       if (pendingBytes >= MAX_UNACKNOWLEDGED_BYTES) {
         return;
@@ -90,6 +109,10 @@ export class SendWindow {
 
   private writeMessage(message: Uint8Array): void {
     this.socket.send(message);
+    this.drainedMillis =
+      performance.now() +
+      (this.getBytesInTransit() + message.length) /
+        MIN_TRANSFER_BYTES_PER_MILLI;
     this.sentBytes += message.length;
     const coveredBytes = Math.max(
       this.acknowledgedBytes,
@@ -101,7 +124,11 @@ export class SendWindow {
   }
 
   private writePing(onPong?: () => void): void {
-    this.sentPings.push({ position: this.sentBytes, onPong });
+    this.sentPings.push({
+      position: this.sentBytes,
+      bytesInTransit: this.getBytesInTransit(),
+      onPong,
+    });
     this.socket.send(encodeMessage(MessageKind.Ping));
   }
 }

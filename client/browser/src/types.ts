@@ -32,6 +32,8 @@ export interface RequestOptions {
 export interface AppendOptions extends RequestOptions {
   /** Declares that the log is useless without its first entries. Retention then trims it only through a confirmed snapshot. */
   snapshotted?: boolean;
+  /** Gets the log's first retained entry number, as of the append or later, before the append resolves. */
+  onFirstRetained?: (entryNumber: number) => void;
 }
 
 /** An entry number, the first retained entry, the next new entry, the last `last` entries, or what follows the `cursor` of a page. */

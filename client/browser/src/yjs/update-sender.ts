@@ -103,14 +103,15 @@ export class UpdateSender {
       this.context;
     const { updates, version } = selectBatch(queue);
     try {
-      await Promise.all([
-        client.append(log, encodeEntry(updates), {
-          ...binding,
-          signal,
-          snapshotted: true,
-        }),
-        this.checkBaseEntry(),
-      ]);
+      let firstEntryNumber = 1;
+      await client.append(log, encodeEntry(updates), {
+        ...binding,
+        signal,
+        snapshotted: true,
+        onFirstRetained: (entryNumber) => (firstEntryNumber = entryNumber),
+      });
+      signal.throwIfAborted();
+      await this.checkBaseEntry(firstEntryNumber);
       signal.throwIfAborted();
       this.hasAppended = true;
       queue.splice(0, updates.length);
@@ -136,13 +137,11 @@ export class UpdateSender {
   }
 
   /** An update is useless without its predecessors, and a subscription at the log's end misses their trim. */
-  private async checkBaseEntry(): Promise<void> {
-    const { client, log, signal } = this.context;
+  private async checkBaseEntry(firstEntryNumber: number): Promise<void> {
+    const { log } = this.context;
     if (this.stored.baseEntryNumber === undefined && !this.hasAppended) {
       return;
     }
-    const firstEntryNumber =
-      (await client.findFirstEntryNumber(log, { signal })) ?? Infinity;
     const { baseEntryNumber, nextEntryNumber } = this.stored;
     if (
       firstEntryNumber > (baseEntryNumber ?? nextEntryNumber) &&

@@ -213,7 +213,13 @@ final class WriteRequest extends Request {
     release();
     if (conflict == null) {
       LogCursor cursor = LogCursor.of(last, result.atLogStart(), result.mark().branchId());
-      future.complete(new Acknowledgment(last - entryCount + 1, last, result.copyCount(), cursor));
+      future.complete(
+          new Acknowledgment(
+              last - entryCount + 1,
+              last,
+              result.copyCount(),
+              cursor,
+              result.firstRetainedNumber()));
       inbox.forgetWrite(this);
     } else {
       reportFailure(conflict);

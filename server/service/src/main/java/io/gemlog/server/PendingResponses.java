@@ -25,6 +25,7 @@ final class PendingResponses {
       boolean applied,
       long lastEntryNumber,
       boolean atLogStart,
+      long firstRetainedNumber,
       @Nullable OrderVerdict verdict,
       int bytes,
       int excessBytes,
@@ -84,6 +85,7 @@ final class PendingResponses {
       boolean applied,
       long lastEntryNumber,
       boolean atLogStart,
+      long firstRetainedNumber,
       @Nullable OrderVerdict verdict,
       boolean retry) {
     int bytes = WriteAdmission.estimateBytes(write);
@@ -98,6 +100,7 @@ final class PendingResponses {
             applied,
             lastEntryNumber,
             atLogStart,
+            firstRetainedNumber,
             verdict,
             bytes,
             excess,
@@ -118,6 +121,7 @@ final class PendingResponses {
               response.applied(),
               response.lastEntryNumber(),
               response.atLogStart(),
+              response.firstRetainedNumber(),
               copyCount,
               creditBytes.getAsInt(),
               primary.getHistoryMark(),

@@ -141,6 +141,7 @@ final class WriteExecutor {
           original.applied(),
           original.lastEntryNumber(),
           createsEmptyLog(write),
+          tail.getPendingState(write.name()).firstEntryNumber(),
           /* verdict= */ null,
           /* retry= */ true);
       responses.sendCommittedResponses();
@@ -322,6 +323,7 @@ final class WriteExecutor {
         applied,
         state.lastEntryNumber(),
         state.createdAfter() == state.lastEntryNumber(),
+        state.firstEntryNumber(),
         verdict,
         /* retry= */ false);
     return applied;

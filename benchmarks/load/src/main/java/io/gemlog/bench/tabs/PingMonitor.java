@@ -13,7 +13,7 @@ import java.util.Deque;
 final class PingMonitor {
   private static final int TICK_MILLIS = 50;
   private static final int IDLE_TICK_MILLIS = 1500;
-  static final int ACTIVITY_WINDOW_MILLIS = 30_000;
+  private static final int ACTIVITY_WINDOW_MILLIS = 30_000;
   private static final int SILENT_TICKS_BEFORE_PING = 2;
   private static final int ACTIVE_SILENT_TICKS_BEFORE_PING = 15;
   private static final int IDLE_SILENT_TICKS_BEFORE_PING = 19;
@@ -24,7 +24,13 @@ final class PingMonitor {
   private static final int MIN_TRANSFER_BYTES_PER_MILLI = 4;
   private static final long NOT_RECEIVED = -1;
 
-  private record Ping(long position, boolean probes, long sentMillis, int requestId) {}
+  private record Ping(
+      long position,
+      long bytesInTransit,
+      boolean probes,
+      long sentMillis,
+      int requestId,
+      Runnable pongHandler) {}
 
   private final EventLoop loop;
   private final TabSocket socket;
@@ -36,7 +42,9 @@ final class PingMonitor {
   private int timerId;
 
   private boolean tickingSlowly;
+  private long sentBytes;
   private long acknowledgedBytes;
+  private long drainedMillis;
   private long activeUntilMillis;
   private long roundTripMillis;
   private boolean awaitingPong;
@@ -54,7 +62,7 @@ final class PingMonitor {
 
   void start() {
     roundTripMillis = getMillis() - createdMillis;
-    socket.sendPing(/* probes= */ true);
+    sendProbe();
     scheduleTick();
   }
 
@@ -83,24 +91,50 @@ final class PingMonitor {
     acknowledgedBytes = Math.max(acknowledgedBytes, position);
   }
 
-  /** Returns the sent bytes that are acknowledged, or that a ping follows. */
-  long getCoveredBytes() {
-    return Math.max(acknowledgedBytes, pings.isEmpty() ? 0 : pings.getLast().position);
+  long getSentBytes() {
+    return sentBytes;
   }
 
-  void recordPing(long position, boolean probes) {
-    pings.add(new Ping(position, probes, getMillis(), oldestRequestId));
-    if (probes) {
-      awaitingPong = true;
-      silentTickCount = 0;
-      oldestRequestTickCount = 0;
-    }
+  void recordOutput(int sizeBytes) {
+    drainedMillis = getMillis() + (getBytesInTransit() + sizeBytes) / MIN_TRANSFER_BYTES_PER_MILLI;
+    sentBytes += sizeBytes;
+  }
+
+  long getBytesInTransit() {
+    return Math.min(
+        sentBytes - acknowledgedBytes,
+        Math.max(0, drainedMillis - getMillis()) * MIN_TRANSFER_BYTES_PER_MILLI);
+  }
+
+  /** Returns the sent bytes that are not acknowledged, and that no ping follows. */
+  long getUncoveredBytes() {
+    return sentBytes - Math.max(acknowledgedBytes, pings.isEmpty() ? 0 : pings.getLast().position);
+  }
+
+  /** Sends a ping that has no timeout. */
+  void sendPing(Runnable pongHandler) {
+    writePing(/* probes= */ false, pongHandler);
+  }
+
+  private void sendProbe() {
+    awaitingPong = true;
+    silentTickCount = 0;
+    oldestRequestTickCount = 0;
+    writePing(/* probes= */ true, () -> {});
+  }
+
+  private void writePing(boolean probes, Runnable pongHandler) {
+    pings.add(
+        new Ping(
+            sentBytes, getBytesInTransit(), probes, getMillis(), oldestRequestId, pongHandler));
+    socket.writePing();
   }
 
   void handlePong() {
     Ping ping = pings.remove();
     acknowledgedBytes = Math.max(acknowledgedBytes, ping.position);
     if (!ping.probes) {
+      ping.pongHandler.run();
       return;
     }
     awaitingPong = false;
@@ -148,7 +182,12 @@ final class PingMonitor {
     }
     if (awaitingPong) {
       long transferMillis =
-          Math.max(0, pings.element().position - acknowledgedBytes - PACKET_BYTES)
+          Math.max(
+                  0,
+                  Math.min(
+                          pings.element().position - acknowledgedBytes,
+                          pings.element().bytesInTransit)
+                      - PACKET_BYTES)
               / MIN_TRANSFER_BYTES_PER_MILLI;
       if ((long) silentTickCount * TICK_MILLIS
           >= scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis) {
@@ -156,13 +195,17 @@ final class PingMonitor {
         return;
       }
     } else if (Math.max(silentTickCount, oldestRequestTickCount) >= getTicksBeforePing()) {
-      socket.sendPing(/* probes= */ true);
+      sendProbe();
     }
     scheduleTick();
   }
 
   private long scaleTimeout(long baseMillis) {
-    return timeoutFactor * baseMillis + 2 * Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);
+    return timeoutFactor * baseMillis + 2 * getRoundTripMillis();
+  }
+
+  long getRoundTripMillis() {
+    return Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);
   }
 
   private long getMillis() {

@@ -18,7 +18,6 @@ final class Tab {
   final NettyRuntime loop;
   private final TabContext context;
   private final Room room;
-  private final String target;
   private final TabClient client;
   private final TabClient.Producer producer;
   private final CheckedSubscription subscription;
@@ -29,7 +28,6 @@ final class Tab {
   private final List<Edit> unsentEdits = new ArrayList<>(0);
 
   private int outstandingRequestCount;
-  private boolean hasAppended;
   private boolean closed;
 
   Tab(TabContext context, NettyRuntime loop, Room room, long dueNanos) {
@@ -37,7 +35,7 @@ final class Tab {
     this.loop = loop;
     this.room = room;
     openDueNanos = dueNanos;
-    target = TabClient.formatTarget(room.document().getName());
+    String target = TabClient.formatTarget(room.document().getName());
     client = new TabClient(context, loop);
     producer = client.new Producer(target);
     subscription =
@@ -150,11 +148,6 @@ final class Tab {
     outstandingRequestCount += edits.size();
     edits.forEach(this::queueEdit);
     producer.sendNextBatch();
-    if (yjs && (hasAppended || subscription.getLastReceived() > 0)) {
-      outstandingRequestCount++;
-      client.checkFirstEntry(target, this::completeRequest);
-    }
-    hasAppended = true;
   }
 
   private void queueEdit(Edit edit) {

@@ -19,13 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The requests of one tab, as {@code @gemlog/client} sends them: producers, live reads and probes.
- * It must change with that client. Owned by the loop.
+ * The requests of one tab, as {@code @gemlog/client} sends them: producers and live reads. It must
+ * change with that client. Owned by the loop.
  */
 final class TabClient {
-  private static final int PROBE_INTERVAL_MILLIS = 5000;
-  private static final long ACTIVE_SILENCE_MILLIS = 2500;
-  private static final long IDLE_SILENCE_MILLIS = 22_500;
   private static final String AWARENESS_PARAMETER = "&awareness=default";
   private static final int MIN_READ_INTERVAL_MILLIS = 50;
   private static final int MAX_BATCH_BYTES = 256 << 10;
@@ -38,7 +35,6 @@ final class TabClient {
   private final TabConnector connector;
   private final String producerId;
   private final String token;
-  private final List<Follower> followers = new ArrayList<>(2);
   private int lastEpoch;
 
   TabClient(TabContext context, NettyRuntime loop) {
@@ -49,7 +45,6 @@ final class TabClient {
     byte[] idBytes = new byte[PRODUCER_ID_BYTES];
     loop.getRandom().nextBytes(idBytes);
     producerId = Base64.getEncoder().encodeToString(idBytes);
-    connector.scheduleTask(PROBE_INTERVAL_MILLIS, this::probeCluster);
   }
 
   static String formatTarget(String log) {
@@ -75,32 +70,7 @@ final class TabClient {
 
   /** Follows a log through consecutive live reads. {@code position} is a query parameter. */
   void subscribe(String target, String position, Consumer<LivePage> pageHandler) {
-    followers.add(new Follower(target, position, pageHandler));
-    followers.getLast().readLive();
-  }
-
-  /** Sends the request with which the Yjs provider detects the deletion of its log. */
-  void checkFirstEntry(String target, Runnable onResponse) {
-    new RetriedRequest(
-            connector, () -> createRequest("HEAD", target, NO_BODY), (_, _) -> onResponse.run())
-        .sendAttempt();
-  }
-
-  private void probeCluster() {
-    List<Follower> silent = followers.stream().filter(Follower::needsProbe).toList();
-    if (silent.isEmpty()) {
-      scheduleTask(PROBE_INTERVAL_MILLIS, this::probeCluster);
-      return;
-    }
-    Follower follower = silent.get(loop.getRandom().nextInt(silent.size()));
-    new RetriedRequest(
-            connector,
-            () -> createRequest("GET", follower.target + "&format=entries&offset=now", NO_BODY),
-            (_, _) -> {
-              follower.confirmedMillis = loop.getClockMillis();
-              scheduleTask(PROBE_INTERVAL_MILLIS, this::probeCluster);
-            })
-        .sendAttempt();
+    new Follower(target, position, pageHandler).readLive();
   }
 
   RetriedRequest createRetriedRequest(
@@ -128,21 +98,11 @@ final class TabClient {
     private final Consumer<LivePage> pageHandler;
     private final String startPosition;
     private String nextOffset = "";
-    private long confirmedMillis = loop.getClockMillis();
-    private long activeMillis = confirmedMillis;
 
     Follower(String target, String startPosition, Consumer<LivePage> pageHandler) {
       this.target = target;
       this.startPosition = startPosition;
       this.pageHandler = pageHandler;
-    }
-
-    boolean needsProbe() {
-      long nowMillis = loop.getClockMillis();
-      long inactiveMillis = nowMillis - activeMillis;
-      return inactiveMillis < PingMonitor.ACTIVITY_WINDOW_MILLIS
-          ? inactiveMillis >= ACTIVE_SILENCE_MILLIS
-          : nowMillis - confirmedMillis >= IDLE_SILENCE_MILLIS;
     }
 
     void readLive() {
@@ -177,9 +137,7 @@ final class TabClient {
         return;
       }
       nextOffset = page.nextOffset();
-      confirmedMillis = loop.getClockMillis();
       if (!page.entries().isEmpty() && !target.endsWith(AWARENESS_PARAMETER)) {
-        activeMillis = confirmedMillis;
         connector.recordActivity();
       }
       pageHandler.accept(page);
@@ -235,6 +193,7 @@ final class TabClient {
               connector,
               () -> createWrite(body),
               (response, mayTakeEffect) -> handleResponse(body, response, mayTakeEffect))
+          .setHedging(sequence == 0 ? RetriedRequest.Hedging.PING : RetriedRequest.Hedging.REPEAT)
           .sendAttempt();
     }
 
@@ -244,6 +203,9 @@ final class TabClient {
       write.head().put("producer-id", producerId);
       write.head().put("producer-epoch", Integer.toString(epoch));
       write.head().put("producer-seq", Integer.toString(sequence));
+      if (sequence == 1 && context.shape.yjs() && !target.contains(AWARENESS_PARAMETER)) {
+        write.head().put("gemlog-snapshotted", "true");
+      }
       return write;
     }
 

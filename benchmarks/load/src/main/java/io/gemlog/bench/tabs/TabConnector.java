@@ -1,6 +1,7 @@
 package io.gemlog.bench.tabs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.gemlog.runtime.netty.NettyRuntime;
@@ -8,8 +9,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class TabConnector {
   private static final long FIRST_DIAL_TIMEOUT_MILLIS = 1000;
   private static final int MAX_DIAL_TIMEOUT_DOUBLINGS = 3;
-  private static final long STAGGER_MILLIS = 100;
   private static final long MIN_DIAL_INTERVAL_MILLIS = 25;
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
@@ -27,18 +29,20 @@ final class TabConnector {
   private static final int TOLERATED_LOSS_COUNT = 2;
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
-  private final TabContext context;
+  final TabContext context;
+  final TabStandby standby = new TabStandby(this);
+  final TabHedger hedger = new TabHedger(this);
   private final NettyRuntime loop;
 
   /** In the order of the next attempts. */
   private final List<Endpoints.Server> servers;
 
-  private final List<TabSocket> attempts = new ArrayList<>(1);
   private final Queue<Consumer<TabSocket>> waiters = new ArrayDeque<>(2);
   private final Queue<Long> lossTimesNanos = new ArrayDeque<>(1);
   private @Nullable TabSocket socket;
   private long nextDialNanos;
-  private int timeoutFactor;
+  private @Nullable TabDial dial;
+  private @Nullable TabDial standbyDial;
   private int failureCount;
   private boolean closed;
 
@@ -85,91 +89,90 @@ final class TabConnector {
   void close() {
     closed = true;
     waiters.clear();
-    cancelAttempts();
+    Stream.of(dial, standbyDial).filter(Objects::nonNull).forEach(TabDial::cancel);
+    standby.close();
     if (socket != null) {
       socket.close("the tab is closed");
     }
   }
 
-  private void dialServers() {
+  long getMillis() {
+    return NANOSECONDS.toMillis(loop.getNanoTime());
+  }
+
+  TabSocket createSocket(
+      Endpoints.Server server, Consumer<TabSocket> helloHandler, Consumer<TabSocket> lossHandler) {
+    return new TabSocket(
+        loop,
+        context.endpoints,
+        server,
+        getTimeoutFactor(),
+        helloHandler,
+        lossHandler.andThen(this::handleLoss));
+  }
+
+  private int getTimeoutFactor() {
     lossTimesNanos.removeIf(nanos -> loop.getNanoTime() - nanos > LOSS_WINDOW_NANOS);
-    timeoutFactor =
-        1 << Math.clamp(lossTimesNanos.size() - TOLERATED_LOSS_COUNT, 0, MAX_TIMEOUT_DOUBLINGS);
-    startAttempt();
+    return 1 << Math.clamp(lossTimesNanos.size() - TOLERATED_LOSS_COUNT, 0, MAX_TIMEOUT_DOUBLINGS);
   }
 
-  /** The attempt at each server starts when the one before has failed or is late. */
-  @SuppressWarnings("ReferenceEquality")
-  private void startAttempt() {
-    TabSocket attempt =
-        new TabSocket(
-            loop,
-            context.endpoints,
-            servers.get(attempts.size()),
-            timeoutFactor,
-            this::handleHello,
-            this::handleLoss);
-    attempts.add(attempt);
-    scheduleTask(
-        STAGGER_MILLIS,
-        () -> {
-          if (attempts.size() < servers.size()
-              && !attempts.isEmpty()
-              && attempts.getLast() == attempt) {
-            startAttempt();
-          }
-        });
-    scheduleTask(
-        (double) (FIRST_DIAL_TIMEOUT_MILLIS << Math.min(failureCount, MAX_DIAL_TIMEOUT_DOUBLINGS)),
-        () -> {
-          if (attempts.contains(attempt)) {
-            attempt.close("the server did not answer the handshake");
-          }
-        });
+  private void dialServers() {
+    long timeoutMillis =
+        FIRST_DIAL_TIMEOUT_MILLIS << Math.min(failureCount, MAX_DIAL_TIMEOUT_DOUBLINGS);
+    dial = new TabDial(this, servers, timeoutMillis, this::handleDialResult);
   }
 
-  private void handleHello(TabSocket winner) {
-    if (!attempts.remove(winner)) {
+  void dialStandby(TabSocket main, Consumer<@Nullable TabSocket> resultHandler) {
+    if (!closed) {
+      List<Endpoints.Server> others =
+          servers.stream().filter(server -> !server.equals(main.server)).toList();
+      standbyDial =
+          new TabDial(
+              this,
+              others.isEmpty() ? servers : others,
+              FIRST_DIAL_TIMEOUT_MILLIS + 4 * main.getRoundTripMillis(),
+              resultHandler);
+    }
+  }
+
+  private void handleDialResult(@Nullable TabSocket winner) {
+    if (winner == null) {
+      Collections.rotate(servers, -1);
+      scheduleTask(sampleBackoffMillis(++failureCount), this::dialServers);
       return;
     }
-    cancelAttempts();
-    socket = winner;
     failureCount = 0;
     nextDialNanos =
-        loop.getNanoTime() + MILLISECONDS.toNanos(MIN_DIAL_INTERVAL_MILLIS * timeoutFactor);
-    Collections.rotate(servers, -1 - servers.indexOf(winner.server));
-    context.addConnectedTabs(winner.server, 1);
-    winner.recordActivity();
+        loop.getNanoTime() + MILLISECONDS.toNanos(MIN_DIAL_INTERVAL_MILLIS * getTimeoutFactor());
+    useSocket(winner);
+  }
+
+  private void useSocket(TabSocket opened) {
+    socket = opened;
+    Collections.rotate(servers, -1 - servers.indexOf(opened.server));
+    context.addConnectedTabs(opened.server, 1);
+    opened.recordActivity();
     while (socket != null && !waiters.isEmpty()) {
-      waiters.remove().accept(winner);
+      waiters.remove().accept(opened);
     }
   }
 
-  private void cancelAttempts() {
-    List<TabSocket> cancelled = List.copyOf(attempts);
-    attempts.clear();
-    cancelled.forEach(attempt -> attempt.close("the attempt was cancelled"));
-  }
-
-  @SuppressWarnings("ReferenceEquality")
   private void handleLoss(TabSocket lost) {
-    if (lost == socket) {
-      socket = null;
-      context.addConnectedTabs(lost.server, -1);
-      if (!closed) {
-        context.recordReconnection();
-        lossTimesNanos.add(loop.getNanoTime());
-        scheduleTask(Math.max(0, nextDialNanos - loop.getNanoTime()) / 1e6, this::dialServers);
-      }
-    } else if (attempts.contains(lost)) {
-      context.lastDialFailure = "url=" + lost.server.url() + ": " + lost.findLossReason();
-      if (attempts.size() < servers.size() && attempts.getLast() == lost) {
-        startAttempt();
-      } else if (attempts.stream().allMatch(attempt -> attempt.findLossReason() != null)) {
-        attempts.clear();
-        Collections.rotate(servers, -1);
-        scheduleTask(sampleBackoffMillis(++failureCount), this::dialServers);
-      }
+    if (!lost.equals(socket)) {
+      return;
+    }
+    socket = null;
+    context.addConnectedTabs(lost.server, -1);
+    if (closed) {
+      return;
+    }
+    context.recordReconnection();
+    lossTimesNanos.add(loop.getNanoTime());
+    TabSocket replacement = standby.takeSocket(lost);
+    if (replacement == null) {
+      scheduleTask(Math.max(0, nextDialNanos - loop.getNanoTime()) / 1e6, this::dialServers);
+    } else {
+      useSocket(replacement);
     }
   }
 }

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,8 @@ final class TabSocket {
   private final PingMonitor monitor;
   private final Map<Integer, OpenRequest> requests = new LinkedHashMap<>(4);
   private int lastRequestId;
-  private long sentBytes;
+  private long inputCount;
+  private @Nullable String instanceId;
 
   /** Why the socket takes no further request, or null. */
   private @Nullable String lossReason;
@@ -104,7 +106,8 @@ final class TabSocket {
   int sendRequest(Message request, ResponseHandler handler) {
     requests.put(
         ++lastRequestId,
-        new OpenRequest(handler, sentBytes + Math.min(request.body.length, MAX_PART_BYTES)));
+        new OpenRequest(
+            handler, monitor.getSentBytes() + Math.min(request.body.length, MAX_PART_BYTES)));
     monitor.resumeQuickTicks();
     byte[] body = request.body;
     if (body.length > MAX_PART_BYTES) {
@@ -136,21 +139,47 @@ final class TabSocket {
   }
 
   private void pingIfUncovered() {
-    if (sentBytes - monitor.getCoveredBytes() >= MAX_PART_BYTES) {
-      sendPing(/* probes= */ false);
+    if (monitor.getUncoveredBytes() >= MAX_PART_BYTES) {
+      sendPing(() -> {});
     }
   }
 
-  /** A ping either probes the server, or acknowledges the bytes before it. */
-  void sendPing(boolean probes) {
-    monitor.recordPing(sentBytes, probes);
+  void sendPing(Runnable pongHandler) {
+    monitor.sendPing(pongHandler);
+  }
+
+  void writePing() {
     sendMessage(PING, 0, NO_BYTES, NO_BYTES, 0, 0);
+  }
+
+  long getRoundTripMillis() {
+    return monitor.getRoundTripMillis();
+  }
+
+  long getBytesInTransit() {
+    return monitor.getBytesInTransit();
+  }
+
+  long getInputCount() {
+    return inputCount;
+  }
+
+  boolean sharesServerWith(TabSocket other) {
+    return Objects.equals(instanceId, other.instanceId);
+  }
+
+  private static Map<String, String> parseHead(ByteBuf head) {
+    try {
+      return HEAD_READER.readValue(ByteBufUtil.getBytes(head));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void sendMessage(
       int kind, int requestId, byte[] head, byte[] body, int offset, int length) {
     int sizeBytes = PREFIX_BYTES + head.length + length;
-    sentBytes += sizeBytes;
+    monitor.recordOutput(sizeBytes);
     channel.sendMessage(
         channel
             .allocateBuffer(sizeBytes)
@@ -172,12 +201,14 @@ final class TabSocket {
   }
 
   private void handleMessage(ByteBuf message) {
+    inputCount++;
     monitor.recordInput();
     int kind = message.readUnsignedByte();
     int requestId = message.readInt();
     ByteBuf head = message.readSlice(message.readUnsignedShort());
     switch (kind) {
       case HELLO -> {
+        instanceId = parseHead(head).get("instanceId");
         monitor.start();
         helloHandler.accept(this);
       }
@@ -202,11 +233,7 @@ final class TabSocket {
           (System.nanoTime() - request.startNanos) / 1_000_000, request.position);
     }
     if (head.isReadable()) {
-      try {
-        request.head = HEAD_READER.readValue(ByteBufUtil.getBytes(head));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      request.head = parseHead(head);
     }
     byte[] body = part;
     if (kind == PART || request.parts != null) {

@@ -14,6 +14,8 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
@@ -119,6 +121,9 @@ final class WebSocketChannel extends SimpleChannelInboundHandler<Object> {
   protected void channelRead0(ChannelHandlerContext context, Object input) {
     switch (input) {
       case BinaryWebSocketFrame frame -> messageHandler.accept(frame.content());
+      case PingWebSocketFrame ping -> {
+        var _ = channel.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
+      }
       case FullHttpResponse response -> handshaker.finishHandshake(context.channel(), response);
       default -> close();
     }

@@ -113,6 +113,8 @@ public sealed interface ClientMessage extends Message {
    * @param applied false for a conflict
    * @param lastEntryNumber the log's last entry number after the write
    * @param atLogStart whether that is provably the log's {@link LogState#createdAfter}
+   * @param firstRetainedNumber the log's {@link LogState#firstEntryNumber}, at the write or later.
+   *     Version 2 omits it
    * @param copyCount the number of members and witnesses that hold the write; for a retry, a lower
    *     bound
    * @param creditBytes the client should send a write to this shard only while at most this much is
@@ -125,6 +127,7 @@ public sealed interface ClientMessage extends Message {
       boolean applied,
       long lastEntryNumber,
       boolean atLogStart,
+      long firstRetainedNumber,
       int copyCount,
       int creditBytes,
       HistoryMark mark,
@@ -135,14 +138,23 @@ public sealed interface ClientMessage extends Message {
 
     public WriteResult(
         long requestId, boolean applied, long lastEntryNumber, int copyCount, HistoryMark mark) {
-      this(requestId, applied, lastEntryNumber, false, copyCount, DEFAULT_CREDIT_BYTES, mark, null);
+      this(
+          requestId,
+          applied,
+          lastEntryNumber,
+          false,
+          1,
+          copyCount,
+          DEFAULT_CREDIT_BYTES,
+          mark,
+          null);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(requestId).writeBoolean(applied).writeVarLong(lastEntryNumber);
       if (writer.getVersion() >= 3) {
-        writer.writeBoolean(atLogStart);
+        writer.writeBoolean(atLogStart).writeVarLong(firstRetainedNumber);
       }
       writer.writeVarLong(copyCount);
       writer.writeVarLong(creditBytes);
@@ -158,6 +170,7 @@ public sealed interface ClientMessage extends Message {
           reader.readBoolean(),
           reader.readVarLong(),
           reader.getVersion() >= 3 && reader.readBoolean(),
+          reader.getVersion() >= 3 ? reader.readVarLong() : 1,
           reader.readVarInt(),
           reader.readVarInt(),
           HistoryMark.readFrom(reader),

@@ -58,8 +58,7 @@ final class AcceptedConnections {
     this.credentials = credentials;
 
     this.stallTimeoutNanos = settings.get(ConnectionSettings.CLIENT_STALL_TIMEOUT);
-    this.maxClientCount =
-        DescriptorShare.CLIENTS.limitCount(settings.get(ConnectionSettings.MAX_CLIENT_CONNECTIONS));
+    this.maxClientCount = settings.get(ConnectionSettings.MAX_CLIENT_CONNECTIONS);
     this.buffers = new MemoryAccount(settings, ConnectionSettings.MAX_CLIENT_BUFFER_BYTES);
     this.frameGate = new LargeFrameGate(loop, buffers.getLimitBytes() / 2);
     loop.scheduleRepeatedly(TICK_NANOS, this::handleTick);
@@ -82,19 +81,24 @@ final class AcceptedConnections {
 
   /** Counts {@code connection} as a client, or disconnects it and returns false. */
   boolean admitClient(AcceptedConnection connection) {
-    if (clients.size() >= maxClientCount) {
+    int limit = DescriptorShare.CLIENTS.limitCount(maxClientCount);
+    if (clients.size() >= limit) {
       connection.disconnect(
-          RefusalCode.OVERLOADED, "the node has reached max-client-connections=" + maxClientCount);
+          RefusalCode.OVERLOADED, "the node has reached max-client-connections=" + limit);
       return false;
     }
     unidentified.remove(connection);
-    clients.add(connection);
+    if (clients.add(connection)) {
+      DescriptorShare.CLIENTS.addConnections(1);
+    }
     return true;
   }
 
   /** Ends the limits on a connection that has closed or belongs to a node. */
   void removeConnection(AcceptedConnection connection) {
-    if (unidentified.remove(connection) || clients.remove(connection)) {
+    boolean wasClient = clients.remove(connection);
+    DescriptorShare.CLIENTS.addConnections(wasClient ? -1 : 0);
+    if (wasClient || unidentified.remove(connection)) {
       buffers.addBytes(-connection.getBufferedBytes());
     }
   }

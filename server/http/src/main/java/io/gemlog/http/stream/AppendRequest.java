@@ -108,6 +108,7 @@ sealed class AppendRequest extends WriteRequest permits YjsAppendRequest {
     ResponseHeaders headers = exchange.createHeaders();
     StreamHeaders.addEntryRange(
         headers, acknowledgment.firstEntryNumber(), acknowledgment.lastEntryNumber());
+    StreamHeaders.addFirstRetained(headers, acknowledgment.firstRetainedNumber());
     Producer producer = order.producer();
     if (producer != null) {
       ProducerHeaders.addPosition(headers, producer.epoch(), producer.sequence());
@@ -210,6 +211,7 @@ sealed class AppendRequest extends WriteRequest permits YjsAppendRequest {
     ResponseHeaders headers = exchange.createHeaders();
     ProducerHeaders.addPosition(headers, verdict.epoch(), verdict.nextSequence() - 1);
     LogState state = verdict.state();
+    StreamHeaders.addFirstRetained(headers, state.firstEntryNumber());
     boolean closed = LifecycleProperties.isClosed(state);
     long expectedLast = precondition.expectedLastEntryNumber;
     boolean conditional = expectedLast != WriteCondition.ANY_ENTRY_NUMBER;

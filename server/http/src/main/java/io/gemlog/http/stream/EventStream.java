@@ -46,9 +46,15 @@ final class EventStream extends LiveReader {
     this.lifetimeNanos = lifetimeNanos;
   }
 
+  /**
+   * A response on a WebSocket passes no cache, and {@link LogTail#probeIfSilent} watches it. Each
+   * request for an awareness log shows the presence room that it still has a reader.
+   */
   @Override
   long getTimeoutNanos() {
-    return lifetimeNanos;
+    return isOnWebSocket() && !YjsRequests.addressesAwareness(exchange)
+        ? Long.MAX_VALUE
+        : lifetimeNanos;
   }
 
   @Override

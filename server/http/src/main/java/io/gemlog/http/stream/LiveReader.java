@@ -151,6 +151,10 @@ abstract sealed class LiveReader permits LongPoll, EventStream {
     }
   }
 
+  final boolean isOnWebSocket() {
+    return exchange.isOnWebSocket();
+  }
+
   final boolean isInTail() {
     return tail != null;
   }

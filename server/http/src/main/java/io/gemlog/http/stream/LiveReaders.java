@@ -2,26 +2,30 @@ package io.gemlog.http.stream;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.PageMemory;
+import io.gemlog.http.transport.SlicedSet;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.security.TokenKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tail that each live reader of one event loop can share, and ends the readers whose
- * token is revoked. Owned by that loop.
+ * token is revoked or whose log this server does not reach. Owned by that loop.
  */
 final class LiveReaders {
-  private static final long REVOCATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int CHECKS_PER_PROBE_ROUND = 10;
 
   final GemlogClient client;
+  final GemlogClient probeClient;
   final EventLoop loop;
   final ReaderLimit limit;
   final PageMemory memory;
@@ -29,22 +33,43 @@ final class LiveReaders {
   /** A reader behind a log's tail starts another, and they merge when their positions meet. */
   private final Map<String, List<LogTail>> tailsByLog = new HashMap<>();
 
-  private final Set<LiveReader> openReaders = new HashSet<>();
+  private final SequencedSet<LiveReader> openReaders = new LinkedHashSet<>();
+  private final SlicedSet<LogTail> tails = new SlicedSet<>(CHECKS_PER_PROBE_ROUND);
+
+  /** The keys that have verified the tokens of all open readers, or null. */
+  private @Nullable TokenKeys checkedKeys;
 
   LiveReaders(GemlogClient client, EventLoop loop, ReaderLimit limit, PageMemory memory) {
     this.client = client;
+    this.probeClient = client.withTimeout(TailProbe.TIMEOUT);
     this.loop = loop;
     this.limit = limit;
     this.memory = memory;
-    loop.execute(() -> loop.scheduleRepeatedly(REVOCATION_INTERVAL_NANOS, this::endRevokedReaders));
+    loop.execute(() -> loop.scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::checkReaders));
   }
 
   void addReader(LiveReader reader) {
     openReaders.add(reader);
+    if (reader.exchange.getAuthorization().isRevoked()) {
+      checkedKeys = null;
+    }
   }
 
   void removeReader(LiveReader reader) {
     openReaders.remove(reader);
+  }
+
+  private void checkReaders() {
+    long nowNanos = loop.getNanoTime();
+    tails.copyNextSlice().forEach(tail -> tail.probeIfSilent(nowNanos));
+    TokenKeys keys =
+        openReaders.isEmpty()
+            ? null
+            : openReaders.getFirst().exchange.getAuthorization().findCurrentKeys();
+    if (keys != null && !keys.equals(checkedKeys)) {
+      checkedKeys = keys;
+      endRevokedReaders();
+    }
   }
 
   private void endRevokedReaders() {
@@ -60,6 +85,7 @@ final class LiveReaders {
     if (tail == null) {
       tail = new LogTail(this, log, condition, contentType, position);
       tailsByLog.computeIfAbsent(log, _ -> new ArrayList<>(1)).add(tail);
+      tails.addElement(tail);
       tail.start();
     }
     return tail;
@@ -76,8 +102,9 @@ final class LiveReaders {
   }
 
   void removeTail(String log, LogTail tail) {
-    List<LogTail> tails = tailsByLog.get(log);
-    if (tails != null && tails.remove(tail) && tails.isEmpty()) {
+    tails.removeElement(tail);
+    List<LogTail> logTails = tailsByLog.get(log);
+    if (logTails != null && logTails.remove(tail) && logTails.isEmpty()) {
       tailsByLog.remove(log);
     }
   }

@@ -53,6 +53,7 @@ final class LogTail extends FairTask implements TailSubscriber {
   private final ContentType contentType;
   private final Set<LiveReader> readers = new LinkedHashSet<>();
 
+  private final TailProbe probe;
   private List<Entry> unpublished = new ArrayList<>();
 
   private long unpublishedBytes;
@@ -88,6 +89,7 @@ final class LogTail extends FairTask implements TailSubscriber {
     this.condition = condition;
     this.contentType = contentType;
     this.position = position;
+    this.probe = new TailProbe(owner.loop.getNanoTime());
   }
 
   /**
@@ -129,6 +131,26 @@ final class LogTail extends FairTask implements TailSubscriber {
     readers.remove(reader);
     if (readers.isEmpty()) {
       unsubscribe(LiveReader::readPage);
+    }
+  }
+
+  /**
+   * Ends the live reads on WebSockets, which have no lifetime, if a read of the log times out.
+   * Their clients repeat them, get no answer, and move to another server.
+   */
+  void probeIfSilent(long nowNanos) {
+    if (probe.tryStartProbe(nowNanos) && readers.stream().anyMatch(LiveReader::isOnWebSocket)) {
+      var _ =
+          owner
+              .probeClient
+              .getLastEntryNumber(log)
+              .whenCompleteAsync((_, failure) -> handleProbeResult(failure), owner.loop);
+    }
+  }
+
+  private void handleProbeResult(@Nullable Throwable failure) {
+    if (failure != null) {
+      readers.stream().filter(LiveReader::isOnWebSocket).toList().forEach(LiveReader::endEarly);
     }
   }
 
@@ -203,6 +225,7 @@ final class LogTail extends FairTask implements TailSubscriber {
   }
 
   private void startPage() {
+    probe.recordEntry(owner.loop.getNanoTime());
     position = unpublished.getLast().number();
     boolean upToDate = position == lastEntryNumber;
     page =

@@ -4,12 +4,16 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.Json;
 import io.gemlog.http.transport.SocketHandshake;
+import java.security.SecureRandom;
 
 /**
  * Opens a WebSocket. Its first message identifies the cluster, so that a client sends nothing to
  * one that was recreated.
  */
 final class SocketRequest {
+
+  /** Lets a client behind a balancer tell whether two sockets lead to the same process. */
+  private static final String INSTANCE_ID = Long.toHexString(new SecureRandom().nextLong());
 
   private final GemlogClient client;
   private final Exchange exchange;
@@ -29,6 +33,7 @@ final class SocketRequest {
             json -> {
               json.writeStartObject();
               json.writeStringField("clusterTag", exchange.getOffsets().getClusterTag());
+              json.writeStringField("instanceId", INSTANCE_ID);
               if (bootstrapId != 0) {
                 json.writeStringField("bootstrapId", Long.toHexString(bootstrapId));
               }

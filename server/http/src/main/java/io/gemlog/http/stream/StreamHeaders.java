@@ -30,6 +30,7 @@ final class StreamHeaders {
   static final AsciiString PREVIOUS_OFFSET = AsciiString.cached("gemlog-previous-offset");
   static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
   static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
+  static final AsciiString FIRST_RETAINED = AsciiString.cached("gemlog-first-retained");
   static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");
   static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
   static final AsciiString TRUE = AsciiString.cached("true");
@@ -69,6 +70,12 @@ final class StreamHeaders {
         : new LogIdentity(
             Math.min(identity.maxCreatedAfter(), parseNumber("Gemlog-Created-After", text)),
             identity.branchId());
+  }
+
+  static void addFirstRetained(ResponseHeaders headers, long entryNumber) {
+    if (entryNumber > 1) {
+      headers.add(FIRST_RETAINED, entryNumber);
+    }
   }
 
   static void addCreatedAfter(ResponseHeaders headers, long createdAfter) {

@@ -1,6 +1,7 @@
 package io.gemlog.http.transport;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,22 +12,23 @@ final class AdmissionLimit {
   static final int MAX_EXCESS_COUNT = 256;
 
   private final String noun;
-  private final int limit;
+  private final IntSupplier currentLimit;
   private final AtomicInteger count = new AtomicInteger();
 
   /** The setting of the limit is {@code http-max-NOUN}. */
-  AdmissionLimit(String noun, int limit) {
+  AdmissionLimit(String noun, IntSupplier currentLimit) {
     this.noun = noun;
-    this.limit = limit;
+    this.currentLimit = currentLimit;
   }
 
   /** Returns whether the next one must be closed without a response, instead of being counted. */
   boolean isExhausted() {
-    return count.get() - limit >= MAX_EXCESS_COUNT;
+    return count.get() - currentLimit.getAsInt() >= MAX_EXCESS_COUNT;
   }
 
   /** Counts one more until {@link #release}, and returns its refusal if it exceeds the limit. */
   @Nullable HttpError acquire() {
+    int limit = currentLimit.getAsInt();
     int newCount = count.incrementAndGet();
     return newCount <= limit
         ? null

@@ -9,6 +9,7 @@ import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.Operation;
+import io.gemlog.runtime.security.TokenKeys;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,11 @@ public final class Authorization {
   /** Returns whether the key of the token has been removed since the request arrived. */
   public boolean isRevoked() {
     return presented != null && presented.isRevoked();
+  }
+
+  /** Returns the keys on which {@link #isRevoked} depends, or null on a server without any. */
+  public @Nullable TokenKeys findCurrentKeys() {
+    return presented == null ? null : presented.getCurrentKeys();
   }
 
   /** Returns how long the token remains valid. */

@@ -51,6 +51,10 @@ public final class Drain {
     return phase != Phase.NOT_STARTED;
   }
 
+  long getDelayNanos() {
+    return delay.toNanos();
+  }
+
   boolean isClosing() {
     return phase == Phase.CLOSING;
   }

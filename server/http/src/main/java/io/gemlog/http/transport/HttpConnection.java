@@ -17,6 +17,11 @@ interface HttpConnection {
    */
   void enforceDeadlines(long nowNanos, long transferCutoffNanos, long idleCutoffNanos);
 
+  /** Returns false if nothing can pass its deadline until {@link HttpWorker#watchDeadlines}. */
+  default boolean hasDeadlines() {
+    return true;
+  }
+
   /** Asks each open live read to complete its response. */
   void endLiveReads();
 

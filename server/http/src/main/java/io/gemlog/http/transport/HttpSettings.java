@@ -83,7 +83,7 @@ public final class HttpSettings {
       Setting.ofCount(
               "http-max-connections",
               Setting.AUTOMATIC,
-              "Open HTTP connections. The limit is lowered to fit in 5/16 of the file descriptor limit.")
+              "Open HTTP connections. The limit is lowered to fit in at most 3/4 of the file descriptor limit.")
           .withAutomaticValue(MemoryShare.HTTP_CONNECTIONS.toCount(CONNECTION_BYTES));
   static final Setting<Integer> MAX_STREAMS =
       Setting.ofCount(

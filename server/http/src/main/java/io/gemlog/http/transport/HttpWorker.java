@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.DescriptorShare;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.channel.Channel;
@@ -17,10 +18,12 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.OptionalSslHandler;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -34,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class HttpWorker {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final int SWEEPS_PER_SOCKET_CHECK =
+      (int)
+          (TimeUnit.SECONDS.toNanos(SocketLiveness.CHECK_INTERVAL_SECONDS) / SWEEP_INTERVAL_NANOS);
   private static final long ACTIVITY_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** The time that each byte of a body adds to its deadline, for a minimum rate of 32 KiB/s. */
@@ -65,6 +71,11 @@ final class HttpWorker {
   private final List<String> prefixes;
   private final AdmissionLimit connectionLimit;
   private final Map<Channel, HttpConnection> connections = new HashMap<>();
+
+  /** The connections that each sweep visits, which excludes the WebSockets without a transfer. */
+  private final Set<HttpConnection> watchedConnections = new HashSet<>();
+
+  private final SlicedSet<SocketConnection> sockets = new SlicedSet<>(SWEEPS_PER_SOCKET_CHECK);
 
   /** Includes the channels that are on their way to this loop. */
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -125,6 +136,7 @@ final class HttpWorker {
    */
   void addChannel(Channel channel, @Nullable HttpError refusal) {
     connectionCount.incrementAndGet();
+    DescriptorShare.HTTP.addConnections(1);
     runtime.execute(
         () -> {
           if (runtime.adoptChannel(channel)) {
@@ -136,7 +148,12 @@ final class HttpWorker {
   }
 
   private void removeChannel(Channel channel) {
-    connections.remove(channel);
+    HttpConnection removed = connections.remove(channel);
+    watchedConnections.remove(removed);
+    if (removed instanceof SocketConnection socket) {
+      sockets.removeElement(socket);
+    }
+    DescriptorShare.HTTP.addConnections(-1);
     activeUntilNanos = getNanoTime() + ACTIVITY_WINDOW_NANOS;
     connectionCount.decrementAndGet();
     connectionLimit.release();
@@ -158,6 +175,7 @@ final class HttpWorker {
         new RequestDecoder(connection::onInput),
         connection);
     connections.put(channel, connection);
+    watchedConnections.add(connection);
     channel.closeFuture().addListener(_ -> removeChannel(channel));
   }
 
@@ -191,8 +209,20 @@ final class HttpWorker {
   void switchProtocol(Channel channel, Supplier<HttpConnection> installer) {
     channel.pipeline().remove(Http1Connection.class).releaseChannel();
     channel.pipeline().remove(RequestDecoder.class);
-    connections.replace(channel, installer.get());
+    HttpConnection installed = installer.get();
+    if (watchedConnections.remove(connections.replace(channel, installed))) {
+      watchedConnections.add(installed);
+      if (installed instanceof SocketConnection socket) {
+        sockets.addElement(socket);
+      }
+    }
     InputCompactor.installCompactor(channel.pipeline());
+  }
+
+  void watchDeadlines(SocketConnection socket) {
+    if (connections.containsKey(socket.channel)) {
+      watchedConnections.add(socket);
+    }
   }
 
   private void enforceDeadlines() {
@@ -202,9 +232,18 @@ final class HttpWorker {
     long transferCutoffNanos = getCutoffNanos(transferTimeoutNanos, resourcesShort);
     long idleCutoffNanos = getCutoffNanos(idleTimeoutNanos, connectionsExhausted);
     seenShortageCount = shortageCount;
+    List<HttpConnection> swept =
+        List.copyOf(connectionsExhausted ? connections.values() : watchedConnections);
     connectionsExhausted = false;
-    for (HttpConnection connection : List.copyOf(connections.values())) {
+    for (HttpConnection connection : swept) {
       connection.enforceDeadlines(nowNanos, transferCutoffNanos, idleCutoffNanos);
+      if (!connection.hasDeadlines()) {
+        watchedConnections.remove(connection);
+      }
+    }
+    for (SocketConnection socket : sockets.copyNextSlice()) {
+      socket.enforceDeadlines(nowNanos, transferCutoffNanos, idleCutoffNanos);
+      socket.checkLiveness();
     }
     if (drain.hasStarted()) {
       continueDrain(nowNanos);
@@ -219,7 +258,11 @@ final class HttpWorker {
   private void continueDrain(long nowNanos) {
     boolean closing = drain.isClosing();
     for (HttpConnection connection : List.copyOf(connections.values())) {
-      if (closing || !drainSeen) {
+      if (!closing && !drainSeen && connection instanceof SocketConnection) {
+        // All tabs at once would delay the saves of the other servers.
+        runtime.schedule(
+            runtime.getRandom().nextLong(drain.getDelayNanos() / 2 + 1), connection::endLiveReads);
+      } else if (closing || !drainSeen) {
         connection.endLiveReads();
       }
       if (closing) {

@@ -33,6 +33,10 @@ final class PresentedToken {
         claims.getExpiry().toEpochMilli() - credentials.getClockMillis());
   }
 
+  TokenKeys getCurrentKeys() {
+    return credentials.getTokenKeys();
+  }
+
   /** Verifies the token again, once after each change of the key file. */
   boolean isRevoked() {
     TokenKeys keys = credentials.getTokenKeys();

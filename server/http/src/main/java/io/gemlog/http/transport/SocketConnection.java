@@ -39,6 +39,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   final HttpWorker worker;
   final Channel channel;
   final SocketOutput output;
+  final SocketLiveness liveness = new SocketLiveness();
   private final Map<Integer, SocketExchange> exchanges = new HashMap<>();
 
   /** The exchanges with an incomplete body. */
@@ -51,7 +52,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   SocketConnection(HttpWorker worker, Channel channel, byte[] hello) {
     this.worker = worker;
     this.channel = channel;
-    this.output = new SocketOutput(worker, channel);
+    this.output = new SocketOutput(this);
     restartIdleTimeout();
     var aggregator = new WebSocketFrameAggregator(SocketMessage.MAX_BYTES);
     aggregator.setMaxCumulationBufferComponents(2); // Each fragment retains a whole read buffer.
@@ -72,6 +73,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     restartIdleTimeout();
+    liveness.recordInput();
     switch (frame) {
       case BinaryWebSocketFrame _ -> handleMessage(SocketMessage.decode(frame.content()));
       case PingWebSocketFrame _ when channel.isWritable() ->
@@ -102,7 +104,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
           exchange.notifyChunk(ByteBufUtil.getBytes(message.body()));
         }
       }
-      case HELLO, DRAINING ->
+      case HELLO, DRAINING, HEARTBEAT ->
           throw new DecoderException("only a server may send kind=" + message.kind());
     }
   }
@@ -128,6 +130,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Decides whether the incomplete body of {@code exchange} may continue. */
   void admitBody(SocketExchange exchange) {
     uploads.add(exchange);
+    worker.watchDeadlines(this);
     worker.memoryQueue.admitBody(
         exchange.body,
         () -> {
@@ -175,11 +178,35 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       channel.close();
     } else if (exchanges.isEmpty() && idleCutoffNanos >= idleDeadlineNanos) {
       closeWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
-    } else {
-      exchanges.values().stream()
+    } else if (!uploads.isEmpty()) {
+      uploads.stream()
           .filter(exchange -> exchange.isOverdue(transferCutoffNanos))
           .toList()
           .forEach(exchange -> exchange.fail(exchange.createTimeoutRefusal()));
+    }
+  }
+
+  @Override
+  public boolean hasDeadlines() {
+    return !uploads.isEmpty() || output.getDeadlineNanos() != NO_DEADLINE;
+  }
+
+  /**
+   * Closes the socket of a peer that has vanished, which would otherwise keep its live reads and
+   * its presence. A browser answers a ping frame even for a frozen page, which cannot see that
+   * frame.
+   */
+  void checkLiveness() {
+    if (exchanges.isEmpty() || !uploads.isEmpty()) {
+      return; // The idle or the transfer timeout applies.
+    }
+    switch (liveness.runCheck()) {
+      case NONE -> {}
+      case SEND_HEARTBEAT -> {
+        channel.write(new PingWebSocketFrame());
+        output.writeControl(Kind.HEARTBEAT, 0);
+      }
+      case CLOSE -> channel.close();
     }
   }
 
@@ -200,6 +227,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void closeWithStatus(WebSocketCloseStatus status) {
+    output.writeBatch();
     channel.writeAndFlush(new CloseWebSocketFrame(status));
     channel.close();
   }

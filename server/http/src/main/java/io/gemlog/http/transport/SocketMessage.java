@@ -1,7 +1,8 @@
 package io.gemlog.http.transport;
 
+import static io.gemlog.protocol.Checks.checkArgument;
+
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.DecoderException;
 import java.util.List;
 
@@ -20,6 +21,11 @@ record SocketMessage(Kind kind, int requestId, ByteBuf head, ByteBuf body) {
 
   static final int MAX_BYTES = PREFIX_BYTES + MAX_HEAD_BYTES + MAX_BODY_BYTES;
 
+  // The header of an unmasked WebSocket frame (RFC 6455).
+  private static final int FINAL_BINARY_FRAME = 0x82;
+  private static final int TWO_BYTE_LENGTH = 126;
+  private static final int MAX_FRAME_HEADER_BYTES = 4;
+
   /** The ordinal is the message's first byte. */
   enum Kind {
     PART,
@@ -28,7 +34,8 @@ record SocketMessage(Kind kind, int requestId, ByteBuf head, ByteBuf body) {
     ABORT,
     PING,
     HELLO,
-    DRAINING
+    DRAINING,
+    HEARTBEAT
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -44,14 +51,24 @@ record SocketMessage(Kind kind, int requestId, ByteBuf head, ByteBuf body) {
     return new SocketMessage(kind, requestId, input.readSlice(headBytes), input);
   }
 
-  /** Consumes the head and the body. */
-  ByteBuf encode(ByteBufAllocator allocator) {
-    return allocator
-        .directBuffer(PREFIX_BYTES + head.readableBytes() + body.readableBytes())
-        .writeByte(KINDS.indexOf(kind))
+  static int getMaxFrameBytes(int headAndBodyBytes) {
+    return MAX_FRAME_HEADER_BYTES + PREFIX_BYTES + headAndBodyBytes;
+  }
+
+  /** Writes the WebSocket frame of a server's message, up to its body. Returns {@code output}. */
+  @SuppressWarnings("EnumOrdinal")
+  static ByteBuf writeFrameStart(
+      ByteBuf output, Kind kind, int requestId, byte[] head, int bodyBytes) {
+    int messageBytes = PREFIX_BYTES + head.length + bodyBytes;
+    checkArgument(messageBytes <= 0xffff, "message bytes=%s exceeds one frame", messageBytes);
+    output.writeByte(FINAL_BINARY_FRAME).writeByte(Math.min(messageBytes, TWO_BYTE_LENGTH));
+    if (messageBytes >= TWO_BYTE_LENGTH) {
+      output.writeShort(messageBytes);
+    }
+    return output
+        .writeByte(kind.ordinal())
         .writeInt(requestId)
-        .writeShort(head.readableBytes())
-        .writeBytes(head)
-        .writeBytes(body);
+        .writeShort(head.length)
+        .writeBytes(head);
   }
 }

@@ -5,14 +5,15 @@ import static io.gemlog.http.transport.HttpConnection.NO_DEADLINE;
 import io.gemlog.http.transport.SocketMessage.Kind;
 import io.gemlog.runtime.DeferredTask;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the messages of a {@link SocketConnection}, and charges them to the buffer budget and the
- * transfer timeout until the socket has accepted them. Owned by the loop.
+ * Collects the messages of a {@link SocketConnection} in one buffer per flush, and charges them to
+ * the buffer budget and the transfer timeout until the socket has accepted them. Owned by the loop.
  */
 final class SocketOutput {
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
@@ -26,17 +27,43 @@ final class SocketOutput {
   /** An empty part precedes a larger body, whose transfer a page would take for silence. */
   private static final int MAX_UNANNOUNCED_BYTES = 4 << 10;
 
+  /** A larger batch goes to the channel at once, whose writability then reflects it. */
+  private static final int MAX_BATCH_BYTES = 2 << 10;
+
+  /** The messages that leave in one buffer. */
+  private final class Batch {
+    final ByteBuf frames;
+    final ChannelPromise promise = channel.newPromise().addListener(this::release);
+    int chargedBytes;
+    int messageCount;
+
+    Batch(int capacityBytes) {
+      frames = channel.alloc().directBuffer(capacityBytes);
+    }
+
+    private void release(Future<?> write) {
+      addUsage(-chargedBytes, -messageCount);
+      deadlineNanos = unsentBytes == 0 ? NO_DEADLINE : computeDeadline();
+      if (!write.isSuccess()) {
+        channel.close();
+      }
+    }
+  }
+
+  private final SocketConnection connection;
   private final HttpWorker worker;
   private final Channel channel;
   private final DeferredTask flushTask;
+  private @Nullable Batch batch;
   private long unsentBytes;
   private int unsentMessageCount;
   private long deadlineNanos = NO_DEADLINE;
 
-  SocketOutput(HttpWorker worker, Channel channel) {
-    this.worker = worker;
-    this.channel = channel;
-    this.flushTask = worker.createDeferredTask(channel::flush);
+  SocketOutput(SocketConnection connection) {
+    this.connection = connection;
+    this.worker = connection.worker;
+    this.channel = connection.channel;
+    this.flushTask = worker.createDeferredTask(this::flush);
   }
 
   long getDeadlineNanos() {
@@ -59,45 +86,68 @@ final class SocketOutput {
         || (!channel.isWritable() && !worker.budget.hasCapacity(MESSAGE_OVERHEAD_BYTES))) {
       return channel.close();
     }
-    ByteBuf unsentHead = Unpooled.wrappedBuffer(head);
-    ByteBuf unsentBody = Unpooled.wrappedBuffer(body);
-    if (body.length > MAX_UNANNOUNCED_BYTES) {
-      writeMessage(new SocketMessage(Kind.PART, requestId, unsentHead, Unpooled.EMPTY_BUFFER));
+    flushTask.request();
+    if (body.length <= MAX_UNANNOUNCED_BYTES) {
+      return writeMessage(kind, requestId, head, body, 0, body.length);
     }
-    while (unsentBody.readableBytes() > SocketMessage.MAX_BODY_BYTES) {
-      ByteBuf part = unsentBody.readSlice(SocketMessage.MAX_BODY_BYTES);
-      writeMessage(new SocketMessage(Kind.PART, requestId, unsentHead, part));
+    writeMessage(Kind.PART, requestId, head, body, 0, 0);
+    int offset = 0;
+    for (;
+        body.length - offset > SocketMessage.MAX_BODY_BYTES;
+        offset += SocketMessage.MAX_BODY_BYTES) {
+      writeMessage(
+          Kind.PART, requestId, Exchange.NO_BODY, body, offset, SocketMessage.MAX_BODY_BYTES);
     }
-    return writeMessage(new SocketMessage(kind, requestId, unsentHead, unsentBody));
+    return writeMessage(kind, requestId, Exchange.NO_BODY, body, offset, body.length - offset);
   }
 
-  private ChannelFuture writeMessage(SocketMessage message) {
-    ByteBuf encoded = message.encode(channel.alloc());
-    int chargedBytes = encoded.readableBytes() + MESSAGE_OVERHEAD_BYTES;
+  private ChannelFuture writeMessage(
+      Kind kind, int requestId, byte[] head, byte[] body, int offset, int length) {
+    int frameBytes = SocketMessage.getMaxFrameBytes(head.length + length);
+    if (batch != null && batch.frames.readableBytes() + frameBytes > MAX_BATCH_BYTES) {
+      writeBatch();
+    }
+    Batch current = batch == null ? new Batch(frameBytes) : batch;
+    batch = current;
+    SocketMessage.writeFrameStart(current.frames, kind, requestId, head, length)
+        .writeBytes(body, offset, length);
     if (unsentBytes == 0) {
       deadlineNanos = computeDeadline();
     }
-    addUsage(chargedBytes);
-    flushTask.request();
-    return channel
-        .write(new BinaryWebSocketFrame(encoded))
-        .addListener(
-            write -> {
-              addUsage(-chargedBytes);
-              deadlineNanos = unsentBytes == 0 ? NO_DEADLINE : computeDeadline();
-              if (!write.isSuccess()) {
-                channel.close();
-              }
-            });
+    current.chargedBytes += frameBytes + MESSAGE_OVERHEAD_BYTES;
+    current.messageCount++;
+    addUsage(frameBytes + MESSAGE_OVERHEAD_BYTES, 1);
+    connection.liveness.recordOutput(frameBytes);
+    if (frameBytes > MAX_BATCH_BYTES) {
+      writeBatch();
+    }
+    return current.promise;
+  }
+
+  /** Passes the collected messages to the channel. It must precede a close frame. */
+  void writeBatch() {
+    Batch complete = batch;
+    if (complete != null) {
+      batch = null;
+      channel.write(complete.frames, complete.promise);
+    }
+  }
+
+  private void flush() {
+    writeBatch();
+    channel.flush();
+    if (unsentBytes > 0) {
+      worker.watchDeadlines(connection);
+    }
   }
 
   private long computeDeadline() {
     return worker.getNanoTime() + worker.transferTimeoutNanos;
   }
 
-  private void addUsage(int bytes) {
+  private void addUsage(int bytes, int messageCount) {
     unsentBytes += bytes;
-    unsentMessageCount += Integer.signum(bytes);
+    unsentMessageCount += messageCount;
     worker.budget.addUsage(bytes);
   }
 }

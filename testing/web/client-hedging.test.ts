@@ -1,0 +1,161 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { GemlogClient } from "../../client/browser/src/client.js";
+import { FakeServer } from "./fake-server.js";
+
+const URLS = ["http://first", "http://second"];
+/** The hedge's delay and a few round trips. The connection's monitor needs 300 ms. */
+const FAILOVER_MILLIS = 45;
+
+let own: FakeServer;
+let other: FakeServer;
+let client: GemlogClient;
+
+/** Returns the outcomes so far of one append. */
+function startAppend(data: string | Uint8Array = "edit"): unknown[] {
+  const outcomes: unknown[] = [];
+  client.append("document", data).then(
+    () => outcomes.push("saved"),
+    (error: Error) => outcomes.push(error.name),
+  );
+  return outcomes;
+}
+
+async function appendWithin(
+  millis: number,
+  data?: Uint8Array,
+): Promise<unknown[]> {
+  const outcomes = startAppend(data);
+  await vi.advanceTimersByTimeAsync(millis);
+  return outcomes;
+}
+
+async function openClient(urls: string[]): Promise<void> {
+  client = new GemlogClient({ urls });
+  client.subscribe("document", { onPage() {}, onError() {} });
+  await vi.advanceTimersByTimeAsync(100);
+}
+
+const countLiveReads = ({ targets }: FakeServer) =>
+  targets.filter((target) => target.includes("live=sse")).length;
+
+beforeEach(async () => {
+  vi.useFakeTimers();
+  vi.spyOn(Math, "random").mockReturnValue(0);
+  [own, other] = FakeServer.install(URLS);
+  await openClient(URLS);
+});
+
+afterEach(() => {
+  client.close();
+  vi.restoreAllMocks();
+  vi.unstubAllGlobals();
+  vi.useRealTimers();
+});
+
+test("only a client that has written lately keeps a second socket", async () => {
+  expect(other.countOpenSockets()).toBe(0);
+  await appendWithin(100);
+  expect(other.countOpenSockets()).toBe(1);
+  expect(other.targets).toEqual([]);
+  await vi.advanceTimersByTimeAsync(301_000);
+  expect(other.countOpenSockets()).toBe(0);
+});
+
+test("a write to a paused server is repeated unchanged on the second socket, and live reads follow", async () => {
+  await appendWithin(100);
+  const states: string[] = [];
+  client.addStatusListener(({ state }) => states.push(state));
+  own.delayMillis = 10_000;
+  expect(await appendWithin(FAILOVER_MILLIS)).toEqual(["saved"]);
+  expect(other.writes).toEqual([own.writes.at(-1)]);
+  expect(other.sockets).toHaveLength(1);
+  expect(countLiveReads(other)).toBe(1);
+  expect(states).toEqual(["connected"]);
+});
+
+test("a first write during a pause registers in a new epoch on a new socket", async () => {
+  own.delayMillis = 10_000;
+  expect(await appendWithin(FAILOVER_MILLIS)).toEqual(["saved"]);
+  expect(own.writes).toEqual(["1:0"]);
+  expect(other.writes).toEqual(["2:0", "2:1"]);
+});
+
+test("the second socket replaces that of a crashed server", async () => {
+  await appendWithin(100);
+  own.crash();
+  expect(await appendWithin(5)).toEqual(["saved"]);
+  expect(other.sockets).toHaveLength(1);
+});
+
+test("a slow write to a server that answers pings is not repeated", async () => {
+  await appendWithin(100);
+  own.answersRequests = false;
+  await appendWithin(700);
+  expect(other.writes).toEqual([]);
+});
+
+test("a large upload is not repeated", async () => {
+  await appendWithin(100);
+  own.delayMillis = 200;
+  expect(await appendWithin(250, new Uint8Array(10_000))).toEqual(["saved"]);
+  expect(other.writes).toEqual([]);
+});
+
+test("a refusal is not final while its hedge is unanswered", async () => {
+  await appendWithin(100);
+  Object.assign(own, { delayMillis: 40, writeStatus: 507 });
+  other.delayMillis = 100;
+  const outcomes = await appendWithin(90);
+  expect(outcomes).toEqual([]);
+  await vi.advanceTimersByTimeAsync(100);
+  expect(outcomes).toEqual(["saved"]);
+  expect(client.getStatus().url).toBe(URLS[0]);
+});
+
+test("a refused hedge leaves the outcome of the unanswered write unknown", async () => {
+  await appendWithin(100);
+  own.delayMillis = 10_000;
+  other.writeStatus = 507;
+  expect(await appendWithin(100)).toEqual(["OutcomeUnknownError"]);
+});
+
+test("steadily slow servers get one hedge, and irregular ones at most one per twenty writes", async () => {
+  await appendWithin(100);
+  own.delayMillis = other.delayMillis = 80;
+  for (let count = 0; count < 20; count++) {
+    await appendWithin(100);
+  }
+  expect(other.writes).toHaveLength(1);
+  for (let count = 0; count < 50; count++) {
+    own.delayMillis = 1;
+    await appendWithin(10_000);
+    own.delayMillis = 80;
+    await appendWithin(100);
+  }
+  expect(other.writes.length).toBeGreaterThan(3);
+  expect(other.writes.length).toBeLessThanOrEqual(3 + 120 / 20);
+});
+
+test("behind a balancer, the second socket leads to another server", async () => {
+  client.close();
+  const sequence = [own, own, other];
+  vi.stubGlobal("WebSocket", function () {
+    return sequence.shift()!.acceptSocket();
+  });
+  await openClient(["http://balancer"]);
+  await appendWithin(100);
+  expect([own.countOpenSockets(), other.countOpenSockets()]).toEqual([1, 1]);
+  own.delayMillis = 10_000;
+  expect(await appendWithin(FAILOVER_MILLIS)).toEqual(["saved"]);
+});
+
+test("a client of a single server soon stops looking for another", async () => {
+  client.close();
+  await openClient([URLS[0]]);
+  own.sockets.length = 0;
+  for (let second = 0; second < 300; second++) {
+    await appendWithin(1000);
+  }
+  expect(own.sockets).toHaveLength(15);
+  expect(own.countOpenSockets()).toBe(0);
+});
