@@ -259,7 +259,7 @@ final class DefaultClient implements BackupClient {
                   engine,
                   name,
                   fromEntryNumber,
-                  LogIdentity.ofCreatedAfter(condition.identity().maxCreatedAfter()),
+                  condition.identity().maxCreatedAfter(),
                   condition,
                   requireNonNull(subscriber)));
     } catch (IllegalArgumentException invalid) {
@@ -288,13 +288,12 @@ final class DefaultClient implements BackupClient {
               Subscription.rejectSubscriber(subscriber, failure);
               return;
             }
-            var identity = LogIdentity.ofCreatedAfter(cursor.identity().maxCreatedAfter());
             submitRequest(
                 new Subscription(
                     engine,
                     LogName.of(log),
                     cursor.entryNumber() + 1,
-                    identity,
+                    cursor.identity().maxCreatedAfter(),
                     WriteCondition.NONE,
                     subscriber));
           });

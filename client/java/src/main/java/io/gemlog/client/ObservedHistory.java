@@ -7,6 +7,7 @@ import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.shard.Position;
 import io.gemlog.runtime.Connection;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +16,23 @@ import org.jspecify.annotations.Nullable;
  * shard's requests. Owned by the loop.
  */
 final class ObservedHistory {
-  private HistoryMark mark = HistoryMark.NONE;
+  // The components of the highest mark. As an object, it would be a cache miss for each result.
+  private long branchId;
+  private long epoch;
+  private long sequence;
 
   /** The socket of the latest result. A rollback restarts the server, and so closes it. */
   private @Nullable Connection verifiedSocket;
 
   /** Must precede each attempt on {@code socket}. */
   void sendRequirement(Connection socket, long requestId) {
-    if (!socket.equals(verifiedSocket) && mark.sequence() > 0) {
-      socket.send(new RequireHistory(requestId, mark));
+    if (!socket.equals(verifiedSocket) && sequence > 0) {
+      socket.send(new RequireHistory(requestId, getMark()));
     }
+  }
+
+  private HistoryMark getMark() {
+    return new HistoryMark(branchId, epoch, sequence);
   }
 
   void recordResult(@Nullable Connection socket, ClientMessage result) {
@@ -39,15 +47,17 @@ final class ObservedHistory {
 
   private void recordMark(@Nullable Connection socket, HistoryMark received) {
     verifiedSocket = socket;
-    if (received.getPosition().isAfter(mark.getPosition())) {
-      mark = received;
+    if (received.getPosition().isAfter(new Position(epoch, sequence))) {
+      branchId = received.branchId();
+      epoch = received.epoch();
+      sequence = received.sequence();
     }
   }
 
   /** Moves the mark to the current branch, so that no server needs the whole lineage. */
   void followLineage(ShardLineage lineage) {
-    if (lineage.containsMark(mark)) {
-      mark = new HistoryMark(lineage.branchId(), mark.epoch(), mark.sequence());
+    if (lineage.containsMark(getMark())) {
+      branchId = lineage.branchId();
     } else {
       verifiedSocket = null;
     }

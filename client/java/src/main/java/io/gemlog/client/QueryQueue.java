@@ -82,7 +82,7 @@ final class QueryQueue extends RequestQueue {
 
   @Override
   void handleResult(Request request, ClientMessage result) {
-    if (waiting.isEmpty()) {
+    if (hasFailedSinceSuccess() && waiting.isEmpty()) {
       recordSuccess();
     }
     Query query = (Query) request;

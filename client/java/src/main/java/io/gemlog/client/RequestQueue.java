@@ -21,6 +21,9 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   private ServerConnection primary;
   private @Nullable Refusal lastRefusal;
 
+  /** Whether {@link #recordSuccess} has anything to reset. */
+  private boolean failedSinceSuccess;
+
   /** The requests that have a deadline. */
   private int length;
 
@@ -101,6 +104,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
 
   final void scheduleRetry() {
     if (!retryAlarm.isSet()) {
+      failedSinceSuccess = true;
       retryAlarm.setNoLaterThan(backoff.recordFailure());
     }
   }
@@ -114,8 +118,15 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   }
 
   final void recordSuccess() {
-    backoff.reset();
-    lastRefusal = null;
+    if (failedSinceSuccess) {
+      failedSinceSuccess = false;
+      backoff.reset();
+      lastRefusal = null;
+    }
+  }
+
+  final boolean hasFailedSinceSuccess() {
+    return failedSinceSuccess;
   }
 
   /** Aborts the request and returns true if retrying cannot help. */
@@ -133,6 +144,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
     if (reason != null) {
       request.abort(reason, refusal.message());
     } else if (refusal.code() != RefusalCode.OUT_OF_ORDER) {
+      failedSinceSuccess = true;
       lastRefusal = refusal;
     }
     return reason != null;

@@ -15,10 +15,14 @@ import io.gemlog.protocol.message.PresenceMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns request ids, and finds the request that an answer names. Owned by the loop. */
 final class RequestTable {
-  private final Long2ObjectHashMap<Request> requests = new Long2ObjectHashMap<>();
+  /** The requests with a deadline. Without the subscriptions, this table stays in the CPU cache. */
+  private final Long2ObjectHashMap<Request> timedRequests = new Long2ObjectHashMap<>();
+
+  private final Long2ObjectHashMap<Request> subscriptions = new Long2ObjectHashMap<>();
   private long lastId;
 
   long allocateId() {
@@ -27,11 +31,21 @@ final class RequestTable {
 
   void assignId(Request request) {
     request.id = allocateId();
-    requests.put(request.id, request);
+    getTable(request).put(request.id, request);
   }
 
   void removeRequest(Request request) {
-    requests.remove(request.id);
+    getTable(request).remove(request.id);
+  }
+
+  private Long2ObjectHashMap<Request> getTable(Request request) {
+    return request.hasDeadline() ? timedRequests : subscriptions;
+  }
+
+  private @Nullable Request findRequest(ClientMessage answer) {
+    long requestId = getRequestId(answer);
+    Request timed = answer instanceof Delivery ? null : timedRequests.get(requestId);
+    return timed == null ? subscriptions.get(requestId) : timed;
   }
 
   /** Passes an answer to its request's queue. An answer to a completed request is dropped. */
@@ -40,7 +54,7 @@ final class RequestTable {
       dispatchCopies(source, shared);
       return;
     }
-    Request request = requests.get(getRequestId(answer));
+    Request request = findRequest(answer);
     if (request == null) {
       return;
     }
@@ -56,7 +70,7 @@ final class RequestTable {
   }
 
   void dispatchPresence(PresenceMessage message) {
-    if (requests.get(message.requestId()) instanceof PresenceQuery query) {
+    if (subscriptions.get(message.requestId()) instanceof PresenceQuery query) {
       query.handleMessage(message);
     }
   }

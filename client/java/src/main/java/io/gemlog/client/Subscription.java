@@ -13,9 +13,10 @@ import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Flow;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +25,14 @@ import org.slf4j.LoggerFactory;
  * One subscriber's cursor in a log. The server's credit and the buffered entries together stay
  * within a window, so a subscriber without demand stops its own deliveries and no others. Any
  * thread may call the methods of {@link Flow.Subscription}; the loop owns the rest.
+ *
+ * <p>A delivery to a subscriber with demand touches no other object of the subscription, since each
+ * would be a cache miss. See journal/hot-path.md.
  */
 final class Subscription extends Query implements Flow.Subscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
+  private static final AtomicLongFieldUpdater<Subscription> DEMAND =
+      AtomicLongFieldUpdater.newUpdater(Subscription.class, "demand");
 
   /** A wider window lets a slow subscriber put more in front of the connection's other answers. */
   private static final int MAX_WIDENED_BYTES = 4 << 20;
@@ -42,11 +48,11 @@ final class Subscription extends Query implements Flow.Subscription {
   private final LogName name;
   private final WriteCondition condition;
   private final Flow.Subscriber<? super Entry> subscriber;
-  private final AtomicLong demand = new AtomicLong();
   private final Queue<Entry> buffer = new ArrayDeque<>(1);
+  private volatile long demand;
   private volatile boolean cancelled;
   private long nextEntryNumber;
-  private LogIdentity identity;
+  private long maxCreatedAfter;
   private Subscribe.Observation observation = Subscribe.Observation.NONE;
   private long unreportedLastEntryNumber;
   private long bufferedBytes;
@@ -69,7 +75,7 @@ final class Subscription extends Query implements Flow.Subscription {
       ClientEngine engine,
       LogName name,
       long fromEntryNumber,
-      LogIdentity identity,
+      long maxCreatedAfter,
       WriteCondition condition,
       Flow.Subscriber<? super Entry> subscriber) {
     super(NO_DEADLINE);
@@ -77,7 +83,7 @@ final class Subscription extends Query implements Flow.Subscription {
     this.loop = engine.loop;
     this.windowBytes = engine.options.subscriptionBufferBytes();
     this.name = name;
-    this.identity = identity;
+    this.maxCreatedAfter = maxCreatedAfter;
     this.condition = condition;
     this.source =
         condition.equals(WriteCondition.NONE) ? Subscribe.Source.ANY : Subscribe.Source.PRIMARY;
@@ -122,8 +128,8 @@ final class Subscription extends Query implements Flow.Subscription {
   public void request(long count) {
     if (count <= 0) {
       loop.execute(() -> fail(new IllegalArgumentException("count=" + count + " is not positive")));
-    } else if (demand.getAndAccumulate(count, Subscription::addSaturating) == 0) {
-      loop.execute(this::deliverEntries);
+    } else if (DEMAND.getAndAccumulate(this, count, Subscription::addSaturating) == 0) {
+      loop.execute(() -> deliverEntries(List.of()));
     }
   }
 
@@ -147,13 +153,20 @@ final class Subscription extends Query implements Flow.Subscription {
   Message createAttempt() {
     creditBytes = Math.max(0, windowBytes - bufferedBytes);
     return new Subscribe(
-        id, name, nextEntryNumber, (int) creditBytes, condition, source, observation, identity);
+        id,
+        name,
+        nextEntryNumber,
+        (int) creditBytes,
+        condition,
+        source,
+        observation,
+        LogIdentity.ofCreatedAfter(maxCreatedAfter));
   }
 
   @Override
   void handleResult(ClientMessage result) {
     if (result instanceof SubscribedLog log) {
-      identity = LogIdentity.ofCreatedAfter(log.createdAfter());
+      maxCreatedAfter = log.createdAfter();
     }
     if (!(result instanceof Delivery delivery)) {
       return;
@@ -162,8 +175,8 @@ final class Subscription extends Query implements Flow.Subscription {
     if (source == Subscribe.Source.PRIMARY && delivery.mark().sequence() > 0) {
       observation = Subscribe.Observation.of(delivery);
     }
-    if (identity.equals(LogIdentity.ANY) && !delivery.entries().isEmpty()) {
-      identity = LogIdentity.ofCreatedAfter(nextEntryNumber - 1);
+    if (maxCreatedAfter == LogIdentity.ANY_CREATED_AFTER && !delivery.entries().isEmpty()) {
+      maxCreatedAfter = nextEntryNumber - 1;
     }
     for (Entry entry : delivery.entries()) {
       if (entry.number() != nextEntryNumber) {
@@ -175,14 +188,13 @@ final class Subscription extends Query implements Flow.Subscription {
       }
       nextEntryNumber++;
       timestampMillis = entry.timestampMillis();
-      buffer.add(entry);
-      bufferedBytes += entry.getCostBytes();
       creditBytes -= entry.getCostBytes();
     }
-    deliverEntries();
+    deliverEntries(delivery.entries());
   }
 
-  private void deliverEntries() {
+  /** Delivers the buffer and then {@code received} as far as demanded, and buffers the rest. */
+  private void deliverEntries(List<Entry> received) {
     try {
       if (unreportedLastEntryNumber > 0
           && !cancelled
@@ -190,13 +202,17 @@ final class Subscription extends Query implements Flow.Subscription {
         tail.onLastEntryNumber(unreportedLastEntryNumber);
         unreportedLastEntryNumber = 0;
       }
-      while (!buffer.isEmpty() && !cancelled && demand.get() > 0) {
+      while (bufferedBytes > 0 && hasDemand()) {
         Entry entry = buffer.remove();
         bufferedBytes -= entry.getCostBytes();
-        subscriber.onNext(entry);
-        // After onNext, so that a request from within it need not schedule a task.
-        if (demand.get() != Long.MAX_VALUE) {
-          demand.decrementAndGet();
+        deliverEntry(entry);
+      }
+      for (Entry entry : received) {
+        if (bufferedBytes == 0 && hasDemand()) {
+          deliverEntry(entry);
+        } else {
+          buffer.add(entry);
+          bufferedBytes += entry.getCostBytes();
         }
       }
     } catch (Throwable thrown) {
@@ -213,13 +229,25 @@ final class Subscription extends Query implements Flow.Subscription {
     }
   }
 
+  private boolean hasDemand() {
+    return !cancelled && demand > 0;
+  }
+
+  private void deliverEntry(Entry entry) {
+    subscriber.onNext(entry);
+    // After onNext, so that a request from within it need not schedule a task.
+    if (demand != Long.MAX_VALUE) {
+      DEMAND.decrementAndGet(this);
+    }
+  }
+
   /**
    * A subscription gets one window per round trip, so it would fall behind a busy log whenever the
    * server is slow. With unlimited demand, a wider window costs no memory. See
    * journal/subscriber-lag.md.
    */
   private void widenWindowIfBusy() {
-    if (demand.get() == Long.MAX_VALUE
+    if (demand == Long.MAX_VALUE
         && windowBytes <= MAX_WIDENED_BYTES / 2
         && timestampMillis - grantTimestampMillis < HALF_WINDOW_MILLIS) {
       windowBytes *= 2;
