@@ -7,14 +7,31 @@
   <groupId>example</groupId>
   <artifactId>client-project</artifactId>
   <version>1</version>
-  <description>An application that depends only on the packaged client. See ../test-packages.</description>
+  <description>An application with the packaged client, and an older Netty of its own. See ../test-packages.</description>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
 
+  <!-- As under Spring Boot 3.5, whose parent selects this version of every Netty artifact. -->
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>4.1.135.Final</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.gemlog</groupId>
       <artifactId>gemlog-client</artifactId>

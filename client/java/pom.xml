@@ -33,4 +33,57 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- An application's own Netty can have any version, so the published jar holds a renamed one. -->
+    <profile>
+      <id>publish</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-shade-plugin</artifactId>
+            <version>3.6.2</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>shade</goal>
+                </goals>
+                <configuration>
+                  <artifactSet>
+                    <includes>
+                      <include>io.gemlog:gemlog-runtime</include>
+                      <include>io.netty:*</include>
+                    </includes>
+                  </artifactSet>
+                  <filters>
+                    <filter>
+                      <artifact>io.netty:*</artifact>
+                      <includes>
+                        <include>io/netty/**</include>
+                        <include>META-INF/native/**</include>
+                      </includes>
+                    </filter>
+                  </filters>
+                  <relocations>
+                    <relocation>
+                      <pattern>io.netty</pattern>
+                      <shadedPattern>io.gemlog.shaded.io.netty</shadedPattern>
+                    </relocation>
+                    <!-- Netty derives the name of its native library from that of its package. -->
+                    <relocation>
+                      <pattern>META-INF/native/libnetty</pattern>
+                      <shadedPattern>META-INF/native/libio_gemlog_shaded_netty</shadedPattern>
+                      <rawString>true</rawString>
+                    </relocation>
+                  </relocations>
+                  <promoteTransitiveDependencies>true</promoteTransitiveDependencies>
+                  <dependencyReducedPomLocation>${project.build.directory}/published-pom.xml</dependencyReducedPomLocation>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

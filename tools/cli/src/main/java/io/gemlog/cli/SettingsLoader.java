@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SettingsLoader {
   private static final String CONFIG_VARIABLE = "GEMLOG_CONFIG";
 
+  /** For a Service named gemlog-http, Kubernetes sets GEMLOG_HTTP_PORT to such a URL. */
+  private static final String SERVICE_LINK_PREFIX = "tcp://";
+
   private static final Pattern SHELL_SYNTAX =
       Pattern.compile(
           "^\\s*[\"'„\\p{Pi}\\p{Pf}#~$]|\\s([#;]|//)|#\\s[^/]*$|[;\"]\\s*$|\\$[{(]|/\\$");
@@ -35,7 +38,7 @@ final class SettingsLoader {
 
   /**
    * Returns the settings. Flags override the environment, which overrides the file. An empty
-   * environment variable counts as unset.
+   * environment variable counts as unset, and so does one that Kubernetes has set for a Service.
    *
    * @throws IllegalArgumentException naming every setting that is unknown, missing or invalid
    */
@@ -49,7 +52,7 @@ final class SettingsLoader {
     }
     for (Setting<?> setting : settings) {
       String value = environment.getOrDefault(setting.getEnvironmentVariable(), "");
-      if (!value.isEmpty()) {
+      if (!value.isEmpty() && !value.startsWith(SERVICE_LINK_PREFIX)) {
         checkLiteralValue("the environment", setting.getEnvironmentVariable(), value);
         values.put(setting.name(), value);
       }

@@ -36,6 +36,15 @@ final class SettingsLoaderTest {
   }
 
   @Test
+  void serviceLinkOfKubernetesIsNoSetting() throws IOException {
+    Map<String, String> environment = Map.of("GEMLOG_QUEUE_SIZE", "tcp://10.0.0.11:7401");
+
+    assertThat(
+            LOADER.loadSettings(Map.of(), environment, writeFile("queue-size=1")).get(QUEUE_SIZE))
+        .isEqualTo(1);
+  }
+
+  @Test
   void fileMayHaveByteOrderMarkCrlfBlankLinesAndAnyCase() throws IOException {
     Path file =
         writeFile("\uFEFFQueue_Size = 5 \r\n\r\n# comment\r\n  ZONE:\u00A0Zürich\r\nverbose=True");
