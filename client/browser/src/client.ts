@@ -1,5 +1,6 @@
 import type { Append } from "./append-queue.js";
 import { AppendQueues } from "./append-queues.js";
+import type { Connection } from "./connection.js";
 import { Connector } from "./connector.js";
 import {
   checkInteger,
@@ -92,6 +93,7 @@ export class GemlogClient {
   private readonly requests: Operations;
   private readonly subscriptions: Operations;
   private readonly requester: Requester;
+  private readonly tokens: TokenCache;
   private readonly appendQueues: AppendQueues;
 
   constructor({
@@ -119,12 +121,12 @@ export class GemlogClient {
       (status) => this.statusTracker.setConnectionStatus(status),
       this.lifetime,
     );
-    const tokens = new TokenCache(
+    this.tokens = new TokenCache(
       getToken,
       (error) => this.statusTracker.setTokenError(error),
       this.lifetime,
     );
-    this.requester = new Requester(connector, tokens);
+    this.requester = new Requester(connector, this.tokens);
     this.appendQueues = new AppendQueues(this.requester);
     addAbortListener(signal, (error) =>
       this.statusTracker.setConnectionStatus({ state: "closed", error }),
@@ -450,6 +452,16 @@ export class GemlogClient {
       log,
       options,
     );
+  }
+
+  /** @internal */
+  getSubject(): Promise<string> {
+    return this.tokens.getSubject();
+  }
+
+  /** @internal */
+  getConnection(signal: AbortSignal): Promise<Connection> {
+    return this.requester.connector.getConnection(signal);
   }
 
   getStatus(): ClientStatus {

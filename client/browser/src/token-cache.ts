@@ -10,6 +10,10 @@ const CALLBACK_TIMEOUT_MILLIS = 30_000;
 export class TokenCache {
   private token?: Promise<string | undefined>;
   private subject?: string;
+  private resolveSubject?: (subject: string) => void;
+  private readonly firstSubject = new Promise<string>(
+    (resolve) => (this.resolveSubject = resolve),
+  );
 
   /** `onResult` gets the error of each failed call, and undefined after a successful one. */
   constructor(
@@ -20,6 +24,16 @@ export class TokenCache {
 
   getToken(): Promise<string | undefined> {
     return (this.token ??= this.fetchToken());
+  }
+
+  /** Resolves to the subject of every token of this client, or to "" if it has none. A malformed token delays that. */
+  getSubject(): Promise<string> {
+    void this.getToken().then((token) => {
+      if (!token && !this.lifetime.signal.aborted) {
+        this.resolveSubject?.("");
+      }
+    });
+    return this.firstSubject;
   }
 
   /** Discards a result of {@link getToken}, unless it is replaced already. */
@@ -56,6 +70,9 @@ export class TokenCache {
   /** A producer belongs to its subject, so another subject could not fence this client's delayed appends. */
   private checkSubject(subject: string | undefined): void {
     this.subject ??= subject;
+    if (this.subject !== undefined) {
+      this.resolveSubject?.(this.subject);
+    }
     if (subject !== undefined && subject !== this.subject) {
       this.lifetime.abort(
         new RejectedError(

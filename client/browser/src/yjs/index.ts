@@ -1,2 +1,3 @@
+export { discardStoredChanges } from "./change-database.js";
 export { GemlogProvider } from "./provider.js";
 export type * from "./types.js";

@@ -13,8 +13,10 @@ import {
   type DocumentTracker,
   type FlushPass,
 } from "./document-tracker.js";
+import { LocalStore } from "./local-store.js";
 import { RemovedDocument } from "./removed-document.js";
 import { SaveProgress } from "./save-progress.js";
+import { StallMonitor } from "./stall-monitor.js";
 import type {
   ConnectionStatus,
   ProviderEvents,
@@ -32,6 +34,10 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly progress = new SaveProgress();
   private readonly tracker: DocumentTracker;
   private readonly binding: LogBinding;
+  private readonly store?: LocalStore;
+  private readonly stallMonitor: StallMonitor;
+  /** Counts the pages and saves of all connections. */
+  private syncEventCount = 0;
   /** End the pending calls of `flush`, which may be waiting only for other documents. */
   private readonly flushRejecters = new Set<(error: Error) => void>();
   private readonly removeStatusListener: () => void;
@@ -63,6 +69,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       awareness,
       connect = true,
       createdAfter,
+      persist = true,
       snapshotThresholdBytes = DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
     }: ProviderOptions = {},
   ) {
@@ -79,6 +86,11 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     const { clientID } = doc;
     this.tracker = getTracker(doc);
     this.binding = this.tracker.bindLog(log, createdAfter);
+    this.stallMonitor = new StallMonitor(client, log, () =>
+      this.scheduleEvents(),
+    );
+    this.store =
+      persist && "indexedDB" in globalThis ? this.openStore() : undefined;
     updateAwarenessClientId(this.awareness, clientID);
     this.tracker.addProvider(
       this,
@@ -98,18 +110,44 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     );
     if (doc.store.clients.size > 0) {
       this.progress.recordChange();
+      this.store?.addUpdate(Y.encodeStateAsUpdate(doc));
     }
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
     doc.on("update", this.handleUpdate);
     doc.on("destroy", this.handleDocumentDestroy);
-    this.removeStatusListener = client.addStatusListener(() =>
-      this.handleClientStatus(),
-    );
+    this.removeStatusListener = client.addStatusListener(({ state, error }) => {
+      this.stallMonitor.recordFailure(error);
+      if (state === "connected") {
+        void this.store?.readRecords();
+      }
+      this.handleClientStatus();
+    });
     this.handleClientStatus();
     if (connect) {
       this.connect();
     }
+  }
+
+  private openStore(): LocalStore {
+    const { client, log, binding, doc, progress } = this;
+    return new LocalStore({
+      client,
+      log,
+      binding,
+      doc,
+      progress,
+      onStateChange: () => this.scheduleEvents(),
+      onError: (error) => this.emitError(error),
+      isLoaded: () => this.isLoaded(),
+      onBind: () => {
+        if (this.connection) {
+          this.disconnect();
+          this.connect();
+        }
+      },
+      onForeignCluster: (error) => this.stopPermanently(error),
+    });
   }
 
   get status(): ConnectionStatus {
@@ -119,8 +157,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       : state;
   }
 
-  /** Whether the document has been loaded from the log. An outage does not reset it. */
+  /** Whether the document has been loaded from the log and from IndexedDB. An outage does not reset it. */
   get synced(): boolean {
+    return this.isLoaded() && !this.store?.isRestoring();
+  }
+
+  private isLoaded(): boolean {
     return this.connection?.sync.isLoaded() ?? false;
   }
 
@@ -149,6 +191,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     return this.status === "disconnected"
       ? this.client.getStatus().error
       : (this.connection.sync.getError() ??
+          this.stallMonitor.error ??
           this.tracker.findSubdocumentError());
   }
 
@@ -171,9 +214,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       progress: this.progress,
       snapshotThresholdBytes: this.snapshotThresholdBytes,
       signal: controller.signal,
-      onStateChange: () => this.scheduleEvents(),
+      onStateChange: () => {
+        this.syncEventCount++;
+        this.scheduleEvents();
+      },
       onDelete: (error) => this.stopPermanently(error),
-      onError: (error) => queueMicrotask(() => this.emit("error", [error])),
+      onError: (error) => this.emitError(error),
     };
     this.connection = { controller, sync: new DocumentSync(context) };
     if (this.doc.store.clients.size > 0) {
@@ -206,6 +252,9 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   }
 
   private async flushOnce(pass: FlushPass): Promise<void> {
+    if (this.store?.isRestoring()) {
+      await this.store.restored;
+    }
     if (this.doc._transactionCleanups.length > 0) {
       await Promise.resolve(); // A transaction ends before the next microtask.
     }
@@ -270,6 +319,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     );
     try {
       await copy.flushDocument();
+      this.store?.removeIntegratedChanges();
     } catch (cause) {
       const error = new Error(
         `the destroyed provider of log=${log} has unsaved changes: ${toError(cause).message}`,
@@ -314,13 +364,16 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   private readonly handleUpdate = (
     update: Uint8Array,
-    _origin: unknown,
+    origin: unknown,
     _doc: Y.Doc,
     transaction: Y.Transaction,
   ): void => {
     if (!this.connection?.sync.isStored(transaction)) {
       this.progress.recordChange();
       this.connection?.sync.addUpdate(update);
+      if (origin !== this.store) {
+        this.store?.addUpdate(update);
+      }
       this.scheduleEvents();
     }
   };
@@ -343,9 +396,27 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.flushRejecters.forEach((reject) => reject(error));
     }
     this.progress.rejectWaiters(error);
+    this.store?.stop(error);
 
     this.tracker.removeProvider(this, this.hasOwnChanges());
     this.disconnect();
+  }
+
+  /** A load advances with each page, and a save only with an acknowledgment. */
+  private getProgressMark(): number | undefined {
+    if (!this.connection || this.status === "disconnected") {
+      return undefined;
+    }
+    if (!this.isLoaded()) {
+      return -1 - this.syncEventCount;
+    }
+    return this.progress.hasUnsavedChanges()
+      ? this.progress.getSavedVersion()
+      : undefined;
+  }
+
+  private emitError(error: Error): void {
+    queueMicrotask(() => this.emit("error", [error]));
   }
 
   private scheduleEvents(): void {
@@ -362,6 +433,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   }
 
   private emitChanges(): void {
+    this.store?.handleStateChange();
+    this.stallMonitor.recordState(this.getProgressMark());
     this.checkTransactionEnd();
     this.eventsScheduled = false;
     const { emitted, status, synced, saveState, error } = this;

@@ -15,6 +15,10 @@ export class SaveProgress {
     return this.savedVersion < this.version;
   }
 
+  getSavedVersion(): number {
+    return this.savedVersion;
+  }
+
   recordChange(): void {
     this.version++;
   }

@@ -7,6 +7,8 @@ export interface ProviderOptions {
   connect?: boolean;
   /** The minimum size of the updates between two snapshots, in which each counts 200 bytes more. The default is 128 KiB; `Infinity` stores no snapshot. */
   snapshotThresholdBytes?: number;
+  /** Whether a browser keeps unsaved changes in IndexedDB. The default is true. */
+  persist?: boolean;
   /** For a document from local storage, the `createdAfter` of the provider that loaded it. */
   createdAfter?: number;
 }
