@@ -1,3 +1,4 @@
+import type { JSHandle } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { decodeMessage } from "../../client/browser/src/messages.js";
 import {
@@ -258,7 +259,7 @@ test(
 );
 
 test(
-  "an idle subscriber leaves a server that answers pings but is cut off from its cluster",
+  "an idle subscriber leaves a server that answers pings but is cut off from its cluster, and an EventSource continues afterwards",
   async () => {
     const [server] = await cluster.getServers();
     const client = openClient(server.httpUrl);
@@ -266,11 +267,25 @@ test(
     await pollValue(() => pages).toHaveLength(1);
     const errorMessages: unknown[] = [];
     client.addStatusListener(({ error }) => errorMessages.push(error?.message));
-    await cluster.isolateServer(server, () =>
-      pollValue(() => errorMessages.join()).toContain(
+    const tab = await openTab();
+    const eventsUrl = `${server.httpUrl}/v1/stream/idle?absent=empty&offset=-1&live=sse`;
+    let events: JSHandle<string[]>;
+    await cluster.isolateServer(server, async () => {
+      events = await tab.evaluateHandle((url) => {
+        const types: string[] = [];
+        const source = new EventSource(url);
+        for (const type of ["data", "error"]) {
+          source.addEventListener(type, () => types.push(type));
+        }
+        return types;
+      }, eventsUrl);
+      await pollValue(() => errorMessages.join()).toContain(
         "did not answer a request",
-      ),
-    );
+      );
+      await pollValue(() => events.jsonValue()).toContain("error");
+    });
+    await client.append("idle", "later");
+    await pollValue(() => events.jsonValue()).toContain("data");
     await cluster.waitUntilHealthy();
   },
   TEST_TIMEOUT_MILLIS,

@@ -1,3 +1,4 @@
+import { DurableStream } from "@durable-streams/client";
 import { once } from "node:events";
 import { connect, createServer, type AddressInfo } from "node:net";
 import { pipeline } from "node:stream/promises";
@@ -108,6 +109,21 @@ test("a steady upload may take longer than the transfer timeout", async () => {
   socket.send(encodeMessage(MessageKind.End, 1, undefined, part));
   await pollValue(() => findStatus(1)).toBeDefined();
   expect(findStatus(1)).toBe("201");
+});
+
+test("the stock client's appendStream() may send a slow source for longer than the transfer timeout", async () => {
+  const log = await DurableStream.create({
+    url: `${url}/v1/stream/answer`,
+    contentType: "text/plain",
+  });
+  async function* generateWords() {
+    for (let count = 0; count < 25; count++) {
+      yield "abc ";
+      await sleep(200);
+    }
+  }
+  await log.appendStream(generateWords());
+  expect(await (await fetch(log.url)).text()).toBe("abc ".repeat(25));
 });
 
 test("an empty part announces a large body", async () => {

@@ -1,5 +1,5 @@
 import type { Connection, Hello } from "./connection.js";
-import { dialServers, formatSocketUrl } from "./dial.js";
+import { awaitServerInFirefox, dialServers, formatSocketUrl } from "./dial.js";
 import { checkInteger, RejectedError, toError } from "./errors.js";
 import { HomeServer } from "./home-server.js";
 import { Standby } from "./standby.js";
@@ -9,6 +9,7 @@ import type { ClientStatus } from "./types.js";
 const FIRST_DIAL_TIMEOUT_MILLIS = 1000;
 /** After many failures, Chromium delays a handshake by up to 5 s. */
 const MAX_DIAL_TIMEOUT_MILLIS = 8000;
+const FAILURES_BEFORE_POLLING = 3;
 const LOSS_WINDOW_MILLIS = 30_000;
 /** More losses than this within the window suggest that no server is at fault, so moving cannot help. */
 const TOLERATED_LOSS_COUNT = 2;
@@ -91,6 +92,9 @@ export class Connector {
         this.urls = rotateLeft(this.urls, 1);
         this.onStatus({ state: "offline", error: toError(error) });
         await sleep(getBackoffMillis(++failureCount), this.lifetime.signal);
+        if (failureCount >= FAILURES_BEFORE_POLLING) {
+          await awaitServerInFirefox(this.urls, this.lifetime.signal);
+        }
       }
     }
   }

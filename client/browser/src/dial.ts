@@ -3,6 +3,10 @@ import { RejectedError } from "./errors.js";
 import { raceAbort, sleep } from "./timing.js";
 
 const STAGGER_MILLIS = 100;
+const POLL_INTERVAL_MILLIS = 1000;
+const POLL_TIMEOUT_MILLIS = 4000;
+/** A page's content security policy may permit only the WebSocket. */
+const MAX_POLL_MILLIS = 60_000;
 
 export interface DialOptions {
   timeoutMillis: number;
@@ -30,6 +34,33 @@ function parseUrl(url: string, base?: string): URL | undefined {
     return new URL(url, base);
   } catch {
     return undefined;
+  }
+}
+
+/**
+ * Firefox delays each handshake with an address at which several have failed, by up to a minute. It
+ * delays no plain request, so those wait for a server, which answers one at this path with 426.
+ */
+export async function awaitServerInFirefox(
+  urls: readonly string[],
+  signal: AbortSignal,
+): Promise<void> {
+  if (!globalThis.navigator?.userAgent.includes("Firefox")) {
+    return;
+  }
+  const checkServer = async (url: string) => {
+    const { status } = await fetch(formatSocketUrl(url).replace("ws", "http"), {
+      signal: AbortSignal.timeout(POLL_TIMEOUT_MILLIS),
+    });
+    return status === 426 || Promise.reject(new Error(`status=${status}`));
+  };
+  const deadlineMillis = performance.now() + MAX_POLL_MILLIS;
+  while (
+    !signal.aborted &&
+    performance.now() < deadlineMillis &&
+    !(await Promise.any(urls.map(checkServer)).catch(() => false))
+  ) {
+    await sleep(POLL_INTERVAL_MILLIS * (1 + Math.random()), signal);
   }
 }
 

@@ -1,4 +1,5 @@
 import { MIN_TRANSFER_BYTES_PER_MILLI } from "./send-window.js";
+import { startTimer } from "./timing.js";
 
 export interface MonitoredConnection {
   sendPing(onPong: () => void): void;
@@ -29,7 +30,7 @@ const PACKET_BYTES = 1400;
  */
 export class HealthMonitor {
   private readonly createdMillis = performance.now();
-  private timer?: ReturnType<typeof setTimeout>;
+  private cancelTimer?: () => void;
   private tickingSlowly = false;
   private activeUntilMillis = 0;
   private roundTripMillis = 0;
@@ -54,8 +55,8 @@ export class HealthMonitor {
   }
 
   stop(): void {
-    clearTimeout(this.timer);
-    this.timer = undefined;
+    this.cancelTimer?.();
+    this.cancelTimer = undefined;
   }
 
   recordInput(): void {
@@ -82,7 +83,7 @@ export class HealthMonitor {
 
   /** Must follow the start of a request or a download. */
   resumeQuickTicks(): void {
-    if (this.tickingSlowly && this.timer !== undefined) {
+    if (this.tickingSlowly && this.cancelTimer) {
       this.scheduleTick();
     }
   }
@@ -96,10 +97,10 @@ export class HealthMonitor {
   }
 
   private scheduleTick(): void {
-    clearTimeout(this.timer);
+    this.cancelTimer?.();
     this.tickingSlowly =
       !this.isWaiting() && performance.now() >= this.activeUntilMillis;
-    this.timer = setTimeout(
+    this.cancelTimer = startTimer(
       () => this.handleTick(),
       this.tickingSlowly ? IDLE_TICK_MILLIS : TICK_MILLIS,
     );

@@ -28,16 +28,40 @@ export function raceAbort<T>(
   });
 }
 
+/**
+ * Runs `task` after `delayMillis`. The result cancels it. In a hidden page, Chromium runs a timer
+ * only once a minute if it belongs to a chain of timers, which a message interrupts.
+ */
+export function startTimer(task: () => void, delayMillis: number): () => void {
+  let cancelled = false;
+  const runTask = () => cancelled || task();
+  const timer = setTimeout(() => {
+    if (typeof document === "undefined" || !document.hidden) {
+      return runTask();
+    }
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => {
+      port1.close();
+      runTask();
+    };
+    port2.postMessage(undefined);
+  }, delayMillis);
+  return () => {
+    cancelled = true;
+    clearTimeout(timer);
+  };
+}
+
 /** Resolves after `delayMillis`, or as soon as `signal` aborts. */
 export async function sleep(
   delayMillis: number,
   signal = new AbortController().signal,
 ): Promise<void> {
-  let timer: ReturnType<typeof setTimeout> | undefined;
-  const elapsed = new Promise(
-    (resolve) => (timer = setTimeout(resolve, delayMillis)),
+  let cancelTimer: () => void;
+  const elapsed = new Promise<void>(
+    (resolve) => (cancelTimer = startTimer(resolve, delayMillis)),
   );
-  await raceAbort(elapsed, signal).catch(() => clearTimeout(timer));
+  await raceAbort(elapsed, signal).catch(() => cancelTimer());
 }
 
 /** The jitter keeps the clients of a failed server from retrying together. */

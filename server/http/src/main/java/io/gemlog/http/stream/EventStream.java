@@ -121,7 +121,7 @@ final class EventStream extends LiveReader {
     return cursor.followsRawBytes
         && exchange.findHeader(StreamHeaders.LAST_EVENT_ID) == null
         && exchange.findParameter("cursor") == null
-        && !MEDIA_TYPE.equals(exchange.findHeader(HttpHeaderNames.ACCEPT));
+        && !exchange.isFromEventSource();
   }
 
   private void sendPage(Page page) {

@@ -399,10 +399,23 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     }
     if (responseStarted) {
       abortResponse();
+    } else if (error.isTemporary() && isFromEventSource()) {
+      // Any other status would end it for good.
+      ResponseHeaders headers =
+          createHeaders()
+              .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
+              .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+      sendResponse(HttpResponseStatus.OK, headers, error.encodeRetryEvent());
     } else {
       ResponseHeaders headers = createHeaders();
       sendResponse(error.getStatus(), headers, error.encodeResponse(headers));
     }
+  }
+
+  /** The stock client reads SSE without this header. */
+  public boolean isFromEventSource() {
+    return method.equals(HttpMethod.GET)
+        && HttpHeaderValues.TEXT_EVENT_STREAM.contentEquals(findHeader(HttpHeaderNames.ACCEPT));
   }
 
   private void sendResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {

@@ -166,7 +166,9 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     if (content.decoderResult().isFailure()) {
       throw RequestDecoder.translateFailure(content.decoderResult().cause());
     }
-    deadlineNanos = worker.extendReceiveDeadline(deadlineNanos, content.content().readableBytes());
+    deadlineNanos =
+        worker.extendReceiveDeadline(
+            deadlineNanos, current.body, content.content().readableBytes());
     current.body.addContent(content.content(), content instanceof LastHttpContent);
     if (content instanceof LastHttpContent) {
       state = State.RESPONDING;

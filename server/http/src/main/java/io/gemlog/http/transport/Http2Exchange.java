@@ -107,7 +107,7 @@ final class Http2Exchange extends Exchange {
   void addContent(ByteBuf content, boolean endOfStream) {
     try {
       if (state == State.RECEIVING) {
-        deadlineNanos = worker.extendReceiveDeadline(deadlineNanos, content.readableBytes());
+        deadlineNanos = worker.extendReceiveDeadline(deadlineNanos, body, content.readableBytes());
         body.addContent(content, endOfStream);
       }
     } catch (HttpError error) {

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,6 +133,19 @@ public final class HttpError extends RuntimeException {
 
   HttpResponseStatus getStatus() {
     return status;
+  }
+
+  boolean isTemporary() {
+    return status.equals(SERVICE_UNAVAILABLE)
+        || status.equals(HttpResponseStatus.TOO_MANY_REQUESTS);
+  }
+
+  /**
+   * Returns a body that makes an EventSource reconnect after a second. A blank line would reset its
+   * last event id.
+   */
+  byte[] encodeRetryEvent() {
+    return (":" + code + "\nretry:1000\n").getBytes(StandardCharsets.US_ASCII);
   }
 
   /** Adds the error's headers to {@code responseHeaders}, and returns its body. */

@@ -272,10 +272,15 @@ final class HttpWorker {
     drainSeen = true;
   }
 
-  /** Gives a large body time on a slow link, while a sender that stops still times out. */
-  long extendReceiveDeadline(long deadlineNanos, int receivedBytes) {
-    return Math.min(
-        deadlineNanos + receivedBytes * NANOS_PER_BODY_BYTE, getNanoTime() + transferTimeoutNanos);
+  /**
+   * Gives a large body time on a slow link, while a sender that stops still times out. The stock
+   * client's appendStream() sends at the rate of its source, which is permitted outside a shortage.
+   */
+  long extendReceiveDeadline(long deadlineNanos, RequestBody body, int receivedBytes) {
+    long maxNanos = getNanoTime() + transferTimeoutNanos;
+    return receivedBytes > 0 && body.isSmallStream() && !resourcesShort
+        ? maxNanos
+        : Math.min(deadlineNanos + receivedBytes * NANOS_PER_BODY_BYTE, maxNanos);
   }
 
   /** A socket accepts more only once a third of its send buffer of several MiB is free. */

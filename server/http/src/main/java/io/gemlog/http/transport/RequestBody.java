@@ -75,6 +75,11 @@ final class RequestBody {
         : 2 * bytes.length;
   }
 
+  /** Returns whether the sender may still be producing the body, which holds little memory. */
+  boolean isSmallStream() {
+    return !lengthDeclared && !isReserved();
+  }
+
   boolean isReserved() {
     return reservedBytes > 0;
   }

@@ -56,7 +56,7 @@ final class SocketExchange extends Exchange {
 
   void addContent(ByteBuf content, boolean endOfBody) {
     receiveDeadlineNanos =
-        worker.extendReceiveDeadline(receiveDeadlineNanos, content.readableBytes());
+        worker.extendReceiveDeadline(receiveDeadlineNanos, body, content.readableBytes());
     try {
       if (!headCharged) {
         headCharged = true;
