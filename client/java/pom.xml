@@ -38,6 +38,14 @@
     <!-- An application's own Netty can have any version, so the published jar holds a renamed one. -->
     <profile>
       <id>publish</id>
+      <dependencies>
+        <!-- The renamed Netty cannot use an application's BoringSSL. -->
+        <dependency>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-tcnative-boringssl-static</artifactId>
+          <scope>runtime</scope>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>
@@ -73,6 +81,11 @@
                     <relocation>
                       <pattern>META-INF/native/libnetty</pattern>
                       <shadedPattern>META-INF/native/libio_gemlog_shaded_netty</shadedPattern>
+                      <rawString>true</rawString>
+                    </relocation>
+                    <relocation>
+                      <pattern>META-INF/native/netty</pattern>
+                      <shadedPattern>META-INF/native/io_gemlog_shaded_netty</shadedPattern>
                       <rawString>true</rawString>
                     </relocation>
                   </relocations>

@@ -16,6 +16,15 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>${project.basedir}/../../deploy/container/gemlog-container</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>${project.basedir}/../../deploy/container/kubernetes.yaml</source>
+      <outputDirectory>etc</outputDirectory>
+    </file>
+    <file>
       <source>${project.basedir}/../../LICENSE</source>
     </file>
   </files>
