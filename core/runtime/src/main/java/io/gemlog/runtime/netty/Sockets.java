@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Creates, configures and registers the channels of one loop. Only the loop may call it. */
 final class Sockets {
@@ -99,6 +100,14 @@ final class Sockets {
             .maxMessagesPerRead(MAX_DATAGRAMS_PER_ITERATION));
     config.setOption(ChannelOption.SO_RCVBUF, DATAGRAM_SOCKET_BUFFER_BYTES);
     bindChannel(channel, "UDP", address, handler);
+    int bufferBytes = config.getOption(ChannelOption.SO_RCVBUF);
+    if (bufferBytes < DATAGRAM_SOCKET_BUFFER_BYTES) {
+      LoggerFactory.getLogger(Sockets.class)
+          .warn(
+              "The UDP receive buffer has bytes={}, so a pause may lose the heartbeats of many peers: raise net.core.rmem_max to {}",
+              bufferBytes,
+              DATAGRAM_SOCKET_BUFFER_BYTES);
+    }
     return channel;
   }
 
