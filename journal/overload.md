@@ -92,3 +92,14 @@ This is **not fixed**. An earlier build completed 248,000 of 360,000 appends/s w
 A repetition on another machine showed servers at a tenth of a core, and a client thread at 100%. It spent 53% of its time in `WriteRequest.abort`: the exception, its stack trace and the generator's callback. With 12 threads the cluster completed 386,000 of 644,000/s. That run lost 86 memberships on a contended host, and was not repeated.
 
 The rejection happens on the event loop, which also has to send the accepted writes. Rejecting on the caller's thread, while a shard is known to be overloaded, would slow the caller instead. It has not been built.
+
+## A thousand clients
+
+This is **not fixed**. `overload-recovery` with 1,000 clients, 64-byte entries and three servers of one core, at twice the peak of 63,000/s, one run: 61,000/s completed, but the rejection p99 was 9.8 s, 77,000 outcomes were unknown, and the p99 was still 9.9 s a second after the overload.
+
+The first guess was that the removal of a "slow" server caused the rest. With that verdict disabled and 200,000/s offered, nobody was removed and 92,000/s completed, but saves still timed out in 20 of 24 seconds, long after the shedding had begun. Reading the code gave two further causes, neither of them measured alone:
+
+- A client's limit has a floor: eight requests per server, and one for each shard whose queue is empty. A thousand light clients stay below it, and together fill the servers.
+- The clients with a backlog then share what the fair scheduler leaves, a millisecond per iteration over a thousand sockets. Their results arrive in bursts that are seconds apart, from which no rate can be estimated.
+
+So a client cannot infer an overload that other clients cause. The next design should have the server state it, with a number of requests for each connection.
