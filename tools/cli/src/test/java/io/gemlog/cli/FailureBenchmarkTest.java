@@ -33,7 +33,8 @@ class FailureBenchmarkTest {
 
     JsonNode worst = runCommand(arguments.split(" ")).parseJson().required("worst");
 
-    assertThat(List.of("Proposed", "Received", "Installed", "Acknowledged", "WriteAnswered"))
+    // No server proposes anything if the leader suspends the paused one first.
+    assertThat(List.of("Received", "Installed", "Acknowledged", "WriteAnswered"))
         .map(step -> worst.required("takeover" + step + "FirstMillis").asDouble())
         .isSorted();
   }
