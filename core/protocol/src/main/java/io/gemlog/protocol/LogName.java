@@ -118,11 +118,25 @@ public final class LogName implements Comparable<LogName> {
     for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
       hash = mixBits(hash ^ (long) LONGS.get(bytes, offset));
     }
-    long remainder = 0;
-    for (; offset < bytes.length; offset++) {
-      remainder = remainder << 8 | (bytes[offset] & 0xff);
+    int remainderBits = Byte.SIZE * (bytes.length - offset);
+    return mixBits(hash ^ Long.rotateLeft(Long.reverseBytes(readTrailingBytes(bytes)), remainderBits));
+  }
+
+  /** Returns the 0 to 7 bytes after the last multiple of 8, as a little-endian number. */
+  public long getTrailingBytes() {
+    return readTrailingBytes(bytes);
+  }
+
+  private static long readTrailingBytes(byte[] bytes) {
+    if (bytes.length >= Long.BYTES) {
+      long lastWord = (long) LONGS.get(bytes, bytes.length - Long.BYTES);
+      return lastWord >>> Byte.SIZE >>> (Byte.SIZE * (Long.BYTES - 1 - bytes.length % Long.BYTES));
     }
-    return mixBits(hash ^ remainder);
+    long word = 0;
+    for (int index = 0; index < bytes.length; index++) {
+      word |= (bytes[index] & 0xffL) << (Byte.SIZE * index);
+    }
+    return word;
   }
 
   /** The SplitMix64 finalizer. */

@@ -24,11 +24,7 @@ record NameHasher(long key0, long key1) {
     for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
       state.compressWord((long) LONGS.get(bytes, offset));
     }
-    long lastWord = (long) bytes.length << 56;
-    for (int shift = 0; offset < bytes.length; offset++, shift += Byte.SIZE) {
-      lastWord |= (bytes[offset] & 0xffL) << shift;
-    }
-    state.compressWord(lastWord);
+    state.compressWord((long) bytes.length << 56 | name.getTrailingBytes());
     state.v2 ^= 0xee;
     long high = state.finalizeWord();
     state.v1 ^= 0xdd;

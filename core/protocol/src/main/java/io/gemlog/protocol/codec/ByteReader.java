@@ -112,6 +112,24 @@ public final class ByteReader {
 
   /** Reads a non-negative variable-length integer. */
   public long readVarLong() {
+    int start = offset;
+    if (start < limit && array[start] >= 0) {
+      offset = start + 1;
+      return array[start];
+    }
+    return readLongerVarLong();
+  }
+
+  /** It is separate so that the compiler inlines the case of one byte everywhere. */
+  private long readLongerVarLong() {
+    if (limit - offset >= Long.BYTES) {
+      long word = (long) ByteWriter.LONGS.get(array, offset);
+      long lastByteFlags = ~word & ByteWriter.CONTINUATION_BITS;
+      if (lastByteFlags != 0) {
+        offset += Long.numberOfTrailingZeros(lastByteFlags) / Byte.SIZE + 1;
+        return joinGroups(word & (lastByteFlags ^ (lastByteFlags - 1)));
+      }
+    }
     long value = 0;
     for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {
       int next = readByte();
@@ -121,6 +139,13 @@ public final class ByteReader {
       }
     }
     throw new MalformedDataException("variable-length integer exceeds 63 bits");
+  }
+
+  /** Concatenates the low 7 bits of each byte, without a branch that depends on their number. */
+  private static long joinGroups(long word) {
+    long pairs = (word & 0x007f007f007f007fL) | (word & 0x7f007f007f007f00L) >>> 1;
+    long quads = (pairs & 0x00003fff00003fffL) | (pairs & 0x3fff00003fff0000L) >>> 2;
+    return (quads & 0x000000000fffffffL) | (quads & 0x0fffffff00000000L) >>> 4;
   }
 
   public int readVarInt() {
@@ -184,8 +209,12 @@ public final class ByteReader {
 
   private void checkRemaining(int length) {
     if (length > limit - offset) {
-      throw new MalformedDataException(
-          "truncated input: length=" + length + " exceeds remainingBytes=" + (limit - offset));
+      throw createTruncationException(length);
     }
+  }
+
+  private MalformedDataException createTruncationException(int length) {
+    return new MalformedDataException(
+        "truncated input: length=" + length + " exceeds remainingBytes=" + (limit - offset));
   }
 }

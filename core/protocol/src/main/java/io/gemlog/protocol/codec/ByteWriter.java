@@ -25,6 +25,9 @@ public final class ByteWriter {
     void writeBytes(byte[] array, int offset, int length);
   }
 
+  /** The bit of each byte that says that a variable-length integer continues. */
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private static final int STREAM_BUFFER_BYTES = 256;
 
   private final IntFunction<byte[]> allocator;
@@ -136,8 +139,24 @@ public final class ByteWriter {
     return this;
   }
 
-  /** Writes a non-negative {@code value} in 1 to 9 bytes. */
+  /** Writes a non-negative {@code value} in 1 to 9 bytes. It may overwrite 7 bytes after those. */
   public ByteWriter writeVarLong(long value) {
+    if (value >>> 7 == 0 && size < array.length) {
+      array[size++] = (byte) value;
+      return this;
+    }
+    return writeLongerVarLong(value);
+  }
+
+  /** It is separate so that the compiler inlines the case of one byte everywhere. */
+  private ByteWriter writeLongerVarLong(long value) {
+    if (value >>> (7 * Long.BYTES) == 0 && array.length - size >= Long.BYTES) {
+      long groups = splitGroups(value);
+      int lastByteIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) / Byte.SIZE;
+      LONGS.set(array, size, groups | (CONTINUATION_BITS & ~(-1L << (Byte.SIZE * lastByteIndex))));
+      size += lastByteIndex + 1;
+      return this;
+    }
     ensureCapacity(getVarLongSize(value));
     byte[] target = array;
     int offset = size;
@@ -147,6 +166,13 @@ public final class ByteWriter {
     target[offset] = (byte) value;
     size = offset + 1;
     return this;
+  }
+
+  /** Puts 7 bits of {@code value} in each byte, without a branch that depends on their number. */
+  private static long splitGroups(long value) {
+    long quads = (value & 0x000000000fffffffL) | (value & 0x00fffffff0000000L) << 4;
+    long pairs = (quads & 0x00003fff00003fffL) | (quads & 0x0fffc0000fffc000L) << 2;
+    return (pairs & 0x007f007f007f007fL) | (pairs & 0x3f803f803f803f80L) << 1;
   }
 
   /** Writes the length of {@code bytes}, then the bytes. */
