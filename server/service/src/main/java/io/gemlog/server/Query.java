@@ -38,8 +38,10 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
   /** Drops what an attempt has read, which is not charged while the query waits. */
   void discardState() {}
 
-  /** Runs for all queries of a confirmation before the first of them reads the storage. */
-  void prefetchStorage() {}
+  /** Hints at what the query is about to read, or returns false if too many hints are pending. */
+  boolean tryPrefetchStorage() {
+    return true;
+  }
 
   final void submitQuery() {
     if (session.getQueries().admitQuery(chargedBytes)) {
@@ -52,8 +54,7 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
 
   @Override
   public final void onConfirmed() {
-    prefetchStorage();
-    session.getQueries().addConfirmedQuery(this::startQuery);
+    session.getQueries().addConfirmedQuery(this);
   }
 
   final void startQuery() {

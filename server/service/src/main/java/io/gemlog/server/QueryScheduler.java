@@ -34,7 +34,7 @@ final class QueryScheduler {
   private final RunningReads runningReads;
   private final Deque<Runnable> waitingQueries = new ArrayDeque<>();
   private final SequencedSet<Runnable> waitingDeliveries = new LinkedHashSet<>();
-  private final FairQueue confirmedQueries;
+  private final ConfirmedQueries confirmedQueries;
   private final OutputLimit outputLimit;
   private int admittedCount;
   private long admittedBytes;
@@ -51,7 +51,7 @@ final class QueryScheduler {
 
   QueryScheduler(
       EventLoop loop, Connection connection, Quota serverQuota, RunningReads runningReads) {
-    this.confirmedQueries = new FairQueue(loop);
+    this.confirmedQueries = new ConfirmedQueries(loop, connection);
     this.loop = loop;
     this.connection = connection;
     this.serverQuota = serverQuota;
@@ -138,12 +138,10 @@ final class QueryScheduler {
     addTask(waitingDeliveries, task);
   }
 
-  /**
-   * Runs {@code task}, which responds from memory or starts a query, in this connection's quantum.
-   */
-  void addConfirmedQuery(Runnable task) {
+  /** Starts {@code query} later, in this connection's quantum. */
+  void addConfirmedQuery(Query<?> query) {
     if (!closed) {
-      confirmedQueries.addStep(task);
+      confirmedQueries.addQuery(query);
     }
   }
 
@@ -229,7 +227,7 @@ final class QueryScheduler {
     serverQuota.release(admittedCount, admittedBytes);
     admittedBytes = 0;
     admittedCount = 0;
-    confirmedQueries.discardSteps();
+    confirmedQueries.discardQueries();
     waitingQueries.clear();
     waitingDeliveries.clear();
   }

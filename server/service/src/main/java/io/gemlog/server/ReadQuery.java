@@ -45,8 +45,8 @@ final class ReadQuery extends Query<List<Entry>> {
   }
 
   @Override
-  void prefetchStorage() {
-    shard.getStorage().prefetchLog(request.name());
+  boolean tryPrefetchStorage() {
+    return shard.getStorage().tryPrefetchLog(request.name());
   }
 
   @Override

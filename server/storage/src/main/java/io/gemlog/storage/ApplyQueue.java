@@ -15,8 +15,11 @@ final class ApplyQueue {
   private static final int BATCH_SIZE = 64;
 
   private final Prefetcher prefetcher = new Prefetcher();
-  private final List<ShardState> states = new ArrayList<>();
-  private final List<ShardRecord> records = new ArrayList<>();
+  
+  // New for each batch, as in the prefetcher.
+  private List<ShardState> states = new ArrayList<>();
+  private List<ShardRecord> records = new ArrayList<>();
+
   private final DeferredTask endTask;
 
   /** {@code onApplied} runs at the end of each loop iteration that has committed a record. */
@@ -47,7 +50,7 @@ final class ApplyQueue {
     for (int index = 0; index < records.size(); index++) {
       states.get(index).applyRecord(records.get(index));
     }
-    states.clear();
-    records.clear();
+    states = new ArrayList<>(states.size());
+    records = new ArrayList<>(records.size());
   }
 }

@@ -141,13 +141,13 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
-  public void prefetchLog(LogName name) {
-    entryReader.tailPrefetcher.addLog(state.logs, name);
+  public boolean tryPrefetchLog(LogName name) {
+    return entryReader.tryPrefetchTail(state.logs, name);
   }
 
   @Override
   public LogState getLogState(LogName name) {
-    entryReader.tailPrefetcher.prefetchTails();
+    entryReader.prefetchTails();
     return getAppliedState().logs.getState(name);
   }
 

@@ -29,7 +29,7 @@ final class EntryReader {
     @Nullable T runSearch(ShardView view, BlockBuffers buffers) throws DamagedChunkException;
   }
 
-  final Prefetcher tailPrefetcher = new Prefetcher();
+  private final Prefetcher tailPrefetcher = new Prefetcher();
   private final QueryExecutor queries;
   private final ReadCache cache;
   private final ReadAhead readAhead;
@@ -47,6 +47,15 @@ final class EntryReader {
     cache = new ReadCache(settings.get(StorageSettings.READ_CACHE_SIZE));
     readAhead =
         new ReadAhead(loop, settings.get(StorageSettings.READ_AHEAD_SIZE), this::submitRead);
+  }
+
+  /** Implements {@link ShardStorage#tryPrefetchLog}. It takes effect in {@link #prefetchTails}. */
+  boolean tryPrefetchTail(ShardLogs logs, LogName name) {
+    return tailPrefetcher.tryAddLog(logs, name);
+  }
+
+  void prefetchTails() {
+    tailPrefetcher.prefetchTails(cache);
   }
 
   /** Implements {@link ShardStorage#findEntriesInMemory}. */

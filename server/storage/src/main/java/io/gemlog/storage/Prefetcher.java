@@ -1,5 +1,7 @@
 package io.gemlog.storage;
 
+import org.jspecify.annotations.Nullable;
+
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
@@ -13,16 +15,19 @@ import java.util.List;
  * state. Owned by the loop. See journal/hot-path.md.
  */
 final class Prefetcher {
-  /** The largest batch of a caller. */
-  private static final int MAX_LOG_COUNT = 64;
+  /** About 12 cache lines of each log must stay in the core's own cache until they are used. */
+  private static final int MAX_LOG_COUNT = 256;
 
   private static final int CACHE_LINE_BYTES = 64;
 
   /** Covers a typical change. The processor prefetches the rest of a longer one by itself. */
   private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
 
-  private final List<ShardLogs> shards = new ArrayList<>();
-  private final List<LogName> names = new ArrayList<>();
+  
+  // New for each batch: G1 needs a memory fence for each reference stored in an old array.
+  private List<ShardLogs> shards = new ArrayList<>();
+  private List<LogName> names = new ArrayList<>();
+
   private final long[] fingerprintHighs = new long[MAX_LOG_COUNT];
   private final int[] fingerprintLows = new int[MAX_LOG_COUNT];
   private final int[] tailPointers = new int[MAX_LOG_COUNT];
@@ -41,41 +46,59 @@ final class Prefetcher {
     return sum;
   }
 
-  /** Adds a log to the next batch of {@link #prefetchTails}, unless that is full. */
-  void addLog(ShardLogs shard, LogName name) {
-    if (names.size() < MAX_LOG_COUNT) {
-      shards.add(shard);
-      names.add(name);
+  /** Adds a log to the next batch of {@link #prefetchTails}, or returns false if that is full. */
+  boolean tryAddLog(ShardLogs shard, LogName name) {
+    if (names.size() == MAX_LOG_COUNT) {
+      return false;
     }
+    shards.add(shard);
+    names.add(name);
+    return true;
   }
 
-  /** Prefetches the index slot and the last change of each added log. */
-  void prefetchTails() {
-    if (!names.isEmpty()) {
-      prefetchSlots();
-      for (int index = 0; index < names.size(); index++) {
-        tailPointers[index] =
-            shards
-                .get(index)
-                .findTailPointer(
-                    new NameHasher.Fingerprint(fingerprintHighs[index], fingerprintLows[index]));
-      }
-      for (int index = 0; index < names.size(); index++) {
-        loadedSum += shards.get(index).prefetchRow(tailPointers[index]);
-      }
-      for (int index = 0; index < names.size(); index++) {
-        loadedSum += shards.get(index).prefetchChange(tailPointers[index]);
-      }
-      clearLogs();
+  /**
+   * Prefetches the index slot of each added log, and its last change or else its result in {@code
+   * cache}.
+   */
+  void prefetchTails(ReadCache cache) {
+    if (names.isEmpty()) {
+      return;
     }
+    prefetchSlots();
+    @Nullable ChangeBuffer[] buffers = new ChangeBuffer[names.size()];
+    for (int index = 0; index < buffers.length; index++) {
+      ShardLogs shard = shards.get(index);
+      tailPointers[index] = shard.findTailPointer(getFingerprint(index));
+      buffers[index] = shard.findBuffer(tailPointers[index]);
+    }
+    for (int index = 0; index < buffers.length; index++) {
+      ChangeBuffer buffer = buffers[index];
+      loadedSum +=
+          buffer == null
+              ? cache.prefetchSlot(names.get(index))
+              : buffer.getPreviousPointer(tailPointers[index]);
+    }
+    for (int index = 0; index < buffers.length; index++) {
+      ChangeBuffer buffer = buffers[index];
+      loadedSum +=
+          buffer == null
+              ? cache.prefetchResult(names.get(index))
+              : buffer.prefetchChange(tailPointers[index]);
+    }
+    clearLogs();
+  }
+
+  private NameHasher.Fingerprint getFingerprint(int index) {
+    return new NameHasher.Fingerprint(fingerprintHighs[index], fingerprintLows[index]);
   }
 
   /** Prefetches each record, and its session and its index slot in the corresponding state. */
   void prefetchCommits(List<ShardState> states, List<ShardRecord> records) {
     for (int index = 0; index < records.size(); index++) {
       if (records.get(index).change() instanceof LogChange.Append append) {
-        addLog(states.get(index).logs, append.name());
-        loadedSum += loadLines(append.entries().encoded(), 0);
+        ShardLogs shard = states.get(index).logs;
+        tryAddLog(shard, append.name());
+        loadedSum += loadLines(append.entries().encoded(), 0) + shard.prefetchNextRow();
       }
     }
     for (int index = 0; index < records.size(); index++) {
@@ -90,7 +113,7 @@ final class Prefetcher {
 
   private void prefetchSlots() {
     for (int index = 0; index < names.size(); index++) {
-      loadedSum += names.get(index).getBytes().length + shards.get(index).prefetchNextRow();
+      loadedSum += names.get(index).getBytes().length;
     }
     for (int index = 0; index < names.size(); index++) {
       NameHasher.Fingerprint fingerprint = shards.get(index).computeFingerprint(names.get(index));
@@ -103,7 +126,7 @@ final class Prefetcher {
   }
 
   private void clearLogs() {
-    shards.clear();
-    names.clear();
+    shards = new ArrayList<>(shards.size());
+    names = new ArrayList<>(names.size());
   }
 }

@@ -1,5 +1,7 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.LogName;
+
 import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
@@ -38,12 +40,11 @@ final class ReadCache {
   }
 
   @Nullable List<Entry> findEntries(long replicaId, EntryRequest request) {
-    long position = pages.isEmpty() ? NO_POSITION : positions[getSlot(request)];
-    long number = position >>> Integer.SIZE;
-    if (position == NO_POSITION || number <= pageNumber - maxPageCount) {
+    long position = findPosition(request.name());
+    if (position == NO_POSITION) {
       return null;
     }
-    ByteWriter page = getPage(number);
+    ByteWriter page = getPage(position >>> Integer.SIZE);
     ByteReader reader =
         new ByteReader(page.getArray(), (int) position, page.getSize() - (int) position);
     boolean matches =
@@ -55,6 +56,24 @@ final class ReadCache {
     return matches ? reader.readList(Entry::readFrom) : null;
   }
 
+  private long findPosition(LogName name) {
+    long position = pages.isEmpty() ? NO_POSITION : positions[getSlot(name)];
+    return position >>> Integer.SIZE <= pageNumber - maxPageCount ? NO_POSITION : position;
+  }
+
+  // The steps of the Prefetcher, each of which returns an arbitrary loaded value.
+
+  long prefetchSlot(LogName name) {
+    return pages.isEmpty() ? 0 : positions[getSlot(name)];
+  }
+
+  int prefetchResult(LogName name) {
+    long position = findPosition(name);
+    return position == NO_POSITION
+        ? 0
+        : Prefetcher.loadLines(getPage(position >>> Integer.SIZE).getArray(), (int) position);
+  }
+
   void addEntries(long replicaId, EntryRequest request, List<Entry> entries) {
     if (Entry.getCostBytes(entries) > MAX_RESULT_BYTES) {
       return;
@@ -63,7 +82,7 @@ final class ReadCache {
       startPage();
     }
     ByteWriter page = getPage(pageNumber);
-    positions[getSlot(request)] = pageNumber << Integer.SIZE | page.getSize();
+    positions[getSlot(request.name())] = pageNumber << Integer.SIZE | page.getSize();
     request.name().writeTo(page.writeVarLong(replicaId));
     page.writeVarLong(request.fromEntryNumber()).writeVarLong(request.throughEntryNumber());
     EncodedEntries.writeList(entries, page.writeInt(request.maxBytes()));
@@ -84,7 +103,7 @@ final class ReadCache {
   }
 
   /** A log has one slot, so its older tails do not displace other logs. */
-  private int getSlot(EntryRequest request) {
-    return Math.floorMod(request.name().hashCode(), slotCount);
+  private int getSlot(LogName name) {
+    return Math.floorMod(name.hashCode(), slotCount);
   }
 }

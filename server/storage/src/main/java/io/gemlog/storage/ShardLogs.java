@@ -185,7 +185,7 @@ final class ShardLogs {
 
   /** Returns the requested entries if they are among the log's last ones in memory, or null. */
   @Nullable List<Entry> readTail(EntryRequest request) {
-    List<EncodedChange> newestFirst = new ArrayList<>();
+    List<EncodedChange> newestFirst = new ArrayList<>(1);
     int pointer = index.getTailPointer(findSlot(request.name()));
     int stepCount = 0;
     long selectedBytes = 0;
@@ -202,7 +202,7 @@ final class ShardLogs {
           return null;
         }
         if (change.containsEntry(request.fromEntryNumber())) {
-          return collectEntries(request, newestFirst.reversed());
+          return collectEntries(request, newestFirst);
         }
       }
     }
@@ -217,10 +217,12 @@ final class ShardLogs {
 
   /** Leaves a malformed change to the worker's read, which reports it. */
   private static @Nullable List<Entry> collectEntries(
-      EntryRequest request, List<EncodedChange> changes) {
+      EntryRequest request, List<EncodedChange> newestFirst) {
     EntryCollector collector = new EntryCollector(request);
     try {
-      changes.forEach(collector::addChange);
+      for (int index = newestFirst.size() - 1; index >= 0; index--) {
+        collector.addChange(newestFirst.get(index));
+      }
     } catch (MalformedDataException _) {
       return null;
     }
@@ -252,20 +254,10 @@ final class ShardLogs {
 
   int prefetchNextRow() {
     return index.getLogCount()
-        + (newestBuffer == null ? 0 : prefetchRow(newestBuffer.getNextPointer() - 1));
+        + (newestBuffer == null ? 0 : newestBuffer.getPreviousPointer(newestBuffer.getNextPointer() - 1));
   }
 
-  int prefetchRow(int pointer) {
-    ChangeBuffer buffer = findBuffer(pointer);
-    return buffer == null ? 0 : buffer.getPreviousPointer(pointer);
-  }
-
-  int prefetchChange(int pointer) {
-    ChangeBuffer buffer = findBuffer(pointer);
-    return buffer == null ? 0 : buffer.prefetchChange(pointer);
-  }
-
-  private @Nullable ChangeBuffer findBuffer(int pointer) {
+  @Nullable ChangeBuffer findBuffer(int pointer) {
     ChangeBuffer buffer = newestBuffer;
     while (buffer != null && !buffer.containsPointer(pointer)) {
       buffer = buffer.older;

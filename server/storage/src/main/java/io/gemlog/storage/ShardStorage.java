@@ -62,8 +62,11 @@ public interface ShardStorage extends RecordLog {
   /** Returns the shortest TTL of any log, or -1 if none has one, without reading the disk. */
   long getMinTtlSeconds();
 
-  /** Hints that the log's state and last entry are about to be read, together with other logs. */
-  void prefetchLog(LogName name);
+  /**
+   * Hints that the log's state and last entry are about to be read, together with other logs.
+   * Returns false if the CPU cache would not hold more until then.
+   */
+  boolean tryPrefetchLog(LogName name);
 
   /** Returns the state of a log, with a {@link PropertySummary}, without reading the disk. */
   LogState getLogState(LogName name);
