@@ -21,20 +21,39 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
   private final int fromIndex;
   private final int toIndex;
 
+  /** Each delivery of a list tests this several times. It is 0 in an empty list. */
+  private final long firstNumber;
+
   private EncodedEntries(byte[] array, long[] bounds, int fromIndex, int toIndex) {
     this.array = array;
     this.bounds = bounds;
     this.fromIndex = fromIndex;
     this.toIndex = toIndex;
+    this.firstNumber =
+        isEmpty() ? 0 : new ByteReader(array, getOffset(0), getLengthBytes()).readVarLong();
+  }
+
+  /** Returns {@code entries} in arrays that take no more memory than their cost. */
+  public static EncodedEntries copyOf(List<Entry> entries) {
+    Builder builder = new Builder((int) Entry.getCostBytes(entries));
+    for (Entry entry : entries) {
+      builder.addEntry(
+          entry.number(), entry.timestampMillis(), entry.data(), 0, entry.data().length);
+    }
+    EncodedEntries built = builder.build();
+    return new EncodedEntries(
+        Arrays.copyOf(built.array, built.getLengthBytes()),
+        Arrays.copyOf(built.bounds, built.size() + 1),
+        0,
+        built.size());
   }
 
   /** Writes any list of entries, as {@link ByteWriter#writeList} does. */
   public static void writeList(List<Entry> entries, ByteWriter writer) {
     if (entries instanceof EncodedEntries encoded) {
-      int start = encoded.getOffset(0);
       writer
           .writeVarLong(encoded.size())
-          .writeRawBytes(encoded.array, start, encoded.getOffset(encoded.size()) - start);
+          .writeRawBytes(encoded.array, encoded.getOffset(0), encoded.getLengthBytes());
     } else {
       writer.writeList(entries, Entry::writeTo);
     }
@@ -59,7 +78,12 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
   }
 
   long getFirstNumber() {
-    return new ByteReader(array, getOffset(0), getOffset(size()) - getOffset(0)).readVarLong();
+    Objects.checkIndex(0, size());
+    return firstNumber;
+  }
+
+  private int getLengthBytes() {
+    return getOffset(size()) - getOffset(0);
   }
 
   int getCostBytes() {

@@ -351,13 +351,10 @@ final class ClientSession implements ConnectionHandler {
     connection.send(message);
   }
 
-  void sendDelivery(
-      List<Long> requestIds, List<Entry> entries, long lastEntryNumber, HistoryMark mark) {
-    server.metrics().add(Metric.DELIVERED_ENTRIES_TOTAL, (long) requestIds.size() * entries.size());
-    connection.sendBatched(
-        requestIds.size() == 1
-            ? new Delivery(requestIds.getFirst(), entries, lastEntryNumber, mark)
-            : new ClientMessage.SharedDelivery(requestIds, entries, lastEntryNumber, mark));
+  /** Sends a {@code delivery} of {@code entryCount} entries, counted over its subscriptions. */
+  void sendDelivery(ClientMessage delivery, long entryCount) {
+    server.metrics().add(Metric.DELIVERED_ENTRIES_TOTAL, entryCount);
+    connection.sendBatched(delivery);
   }
 
   SessionSubscriptions getSubscriptions() {

@@ -1,5 +1,7 @@
 package io.gemlog.server;
 
+import io.gemlog.storage.EntryRequest;
+
 import static io.gemlog.protocol.Checks.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -26,7 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class LogFeed extends FairTask {
   private static final int MAX_SHARING_SUBSCRIPTIONS = 1024;
 
+  /** With fewer subscriptions that read the storage, a page is unlikely to be needed again. */
+  static final int MIN_SHARING_READERS = 4;
+
+  private final MemoryAccount memory;
   private final RecentEntries recent;
+
+  /** Null unless several subscriptions have been reading since the last time that none was. */
+  private @Nullable SharedPages sharedPages;
+
+  /** The subscriptions that read the storage, or wait for their turn to do so. */
+  private int readerCount;
 
   /** A removal leaves null, and an addition goes last, so that neither disturbs a round. */
   private final List<@Nullable Subscription> subscriptions = new ArrayList<>(1);
@@ -46,11 +58,38 @@ final class LogFeed extends FairTask {
 
   LogFeed(EventLoop loop, MemoryAccount memory) {
     super(loop);
+    this.memory = memory;
     this.recent = new RecentEntries(memory);
   }
 
   int getSubscriptionCount() {
     return subscriptionCount;
+  }
+
+  void addReader() {
+    readerCount++;
+  }
+
+  void removeReader() {
+    if (--readerCount == 0 && sharedPages != null) {
+      sharedPages.releaseMemory();
+      sharedPages = null;
+    }
+  }
+
+  /** Returns the start of the result of {@code request} if another reader has read it, or null. */
+  @Nullable List<Entry> findSharedEntries(EntryRequest request) {
+    return sharedPages == null ? null : sharedPages.findEntries(request);
+  }
+
+  /** Offers consecutive {@code entries} from the storage to the other readers. */
+  void shareEntries(List<Entry> entries) {
+    if (readerCount >= MIN_SHARING_READERS && !entries.isEmpty()) {
+      if (sharedPages == null) {
+        sharedPages = new SharedPages(memory);
+      }
+      sharedPages.addPage(entries);
+    }
   }
 
   void addSubscription(Subscription subscription) {
@@ -133,8 +172,12 @@ final class LogFeed extends FairTask {
     if (nextIndex == endIndex) {
       startRound();
     }
-    if (nextIndex < endIndex) {
-      nextIndex = offerEntries(nextIndex, endIndex);
+    List<Entry> entries = recent.getEntries();
+    long maxCount = StepLimits.MAX_BYTES / (Entry.getCostBytes(entries) + 1) + 1;
+    for (long count = Math.min(maxCount, StepLimits.MAX_MESSAGES);
+        count > 0 && nextIndex < endIndex;
+        count--) {
+      nextIndex = offerEntries(entries, nextIndex, endIndex);
     }
     if (nextIndex < endIndex) {
       return true;
@@ -163,26 +206,22 @@ final class LogFeed extends FairTask {
    * Serves the subscription at {@code index}, and those after it that can share its message.
    * Returns the index of the next one, which is at most {@code limitIndex}.
    */
-  private int offerEntries(int index, int limitIndex) {
+  private int offerEntries(List<Entry> recentEntries, int index, int limitIndex) {
     Subscription first = subscriptions.get(index);
-    List<Entry> entries =
-        first == null ? List.of() : first.selectRecentEntries(recent.getEntries());
+    List<Entry> entries = first == null ? List.of() : first.selectRecentEntries(recentEntries);
     if (first == null || entries.isEmpty()) {
       return index + 1;
     }
-    List<Long> requestIds = new ArrayList<>(1);
-    requestIds.add(first.advancePast(entries));
-
-    while (requestIds.size() < Math.min(MAX_SHARING_SUBSCRIPTIONS, limitIndex - index)) {
-      Subscription next = subscriptions.get(index + requestIds.size());
-      if (next == null
-          || !next.getSession().equals(first.getSession())
-          || !next.canReceive(entries)) {
-        break;
-      }
-      requestIds.add(next.advancePast(entries));
+    int maxEnd = Math.min(index + MAX_SHARING_SUBSCRIPTIONS, limitIndex);
+    int end = index + 1;
+    while (end < maxEnd && first.canShareDelivery(subscriptions.get(end), entries)) {
+      end++;
     }
-    first.sendDelivery(requestIds, entries, Entry.getFirstNumber(entries) + entries.size() - 1);
-    return index + requestIds.size();
+    if (end == index + 1) {
+      first.deliverTail(entries);
+    } else {
+      first.deliverSharedTail(subscriptions.subList(index, end), entries);
+    }
+    return end;
   }
 }

@@ -43,11 +43,12 @@ final class ShardFeeds implements CommitListener {
     return feed == null ? 0 : feed.getSubscriptionCount();
   }
 
-  void addSubscription(LogName name, Subscription subscription) {
-    feeds
-        .computeIfAbsent(
-            name, _ -> new LogFeed(services.loop, services.subscriptionQuota.getMemory()))
-        .addSubscription(subscription);
+  LogFeed addSubscription(LogName name, Subscription subscription) {
+    LogFeed feed =
+        feeds.computeIfAbsent(
+            name, _ -> new LogFeed(services.loop, services.subscriptionQuota.getMemory()));
+    feed.addSubscription(subscription);
+    return feed;
   }
 
   void removeSubscription(LogName name, Subscription subscription) {

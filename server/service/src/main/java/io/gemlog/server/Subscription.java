@@ -1,5 +1,13 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.message.ClientMessage.SharedDelivery;
+
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+
+import java.util.ArrayList;
+
+import io.gemlog.storage.EntryRequest;
+
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
@@ -47,6 +55,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   /** The index among the subscriptions of its log, which {@link LogFeed} maintains. */
   int feedIndex;
+
+  /** Null before {@link #start}. */
+  private @Nullable LogFeed feed;
 
   private Phase phase = Phase.NEW;
   private WriteCondition condition;
@@ -101,7 +112,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
         // The primary had the next entry. The client derives the same from its first delivery.
         identity = LogIdentity.ofCreatedAfter(nextEntryNumber - 1);
       }
-      feeds.addSubscription(name, this);
+      feed = feeds.addSubscription(name, this);
       testCondition();
     }
   }
@@ -187,7 +198,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private void sendObservation() {
     observationDue = false;
     if (phase != Phase.ENDED) {
-      sendDelivery(List.of(requestId), List.of(), logs.getLogState(name).lastEntryNumber());
+      sendDelivery(List.of(), logs.getLogState(name).lastEntryNumber(), feeds.historyMark.get());
     }
   }
 
@@ -275,8 +286,8 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     if (!entries.isEmpty()) {
       // If only this delivery arrives, the client must not count the violation as observed.
       HistoryMark mark = feeds.historyMark.get();
-      session.sendDelivery(
-          List.of(advancePast(entries)),
+      advancePast(entries);
+      sendDelivery(
           entries,
           nextEntryNumber - 1,
           new HistoryMark(mark.branchId(), mark.epoch(), mark.sequence() - 1));
@@ -304,7 +315,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   /** Returns whether {@code entries} continue this cursor, within its credit. */
-  boolean canReceive(List<Entry> entries) {
+  private boolean canReceive(List<Entry> entries) {
     return phase == Phase.DELIVERING
         && readTask == null
         && Entry.getFirstNumber(entries) == nextEntryNumber
@@ -330,8 +341,30 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     return List.of();
   }
 
-  /** Returns the request id under which the caller must deliver {@code entries}. */
-  long advancePast(List<Entry> entries) {
+  /** Returns whether {@code other} can receive {@code entries} in the same message as this. */
+  boolean canShareDelivery(@Nullable Subscription other, List<Entry> entries) {
+    return other != null && other.session.equals(session) && other.canReceive(entries);
+  }
+
+  /** Delivers the selected {@code entries}, which end the log. */
+  void deliverTail(List<Entry> entries) {
+    advancePast(entries);
+    sendDelivery(entries, nextEntryNumber - 1, feeds.historyMark.get());
+  }
+
+  /** Like {@link #deliverTail}, in one message for all {@code receivers}, which include this. */
+  void deliverSharedTail(List<@Nullable Subscription> receivers, List<Entry> entries) {
+    List<Long> requestIds = new ArrayList<>(receivers.size());
+    for (Subscription receiver : receivers) {
+      requireNonNull(receiver).advancePast(entries);
+      requestIds.add(receiver.requestId);
+    }
+    session.sendDelivery(
+        new SharedDelivery(requestIds, entries, nextEntryNumber - 1, feeds.historyMark.get()),
+        (long) requestIds.size() * entries.size());
+  }
+
+  private void advancePast(List<Entry> entries) {
     if (Entry.getFirstNumber(entries) != nextEntryNumber) {
       throw new IllegalStateException(
           "a delivery of log=%s starts at entryNumber=%d instead of nextEntryNumber=%d"
@@ -340,12 +373,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     creditBytes -= Entry.getCostBytes(entries);
     nextEntryNumber += entries.size();
     observationDue = false;
-    return requestId;
   }
 
-  /** Delivers to the subscriptions {@code requestIds} of this one's connection and log. */
-  void sendDelivery(List<Long> requestIds, List<Entry> entries, long lastEntryNumber) {
-    session.sendDelivery(requestIds, entries, lastEntryNumber, feeds.historyMark.get());
+  private void sendDelivery(List<Entry> entries, long lastEntryNumber, HistoryMark mark) {
+    session.sendDelivery(new Delivery(requestId, entries, lastEntryNumber, mark), entries.size());
   }
 
   void readIfBehind() {
@@ -367,6 +398,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   private void startRead(Runnable task) {
     readTask = task;
+    requireNonNull(feed).addReader();
     session.getQueries().addDelivery(task);
   }
 
@@ -383,13 +415,26 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       onResult(List.of());
     } else {
       int maxBytes = (int) Math.min(creditBytes, session.getQueries().getMaxDeliveryBytes());
-      storage.readEntries(name, nextEntryNumber, state.lastEntryNumber(), maxBytes, this);
+      List<Entry> shared =
+          requireNonNull(feed)
+              .findSharedEntries(
+                  new EntryRequest(name, nextEntryNumber, state.lastEntryNumber(), maxBytes));
+      if (shared == null) {
+        storage.readEntries(name, nextEntryNumber, state.lastEntryNumber(), maxBytes, this);
+      } else {
+        deliverPage(shared);
+      }
     }
   }
 
   @Override
   public void onResult(List<Entry> stored) {
     List<Entry> entries = logs.cutAtLostEntry(stored);
+    requireNonNull(feed).shareEntries(entries);
+    deliverPage(entries);
+  }
+
+  private void deliverPage(List<Entry> entries) {
     if (entries.isEmpty() && logs.isSealed(name)) {
       endWithRefusal(logs.createRefusal(requestId, name));
       finishRead(0);
@@ -400,7 +445,8 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     if (phase != Phase.ENDED && !entries.isEmpty() && session.getQueries().admitResult(costBytes)) {
       // The end of a sealed log is unknown, so no delivery reaches it.
       long endNumber = logs.getLogState(name).lastEntryNumber() + (logs.isSealed(name) ? 1 : 0);
-      sendDelivery(List.of(advancePast(entries)), entries, endNumber);
+      advancePast(entries);
+      sendDelivery(entries, endNumber, feeds.historyMark.get());
     }
     finishRead(costBytes);
   }
@@ -426,6 +472,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     readTask = null;
     session.getQueries().finishDelivery(costBytes);
     readIfBehind();
+    if (phase != Phase.ENDED) {
+      requireNonNull(feed).removeReader(); // After the next read has begun, so the pages stay.
+    }
   }
 
   /** Sends the subscriber to the next primary. */
@@ -448,6 +497,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     condition = WriteCondition.NONE;
     if (readTask != null) {
       session.getQueries().cancelDelivery(readTask);
+      requireNonNull(feed).removeReader();
     }
   }
 }

@@ -5,9 +5,9 @@ import io.gemlog.protocol.LogName;
 import java.util.List;
 
 /** The arguments of {@link ShardStorage#readEntries}. */
-record EntryRequest(LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
+public record EntryRequest(LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
   /** Returns the result, or its start, given some {@code entries} from the first requested one. */
-  List<Entry> selectPage(List<Entry> entries) {
+  public List<Entry> selectPage(List<Entry> entries) {
     int maxCount = (int) Math.min(entries.size(), throughEntryNumber - fromEntryNumber + 1);
     int count =
         BinarySearch.findBoundary(

@@ -1,5 +1,11 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.protocol.message.ClientMessage.Delivery;
+
+import java.util.stream.Stream;
+
+import io.gemlog.storage.Storage;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.ConflictException;
@@ -141,6 +147,30 @@ final class ReadAndRetryScenarioTest extends ShardScenario {
 
     waitUntil(() -> deliveries.stream().allMatch(entries -> entries.size() >= expected.size()));
     assertThat(deliveries).allSatisfy(entries -> assertThat(decode(entries)).isEqualTo(expected));
+  }
+
+  /** The log is too long for a read on the loop, so only a shared page can avoid the workers. */
+  @Test
+  void laggingSubscribersShareThePageThatOneOfThemHasRead() {
+    int entryCount = 400;
+    int subscriberCount = 64;
+    int maxRunningReads = 8;
+    for (int number = 2; number <= entryCount; number++) {
+      append("n");
+    }
+    Caller reader = connectToPrimary();
+    var sent = messages.select(Delivery.class).from(primary);
+    primary.getDisk().stallWorker(Storage.READ_WORKER_NAME, Duration.ofMillis(100));
+    List<List<Entry>> deliveries =
+        Stream.generate(() -> subscribe(reader)).limit(subscriberCount).toList();
+
+    simulation.runUntil(sent::wasSent, Duration.ofSeconds(1));
+    primary.getDisk().stallWorker(Storage.READ_WORKER_NAME, Duration.ofSeconds(2));
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(deliveries)
+        .filteredOn(entries -> entries.size() == entryCount)
+        .hasSizeGreaterThan(subscriberCount - maxRunningReads);
   }
 
   /** Returns the list that receives the entries of a new subscription. */
