@@ -1,5 +1,7 @@
 package io.gemlog.protocol;
 
+import io.gemlog.protocol.codec.MalformedDataException;
+
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 
@@ -24,6 +26,10 @@ public record ReadRange(
     long lastCount) {
   public static final ReadRange ALL =
       new ReadRange(1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+
+  private static final int HAS_BEFORE = 1;
+  private static final int HAS_TIMES = 2;
+  private static final int HAS_LAST = 4;
 
   /**
    * Returns the entries from {@code fromEntryNumber}, or the last {@code lastCount} if that is 0.
@@ -80,24 +86,37 @@ public record ReadRange(
     return new EntryRange(Math.max(first, last - lastCount + 1), last);
   }
 
-  /** Writes all but {@link #fromEntryNumber}, which every version of a read has. */
+  /**
+   * Writes all but {@link #fromEntryNumber}, which every version of a read has: flags, and then the
+   * bounds that differ from those of {@link #ALL}.
+   */
   public void writeOtherBounds(ByteWriter writer) {
-    writer.writeBoolean(hasOtherBounds());
-    if (hasOtherBounds()) {
-      writer.writeVarLong(beforeEntryNumber).writeLong(sinceMillis).writeLong(untilMillis);
+    writer.writeByte(
+        (beforeEntryNumber != ALL.beforeEntryNumber ? HAS_BEFORE : 0)
+            | (hasTimeBound() ? HAS_TIMES : 0)
+            | (lastCount != ALL.lastCount ? HAS_LAST : 0));
+    if (beforeEntryNumber != ALL.beforeEntryNumber) {
+      writer.writeVarLong(beforeEntryNumber);
+    }
+    if (hasTimeBound()) {
+      writer.writeLong(sinceMillis).writeLong(untilMillis);
+    }
+    if (lastCount != ALL.lastCount) {
       writer.writeVarLong(lastCount);
     }
   }
 
   /** Reads what {@link #writeOtherBounds} wrote. */
   public static ReadRange readOtherBounds(long fromEntryNumber, ByteReader reader) {
-    return reader.readBoolean()
-        ? new ReadRange(
-            fromEntryNumber,
-            reader.readVarLong(),
-            reader.readLong(),
-            reader.readLong(),
-            reader.readVarLong())
-        : ALL.withFrom(fromEntryNumber);
+    int flags = reader.readByte();
+    if ((flags & ~(HAS_BEFORE | HAS_TIMES | HAS_LAST)) != 0) {
+      throw new MalformedDataException("unknown flags=" + flags + " in the range of a read");
+    }
+    return new ReadRange(
+        fromEntryNumber,
+        (flags & HAS_BEFORE) == 0 ? ALL.beforeEntryNumber : reader.readVarLong(),
+        (flags & HAS_TIMES) == 0 ? ALL.sinceMillis : reader.readLong(),
+        (flags & HAS_TIMES) == 0 ? ALL.untilMillis : reader.readLong(),
+        (flags & HAS_LAST) == 0 ? ALL.lastCount : reader.readVarLong());
   }
 }
