@@ -13,6 +13,8 @@ import java.util.RandomAccess;
  * page from the storage to a connection without an object per entry. {@link #get} decodes a copy.
  */
 public final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
+  private static final int MAX_HEADER_BYTES = 22;
+
   private final byte[] array;
 
   /** For each entry of the array, and for its end: the offset, above the cost of all before it. */
@@ -24,13 +26,31 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
   /** Each delivery of a list tests this several times. It is 0 in an empty list. */
   private final long firstNumber;
 
-  private EncodedEntries(byte[] array, long[] bounds, int fromIndex, int toIndex) {
+  private EncodedEntries(byte[] array, long[] bounds, int fromIndex, int toIndex, long firstNumber) {
     this.array = array;
     this.bounds = bounds;
     this.fromIndex = fromIndex;
     this.toIndex = toIndex;
-    this.firstNumber =
-        isEmpty() ? 0 : new ByteReader(array, getOffset(0), getLengthBytes()).readVarLong();
+    this.firstNumber = firstNumber;
+  }
+
+  /** Returns one entry whose data is {@code length} bytes of {@code data} from {@code offset}. */
+  public static EncodedEntries ofEntry(
+      long number, long timestampMillis, byte[] data, int offset, int length) {
+    ByteWriter writer = new ByteWriter(length + MAX_HEADER_BYTES);
+    writeEntry(number, timestampMillis, data, offset, length, writer);
+    long[] bounds = {0, encodeBound(writer.getSize(), length + Entry.OVERHEAD_BYTES)};
+    return new EncodedEntries(writer.getArray(), bounds, 0, 1, number);
+  }
+
+  private static void writeEntry(
+      long number, long timestampMillis, byte[] data, int offset, int length, ByteWriter writer) {
+    writer.writeVarLong(number).writeLong(timestampMillis);
+    writer.writeVarLong(length).writeRawBytes(data, offset, length);
+  }
+
+  private static long encodeBound(int offset, int costBytes) {
+    return (long) offset << Integer.SIZE | costBytes;
   }
 
   /** Returns {@code entries} in arrays that take no more memory than their cost. */
@@ -45,7 +65,8 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
         Arrays.copyOf(built.array, built.getLengthBytes()),
         Arrays.copyOf(built.bounds, built.size() + 1),
         0,
-        built.size());
+        built.size(),
+        built.firstNumber);
   }
 
   /** Writes any list of entries, as {@link ByteWriter#writeList} does. */
@@ -74,7 +95,11 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
   @Override
   public EncodedEntries subList(int from, int to) {
     Objects.checkFromToIndex(from, to, size());
-    return new EncodedEntries(array, bounds, fromIndex + from, fromIndex + to);
+    long number =
+        from == to
+            ? 0
+            : new ByteReader(array, getOffset(from), getOffset(to) - getOffset(from)).readVarLong();
+    return new EncodedEntries(array, bounds, fromIndex + from, fromIndex + to, number);
   }
 
   long getFirstNumber() {
@@ -99,6 +124,7 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
     private final ByteWriter writer;
     private long[] bounds = new long[2];
     private int count;
+    private long firstNumber;
 
     public Builder(int initialCapacityBytes) {
       writer = new ByteWriter(initialCapacityBytes);
@@ -106,13 +132,13 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
 
     /** Adds an entry whose data is {@code length} bytes of {@code data} from {@code offset}. */
     public void addEntry(long number, long timestampMillis, byte[] data, int offset, int length) {
-      writer.writeVarLong(number).writeLong(timestampMillis);
-      writer.writeVarLong(length).writeRawBytes(data, offset, length);
+      writeEntry(number, timestampMillis, data, offset, length, writer);
+      firstNumber = count == 0 ? number : firstNumber;
       if (count + 1 == bounds.length) {
         bounds = Arrays.copyOf(bounds, 4 * bounds.length);
       }
       int costBytes = Math.addExact(getCostBytes(), length + Entry.OVERHEAD_BYTES);
-      bounds[++count] = (long) writer.getSize() << Integer.SIZE | costBytes;
+      bounds[++count] = encodeBound(writer.getSize(), costBytes);
     }
 
     public int getCostBytes() {
@@ -120,7 +146,7 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
     }
 
     public EncodedEntries build() {
-      return new EncodedEntries(writer.getArray(), bounds, 0, count);
+      return new EncodedEntries(writer.getArray(), bounds, 0, count, firstNumber);
     }
   }
 }

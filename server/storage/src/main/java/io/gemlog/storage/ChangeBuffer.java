@@ -1,5 +1,9 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.Entry;
+
+import java.util.List;
+
 import static io.gemlog.storage.ChangeTable.PAGE_ROWS;
 
 import io.gemlog.protocol.LogName;
@@ -113,6 +117,12 @@ final class ChangeBuffer {
 
   EncodedChange readChange(int pointer, LogName likelyName) {
     return getTable().readChange(pointer - (int) firstNumber, likelyName);
+  }
+
+  /** See {@link EncodedChange#findOnlyEntry}. */
+  @Nullable List<Entry> findOnlyEntry(int pointer, LogName name, long number) {
+    int address = getTable().getChangeAddress(pointer - (int) firstNumber);
+    return memtable.getSlabs().findOnlyEntry(address, name, number);
   }
 
   int getPreviousPointer(int pointer) {

@@ -70,7 +70,7 @@ record ChangeTable(Slabs slabs, int[] pageAddresses) {
     return Prefetcher.loadLines(slabs.getArray(address), slabs.getOffset(address));
   }
 
-  private int getChangeAddress(int index) {
+  int getChangeAddress(int index) {
     return readInt(getRowAddress(index) + ADDRESS_OFFSET);
   }
 

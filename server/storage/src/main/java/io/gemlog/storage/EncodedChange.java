@@ -1,5 +1,11 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.EncodedEntries;
+
+import io.gemlog.protocol.Entry;
+
+import java.util.List;
+
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
@@ -96,6 +102,32 @@ record EncodedChange(
         array,
         bodyOffset,
         end - bodyOffset);
+  }
+
+  /**
+   * Returns the entry {@code number} of log {@code name} if the change at {@code reader}, which
+   * {@link #writeChange} wrote, consists of it, or null. It spares the most frequent read the
+   * objects of {@link #readAt}.
+   */
+  static @Nullable List<Entry> findOnlyEntry(
+      byte[] array, ByteReader reader, LogName name, long number) {
+    reader.readInt(); // The length.
+    reader.readVarLong(); // The sequence.
+    if (reader.readVarLong() != number
+        || reader.readVarLong() != 1
+        || reader.readByte() != LogChange.Append.TAG
+        || !reader.skipIfEqual(name.getBytes())) {
+      return null;
+    }
+    reader.readVarLong(); // The first entry number.
+    long timestampMillis = reader.readLong();
+    reader.readVarLong(); // The entry count.
+    int entriesLength = reader.readVarInt();
+    int end = reader.getOffset() + entriesLength;
+    int length = reader.readVarInt();
+    return length == end - reader.getOffset()
+        ? EncodedEntries.ofEntry(number, timestampMillis, array, reader.getOffset(), length)
+        : null;
   }
 
   long getFirstEntryNumber() {

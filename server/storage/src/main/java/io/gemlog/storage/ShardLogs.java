@@ -185,11 +185,25 @@ final class ShardLogs {
 
   /** Returns the requested entries if they are among the log's last ones in memory, or null. */
   @Nullable List<Entry> readTail(EntryRequest request) {
-    List<EncodedChange> newestFirst = new ArrayList<>(1);
     int pointer = index.getTailPointer(findSlot(request.name()));
+    ChangeBuffer buffer = findBuffer(pointer);
+    if (buffer == null) {
+      return null;
+    }
+    List<Entry> lastEntry =
+        request.fromEntryNumber() == request.throughEntryNumber()
+            ? buffer.findOnlyEntry(pointer, request.name(), request.fromEntryNumber())
+            : null;
+    return lastEntry != null ? lastEntry : readChain(request, buffer, pointer);
+  }
+
+  private static @Nullable List<Entry> readChain(
+      EntryRequest request, ChangeBuffer lastBuffer, int lastPointer) {
+    List<EncodedChange> newestFirst = new ArrayList<>();
+    int pointer = lastPointer;
     int stepCount = 0;
     long selectedBytes = 0;
-    for (ChangeBuffer buffer = newestBuffer; buffer != null; buffer = buffer.older) {
+    for (ChangeBuffer buffer = lastBuffer; buffer != null; buffer = buffer.older) {
       for (; buffer.containsPointer(pointer); pointer = buffer.getPreviousPointer(pointer)) {
         EncodedChange change = buffer.readChange(pointer, request.name());
         if (change.key().lastEntryNumber() - change.entryCount() < request.throughEntryNumber()) {

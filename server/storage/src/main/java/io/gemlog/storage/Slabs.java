@@ -1,5 +1,9 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.Entry;
+
+import java.util.List;
+
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +32,20 @@ record Slabs(byte[][] arrays, int offsetBits) {
   }
 
   EncodedChange readChange(int address, @Nullable LogName likelyName) {
-    byte[] array = getArray(address);
-    ByteReader reader =
-        new ByteReader(array, getOffset(address), array.length - getOffset(address));
+    ByteReader reader = openAt(address);
     long previousDistance = reader.readVarLong();
-    return EncodedChange.readAt(array, reader.getOffset(), previousDistance, likelyName);
+    return EncodedChange.readAt(getArray(address), reader.getOffset(), previousDistance, likelyName);
+  }
+
+  /** See {@link EncodedChange#findOnlyEntry}. */
+  @Nullable List<Entry> findOnlyEntry(int address, LogName name, long number) {
+    ByteReader reader = openAt(address);
+    reader.readVarLong(); // The distance from the previous sequence.
+    return EncodedChange.findOnlyEntry(getArray(address), reader, name, number);
+  }
+
+  private ByteReader openAt(int address) {
+    byte[] array = getArray(address);
+    return new ByteReader(array, getOffset(address), array.length - getOffset(address));
   }
 }
