@@ -196,9 +196,10 @@ final class LogFeed extends FairTask {
     endIndex = subscriptions.size();
     // In a short loop of their own, the cache misses of the subscriptions overlap.
     for (int index = 0; index < endIndex; index++) {
+      Subscription subscription = requireNonNull(subscriptions.get(index));
       checkState(
-          requireNonNull(subscriptions.get(index)).feedIndex == index,
-          "a subscription has lost its index");
+          subscription.feedIndex == index && !subscription.hasEnded(),
+          "a subscription has lost its index, or has ended");
     }
   }
 

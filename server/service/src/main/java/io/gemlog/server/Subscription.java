@@ -46,8 +46,14 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     ENDED
   }
 
+  // The JVM keeps this order, so what a delivery reads is in the object's first 64 bytes.
   private final ClientSession session;
   private final ShardFeeds feeds;
+  private Phase phase = Phase.NEW;
+
+  /** The task that waits for its turn or reads the storage, or null. */
+  private @Nullable Runnable readTask;
+
   private final ShardStorage storage;
   private final SealedLogs logs;
   private final long requestId;
@@ -59,7 +65,6 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   /** Null before {@link #start}. */
   private @Nullable LogFeed feed;
 
-  private Phase phase = Phase.NEW;
   private WriteCondition condition;
 
   /** Has no {@code maxCreatedAfter} before {@link #start}, or for a client before version 3. */
@@ -74,9 +79,6 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   /** Whether a property update that no entry will report has followed the latest delivery. */
   private boolean observationDue;
-
-  /** The task that waits for its turn or reads the storage, or null. */
-  private @Nullable Runnable readTask;
 
   Subscription(ClientSession session, ShardFeeds feeds, Subscribe request) {
     this.session = session;
@@ -97,6 +99,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   ClientSession getSession() {
     return session;
+  }
+
+  boolean hasEnded() {
+    return phase == Phase.ENDED;
   }
 
   int estimateBytes() {

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class RecordQueue {
   private final MemoryAccount account;
   private @Nullable ShardRecord[] records = new ShardRecord[8];
+
+  /** The charge of each record. Estimating it again would be several cache misses. */
+  private int[] charges = new int[records.length];
+
   private int head;
   private int size;
 
@@ -36,24 +40,29 @@ final class RecordQueue {
       records = Arrays.copyOf(records, 2 * size);
       System.arraycopy(records, 0, records, size, head);
       Arrays.fill(records, 0, head, null);
+      charges = Arrays.copyOf(charges, 2 * size);
+      System.arraycopy(charges, 0, charges, size, head);
     }
-    records[getSlot(size++)] = record;
-    account.addBytes(record.estimateBytes());
+    int slot = getSlot(size++);
+    records[slot] = record;
+    charges[slot] = record.estimateBytes();
+    account.addBytes(charges[slot]);
   }
 
   ShardRecord removeFirst() {
     ShardRecord record = getRecord(0);
     records[head] = null;
+    account.addBytes(-charges[head]);
     head = getSlot(1);
     size--;
-    account.addBytes(-record.estimateBytes());
     return record;
   }
 
   void truncate(long newSize) {
     while (size > newSize) {
-      account.addBytes(-getRecord(size - 1).estimateBytes());
-      records[getSlot(--size)] = null;
+      int slot = getSlot(--size);
+      account.addBytes(-charges[slot]);
+      records[slot] = null;
     }
   }
 
