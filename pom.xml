@@ -213,7 +213,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
           <!-- One JVM for each eight cores, and at least one. -->
           <forkCount>0.125C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

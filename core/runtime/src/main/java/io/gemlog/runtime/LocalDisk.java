@@ -1,5 +1,7 @@
 package io.gemlog.runtime;
 
+import java.util.function.BiConsumer;
+
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.Closeable;
@@ -43,6 +45,7 @@ public final class LocalDisk implements Disk, Closeable {
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean failed = new AtomicBoolean();
   private volatile Consumer<String> threadInitializer = name -> {};
+  private volatile BiConsumer<String, FileChannel> fileInitializer = (name, channel) -> {};
 
   private LocalDisk(
       Path directory,
@@ -124,6 +127,7 @@ public final class LocalDisk implements Disk, Closeable {
     // Java aligns direct I/O to the file system's block size, which may exceed a page.
     boolean directIoAligned = fileStore.getBlockSize() <= DiskFile.PAGE_BYTES;
     FileChannel channel = PrivateFiles.openFile(path);
+    fileInitializer.accept(name, channel);
     return new LocalDiskFile(path, channel, directIoAligned ? DirectChannel.tryOpen(path) : null);
   }
 
@@ -177,6 +181,11 @@ public final class LocalDisk implements Disk, Closeable {
   /** Each later worker thread starts by passing the name of its worker to {@code initializer}. */
   public void setThreadInitializer(Consumer<String> initializer) {
     threadInitializer = initializer;
+  }
+
+  /** Each later open passes the file's name, and its channel with the page cache, to this. */
+  public void setFileInitializer(BiConsumer<String, FileChannel> initializer) {
+    fileInitializer = initializer;
   }
 
   /** The caller bounds the number of queued tasks. Tasks submitted after close are dropped. */

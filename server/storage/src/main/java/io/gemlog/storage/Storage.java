@@ -37,6 +37,12 @@ public interface Storage {
           LISTING_WORKER_NAME,
           TRANSFER_WORKER_NAME);
 
+  /** Returns whether the storage reads that file at random offsets, and does its own read-ahead. */
+  static boolean isReadAtRandom(String fileName) {
+    return fileName.startsWith(DataDirectory.RUN_PREFIX)
+        || fileName.startsWith(DataDirectory.PROPERTIES_PREFIX);
+  }
+
   /** Receives events on the event loop, never from within a call on the storage. */
   interface Listener {
     /** The durable sequence of {@code shard} has risen. */

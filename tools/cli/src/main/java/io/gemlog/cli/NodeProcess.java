@@ -91,6 +91,12 @@ final class NodeProcess {
             ThreadScheduling.requestBackgroundPriority();
           }
         });
+    disk.setFileInitializer(
+        (name, channel) -> {
+          if (Storage.isReadAtRandom(name)) {
+            KernelReadAhead.disableFor(channel);
+          }
+        });
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
     NodeContext nodeContext = new NodeContext(runtime, runtime, disk, settings);
