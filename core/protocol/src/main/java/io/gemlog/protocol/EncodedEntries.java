@@ -26,7 +26,8 @@ public final class EncodedEntries extends AbstractList<Entry> implements RandomA
   /** Each delivery of a list tests this several times. It is 0 in an empty list. */
   private final long firstNumber;
 
-  private EncodedEntries(byte[] array, long[] bounds, int fromIndex, int toIndex, long firstNumber) {
+  private EncodedEntries(
+      byte[] array, long[] bounds, int fromIndex, int toIndex, long firstNumber) {
     this.array = array;
     this.bounds = bounds;
     this.fromIndex = fromIndex;

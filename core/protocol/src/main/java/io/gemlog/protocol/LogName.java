@@ -119,7 +119,8 @@ public final class LogName implements Comparable<LogName> {
       hash = mixBits(hash ^ (long) LONGS.get(bytes, offset));
     }
     int remainderBits = Byte.SIZE * (bytes.length - offset);
-    return mixBits(hash ^ Long.rotateLeft(Long.reverseBytes(readTrailingBytes(bytes)), remainderBits));
+    return mixBits(
+        hash ^ Long.rotateLeft(Long.reverseBytes(readTrailingBytes(bytes)), remainderBits));
   }
 
   /** Returns the 0 to 7 bytes after the last multiple of 8, as a little-endian number. */

@@ -1,9 +1,8 @@
 package io.gemlog.protocol;
 
-import io.gemlog.protocol.codec.MalformedDataException;
-
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.MalformedDataException;
 
 /**
  * The bounds of a read, all of which apply. Start from {@link #ALL}, as in {@code

@@ -1,7 +1,5 @@
 package io.gemlog.runtime;
 
-import java.util.function.BiConsumer;
-
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.Closeable;
@@ -24,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;

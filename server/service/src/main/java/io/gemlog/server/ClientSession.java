@@ -2,7 +2,6 @@ package io.gemlog.server;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 
-import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
@@ -12,7 +11,6 @@ import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.ClientMessage;
-import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
@@ -39,7 +37,6 @@ import io.gemlog.replication.Replicator;
 import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: validates each request and routes it to the primary of its shard. */

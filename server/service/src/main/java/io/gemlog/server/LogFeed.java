@@ -1,7 +1,5 @@
 package io.gemlog.server;
 
-import io.gemlog.storage.EntryRequest;
-
 import static io.gemlog.protocol.Checks.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FairTask;
 import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.storage.EntryRequest;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Comparator;

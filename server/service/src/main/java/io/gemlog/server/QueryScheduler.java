@@ -2,7 +2,6 @@ package io.gemlog.server;
 
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
-import io.gemlog.runtime.FairQueue;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages that the lagging subscriptions of one log have read from the storage, so that each
- * page is read and encoded once for all of them. Committed entries never change and their numbers
- * are never reused, so no page becomes invalid. Owned by the loop. See journal/large-fan-out.md.
+ * The pages that the lagging subscriptions of one log have read from the storage, so that each page
+ * is read and encoded once for all of them. Committed entries never change and their numbers are
+ * never reused, so no page becomes invalid. Owned by the loop. See journal/large-fan-out.md.
  */
 final class SharedPages {
   static final int MAX_BYTES = 8 << 20;

@@ -1,13 +1,5 @@
 package io.gemlog.server;
 
-import io.gemlog.protocol.message.ClientMessage.SharedDelivery;
-
-import io.gemlog.protocol.message.ClientMessage.Delivery;
-
-import java.util.ArrayList;
-
-import io.gemlog.storage.EntryRequest;
-
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
@@ -18,12 +10,16 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.SharedDelivery;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.storage.EntryRequest;
 import io.gemlog.storage.ShardStorage;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

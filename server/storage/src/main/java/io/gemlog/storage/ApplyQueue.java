@@ -15,7 +15,7 @@ final class ApplyQueue {
   private static final int BATCH_SIZE = 64;
 
   private final Prefetcher prefetcher = new Prefetcher();
-  
+
   // New for each batch, as in the prefetcher.
   private List<ShardState> states = new ArrayList<>();
   private List<ShardRecord> records = new ArrayList<>();

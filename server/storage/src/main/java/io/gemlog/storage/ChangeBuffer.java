@@ -1,14 +1,12 @@
 package io.gemlog.storage;
 
-import io.gemlog.protocol.Entry;
-
-import java.util.List;
-
 import static io.gemlog.storage.ChangeTable.PAGE_ROWS;
 
+import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.LogChange;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

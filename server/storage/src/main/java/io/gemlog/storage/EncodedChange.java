@@ -1,11 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.EncodedEntries;
-
 import io.gemlog.protocol.Entry;
-
-import java.util.List;
-
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
@@ -14,6 +10,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.LogChange;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,8 @@ import io.gemlog.protocol.LogName;
 import java.util.List;
 
 /** The arguments of {@link ShardStorage#readEntries}. */
-public record EntryRequest(LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
+public record EntryRequest(
+    LogName name, long fromEntryNumber, long throughEntryNumber, int maxBytes) {
   /** Returns the result, or its start, given some {@code entries} from the first requested one. */
   public List<Entry> selectPage(List<Entry> entries) {
     int maxCount = (int) Math.min(entries.size(), throughEntryNumber - fromEntryNumber + 1);

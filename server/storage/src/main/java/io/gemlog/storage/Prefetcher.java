@@ -1,13 +1,12 @@
 package io.gemlog.storage;
 
-import org.jspecify.annotations.Nullable;
-
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads what a batch of commits or reads will need into the CPU cache. Each step is a short loop
@@ -23,7 +22,6 @@ final class Prefetcher {
   /** Covers a typical change. The processor prefetches the rest of a longer one by itself. */
   private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
 
-  
   // New for each batch: G1 needs a memory fence for each reference stored in an old array.
   private List<ShardLogs> shards = new ArrayList<>();
   private List<LogName> names = new ArrayList<>();

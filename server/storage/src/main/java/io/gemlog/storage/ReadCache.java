@@ -1,10 +1,9 @@
 package io.gemlog.storage;
 
-import io.gemlog.protocol.LogName;
-
 import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.ArrayList;

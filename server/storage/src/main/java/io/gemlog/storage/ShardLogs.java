@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The logs of one replica in memory: their index and their recent changes. Owned by the loop. */
 final class ShardLogs {
-  /** Limits the work of a read on the loop. A longer one goes to a worker. */
-  private static final int MAX_TAIL_CHANGES = 256;
+  /**
+   * Each change costs dependent cache misses. Beyond this many, a worker is cheaper for the loop.
+   */
+  private static final int MAX_TAIL_CHANGES = 32;
 
   private static final int MAX_TAIL_BYTES = 1 << 20;
 
@@ -268,7 +270,9 @@ final class ShardLogs {
 
   int prefetchNextRow() {
     return index.getLogCount()
-        + (newestBuffer == null ? 0 : newestBuffer.getPreviousPointer(newestBuffer.getNextPointer() - 1));
+        + (newestBuffer == null
+            ? 0
+            : newestBuffer.getPreviousPointer(newestBuffer.getNextPointer() - 1));
   }
 
   @Nullable ChangeBuffer findBuffer(int pointer) {

@@ -1,11 +1,9 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
-
-import java.util.List;
-
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,8 @@ record Slabs(byte[][] arrays, int offsetBits) {
   EncodedChange readChange(int address, @Nullable LogName likelyName) {
     ByteReader reader = openAt(address);
     long previousDistance = reader.readVarLong();
-    return EncodedChange.readAt(getArray(address), reader.getOffset(), previousDistance, likelyName);
+    return EncodedChange.readAt(
+        getArray(address), reader.getOffset(), previousDistance, likelyName);
   }
 
   /** See {@link EncodedChange#findOnlyEntry}. */

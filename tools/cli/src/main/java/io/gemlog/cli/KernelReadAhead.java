@@ -29,7 +29,8 @@ final class KernelReadAhead {
     }
     try {
       // The length 0 means the whole file.
-      int error = (int) Native.FADVISE.invokeExact(getDescriptor(channel), 0L, 0L, POSIX_FADV_RANDOM);
+      int error =
+          (int) Native.FADVISE.invokeExact(getDescriptor(channel), 0L, 0L, POSIX_FADV_RANDOM);
       LOGGER.debug("posix_fadvise returned {}", error);
     } catch (Throwable cause) {
       LOGGER.warn("Cannot disable the kernel's read-ahead: {}", cause.toString());

@@ -45,7 +45,8 @@ final class VarLongTest {
   private static byte[] encodeLeb128(long value) {
     byte[] bytes = new byte[Math.max(1, (BigInteger.valueOf(value).bitLength() + 6) / 7)];
     for (int index = 0; index < bytes.length; index++) {
-      bytes[index] = (byte) ((value >>> (7 * index) & 0x7f) | (index + 1 < bytes.length ? 0x80 : 0));
+      bytes[index] =
+          (byte) ((value >>> (7 * index) & 0x7f) | (index + 1 < bytes.length ? 0x80 : 0));
     }
     return bytes;
   }

@@ -1,17 +1,12 @@
 package io.gemlog.verification.scenario;
 
-import io.gemlog.protocol.message.ClientMessage.Delivery;
-
-import java.util.stream.Stream;
-
-import io.gemlog.storage.Storage;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
@@ -19,10 +14,12 @@ import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Flow;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Published failures in which a client got a stale, uncommitted or false answer. */
