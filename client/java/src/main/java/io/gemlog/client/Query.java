@@ -18,6 +18,11 @@ abstract sealed class Query extends Request
 
   abstract void handleResult(ClientMessage result);
 
+  /** Returns whether others should be repeated first, because no result is likely to be due. */
+  boolean isIdleAt(long clockMillis) {
+    return false;
+  }
+
   /** Ends a query whose next entry a trim or delete has removed. */
   void handleRemoval(TrimmedException removal) {
     abort(RejectedException.Reason.INVALID, String.valueOf(removal.getMessage()));

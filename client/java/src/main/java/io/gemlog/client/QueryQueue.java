@@ -14,8 +14,19 @@ import java.util.function.Consumer;
 
 /** The reads, or the subscriptions, of one shard. A refused query delays no other. */
 final class QueryQueue extends RequestQueue {
-  private final RequestList<Query> sent = new RequestList<>();
+  private RequestList<Query> sent = new RequestList<>();
+
+  /**
+   * The attempts to repeat, which end in steps so that they delay no write. Until then, a result
+   * counts as if the news of the change had come later.
+   */
+  private RequestList<Query> abandoned = new RequestList<>();
+
   private final RequestList<Query> waiting = new RequestList<>();
+
+  /** The waiting subscriptions whose logs have had no recent entry. */
+  private final RequestList<Query> idle = new RequestList<>();
+
   private final FairTask resendTask;
   private final BiConsumer<Subscription, Refusal> mover;
 
@@ -31,13 +42,17 @@ final class QueryQueue extends RequestQueue {
         new FairTask(loop) {
           @Override
           protected boolean runStep() {
-            return tryRepeatFirst();
+            return runResendStep();
           }
         };
   }
 
   boolean isEmpty() {
-    return sent.isEmpty() && waiting.isEmpty();
+    return sent.isEmpty() && !hasWaitingQueries();
+  }
+
+  private boolean hasWaitingQueries() {
+    return !(abandoned.isEmpty() && waiting.isEmpty() && idle.isEmpty());
   }
 
   void addQuery(Query query) {
@@ -63,16 +78,33 @@ final class QueryQueue extends RequestQueue {
     startAttempt(query);
   }
 
-  /** Sends in steps, so that the subscriptions of a failed primary do not delay its writes. */
   @Override
   void sendWaitingRequests() {
-    if (!waiting.isEmpty() && getPrimary().requestOpen()) {
+    if (hasWaitingQueries() && getPrimary().requestOpen()) {
       resendTask.requestSteps();
     }
   }
 
-  private boolean tryRepeatFirst() {
-    Query first = waiting.getFirst();
+  private boolean runResendStep() {
+    Query first = abandoned.getFirst();
+    if (first != null) {
+      unlinkQuery(first);
+      (first.isIdleAt(getPrimary().estimateClockMillis()) ? idle : waiting).addLast(first);
+      return true;
+    }
+    first = waiting.getFirst();
+    if (first != null && first.hasDeadline()) {
+      return tryRepeatFirst(/* includesIdle= */ false);
+    }
+    if (hasWaitingQueries()) {
+      getPrimary().subscriptionScheduler.addQueue(this);
+    }
+    return false;
+  }
+
+  /** Returns whether a waiting query could be sent. */
+  boolean tryRepeatFirst(boolean includesIdle) {
+    Query first = (includesIdle && waiting.isEmpty() ? idle : waiting).getFirst();
     if (first == null || !getPrimary().isReady() || isBackingOff()) {
       return false;
     }
@@ -82,7 +114,7 @@ final class QueryQueue extends RequestQueue {
 
   @Override
   void handleResult(Request request, ClientMessage result) {
-    if (hasFailedSinceSuccess() && waiting.isEmpty()) {
+    if (hasFailedSinceSuccess() && !hasWaitingQueries()) {
       recordSuccess();
     }
     Query query = (Query) request;
@@ -95,6 +127,9 @@ final class QueryQueue extends RequestQueue {
   @Override
   void handleRefusal(Request request, Refusal refusal) {
     endAttempt(request);
+    if (abandoned.equals(request.list)) {
+      return;
+    }
     postponeQuery((Query) request);
     if (request instanceof Subscription subscription
         && (subscription.source == Subscribe.Source.BACKUP
@@ -117,7 +152,13 @@ final class QueryQueue extends RequestQueue {
 
   @Override
   void abandonAttempts() {
-    sent.forEach(this::postponeQuery);
+    if (!sent.isEmpty()) {
+      abandoned.forEach(this::postponeQuery);
+      RequestList<Query> empty = abandoned;
+      abandoned = sent;
+      sent = empty;
+      resendTask.requestSteps();
+    }
   }
 
   private void postponeQuery(Query query) {
@@ -149,6 +190,8 @@ final class QueryQueue extends RequestQueue {
   @Override
   void forEachList(Consumer<RequestList<?>> action) {
     action.accept(sent);
+    action.accept(abandoned);
     action.accept(waiting);
+    action.accept(idle);
   }
 }

@@ -72,6 +72,7 @@ final class ServerConnection implements ConnectionHandler {
   }
 
   final WriteScheduler writeScheduler;
+  final SubscriptionScheduler subscriptionScheduler;
   final LoadShedder loadShedder;
 
   private final ConnectionPool pool;
@@ -119,6 +120,7 @@ final class ServerConnection implements ConnectionHandler {
     this.pool = pool;
     this.address = address;
     this.writeScheduler = new WriteScheduler(pool.loop, this);
+    this.subscriptionScheduler = new SubscriptionScheduler(pool.loop, this);
     this.loadShedder =
         new LoadShedder(pool.loop::getNanoTime, pool.sheddingCount, pool.queuedRequestCount);
     this.backoff = new Backoff(pool.loop);
@@ -282,6 +284,7 @@ final class ServerConnection implements ConnectionHandler {
       }
       if (message instanceof Pong) {
         pingTimer.recordPong(pool.loop.getNanoTime());
+        subscriptionScheduler.handlePong();
       }
       pool.listener.onMessage(this, message);
     }

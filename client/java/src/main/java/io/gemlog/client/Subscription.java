@@ -40,6 +40,9 @@ final class Subscription extends Query implements Flow.Subscription {
   /** The window widens until half of it holds what the log gains in this time. */
   private static final long HALF_WINDOW_MILLIS = 1000;
 
+  /** A log without an entry for this long is unlikely to gain one during a failover. */
+  private static final long IDLE_MILLIS = 1000;
+
   /** Maintained by {@link ShardRoute}. */
   Subscribe.Source source;
 
@@ -147,6 +150,11 @@ final class Subscription extends Query implements Flow.Subscription {
   @Override
   int getShard(int shardCount) {
     return name.getShard(shardCount);
+  }
+
+  @Override
+  boolean isIdleAt(long clockMillis) {
+    return clockMillis - timestampMillis > IDLE_MILLIS;
   }
 
   @Override
