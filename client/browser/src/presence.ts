@@ -226,7 +226,8 @@ export class PresenceSession implements Presence {
   private fail(error: unknown): void {
     if (!this.closed) {
       this.close();
-      this.options.onError?.(toError(error));
+      // Its exception must not close the socket.
+      queueMicrotask(() => this.options.onError?.(toError(error)));
     }
   }
 }

@@ -22,11 +22,18 @@ import java.util.function.Function;
  * @param <T> the encoding of a frame, which the watchers with equal cursors share
  */
 public final class PresenceBroadcast<T> extends FairTask {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Many times the cost of a write to a socket, so that a room takes little of the loop. */
-  private static final long INTERVAL_NANOS_PER_WATCHER = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final long INTERVAL_NANOS_PER_WATCHER = TimeUnit.MICROSECONDS.toNanos(150);
+
+  /**
+   * Limits a room to 50 MB/s, whether its values are large or all of its watchers need a listing.
+   */
+  private static final long INTERVAL_NANOS_PER_BYTE = 20;
+
+  private static final long MAX_TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_CACHED_PAGES = 32;
 
@@ -38,7 +45,7 @@ public final class PresenceBroadcast<T> extends FairTask {
     void sendFrame(T frame);
   }
 
-  private record EncodedPage<T>(T frame, Cursor next) {}
+  private record EncodedPage<T>(T frame, int costBytes, Cursor next) {}
 
   private final EventLoop loop;
   private final Function<PresenceFrame, T> encoder;
@@ -49,6 +56,7 @@ public final class PresenceBroadcast<T> extends FairTask {
   private Map<Cursor, EncodedPage<T>> pages = Map.of();
   private Iterator<Watcher<T>> recipients = Collections.emptyIterator();
   private long roundVersion;
+  private long roundBytes;
 
   private boolean inRound;
   private boolean roundRequested;
@@ -123,6 +131,7 @@ public final class PresenceBroadcast<T> extends FairTask {
     inRound = true;
     roundRequested = false;
     roundVersion = table.getVersion();
+    roundBytes = 0;
     List<Watcher<T>> watchers = new ArrayList<>(cursors.keySet());
     recipients = watchers.iterator();
     pages = new HashMap<>(2);
@@ -134,6 +143,7 @@ public final class PresenceBroadcast<T> extends FairTask {
         cursor = cursors.get(watcher)) {
       EncodedPage<T> page = getPage(cursor);
       cursors.replace(watcher, page.next);
+      roundBytes += page.costBytes;
       watcher.sendFrame(page.frame);
     }
   }
@@ -142,7 +152,8 @@ public final class PresenceBroadcast<T> extends FairTask {
     EncodedPage<T> page = pages.get(cursor);
     if (page == null) {
       PresenceTable.Page read = table.readPage(cursor, roundVersion);
-      page = new EncodedPage<>(encoder.apply(read.frame()), read.next());
+      page =
+          new EncodedPage<>(encoder.apply(read.frame()), read.frame().getCostBytes(), read.next());
       if (pages.size() == MAX_CACHED_PAGES) {
         pages.clear();
       }
@@ -157,9 +168,11 @@ public final class PresenceBroadcast<T> extends FairTask {
     recipients = Collections.emptyIterator();
     table.forgetRemovals(roundVersion);
     long intervalNanos =
-        Math.min(
-            MAX_INTERVAL_NANOS,
-            Math.max(MIN_INTERVAL_NANOS, cursors.size() * INTERVAL_NANOS_PER_WATCHER));
+        Math.max(
+            MIN_INTERVAL_NANOS,
+            Math.max(
+                Math.min(MAX_INTERVAL_NANOS, cursors.size() * INTERVAL_NANOS_PER_WATCHER),
+                Math.min(MAX_TRANSFER_INTERVAL_NANOS, roundBytes * INTERVAL_NANOS_PER_BYTE)));
     nextRoundNanos = loop.getNanoTime() + intervalNanos;
     if (roundRequested) {
       loop.schedule(intervalNanos, this::requestSteps);

@@ -81,10 +81,27 @@ final class PresenceScenarioTest extends ClusterScenario {
     }
     runFor(ofMillis(100));
 
-    assertThat(frames.getSent()).hasSizeLessThan(2 * 55);
+    assertThat(frames.getSent()).hasSizeLessThan(2 * 205);
     assertThat(watcher.getValues())
         .containsExactlyInAnyOrderElementsOf(
             IntStream.rangeClosed(951, 1000).mapToObj(step -> "step " + step).toList());
+  }
+
+  @Test
+  void roomWithLargeValuesStaysWithinItsBandwidth() {
+    RecordingPresence gateway = join(first);
+    List<Presence.Delegate> tabs =
+        IntStream.range(0, 50).mapToObj(index -> gateway.addDelegate("", index, 1, "")).toList();
+    IntStream.range(0, 10).forEach(_ -> second.client().presence(LOG, _ -> {}));
+    runFor(ofSeconds(1));
+    var frames = messages.select(PresenceUpdate.class);
+    for (int step = 0; step < 40; step++) {
+      tabs.forEach(tab -> tab.setValue(new byte[PresenceState.MAX_VALUE_BYTES]));
+      runFor(ofMillis(5));
+    }
+
+    assertThat(frames.getSent().stream().mapToInt(update -> update.frame().getCostBytes()).sum())
+        .isBetween(2_000_000, 13_000_000);
   }
 
   @Test
