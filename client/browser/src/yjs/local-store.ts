@@ -25,7 +25,7 @@ export interface LocalStoreContext extends Pick<
   | "onStateChange"
   | "onError"
 > {
-  /** Whether the document has every entry that the log had when it was opened. */
+  /** Whether the document has every entry that the log had when it was opened, and has reported all of its changes. */
   isLoaded: () => boolean;
   /** Follows the binding of a document whose log has not answered. */
   onBind: () => void;

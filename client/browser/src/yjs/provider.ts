@@ -139,7 +139,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       progress,
       onStateChange: () => this.scheduleEvents(),
       onError: (error) => this.emitError(error),
-      isLoaded: () => this.isLoaded(),
+      isLoaded: () => this.isLoaded() && !this.inTransaction,
       onBind: () => {
         if (this.connection) {
           this.disconnect();
