@@ -16,6 +16,11 @@ final class RowScanCursor implements BufferedLogCursor {
   private final int oldestRow;
   private int currentRow;
 
+  /** A row is decoded to test its name, and usually needed again at once. */
+  private @Nullable EncodedChange decodedChange;
+
+  private int decodedRow;
+
   /** {@code newestRow} has the log's last change in {@code buffer}. */
   RowScanCursor(ChangeBuffer.Snapshot buffer, LogName name, int newestRow) {
     this.buffer = buffer;
@@ -77,6 +82,10 @@ final class RowScanCursor implements BufferedLogCursor {
   }
 
   private EncodedChange readChange(int row) {
-    return buffer.table().readChange(row, name);
+    if (decodedChange == null || decodedRow != row) {
+      decodedChange = buffer.table().readChange(row, name);
+      decodedRow = row;
+    }
+    return decodedChange;
   }
 }
