@@ -48,6 +48,10 @@ public final class TabGenerator implements Load {
   private final long seed;
   private final TabContext context;
   private final List<NettyRuntime> loops = new ArrayList<>();
+
+  /** As on separate machines, the other tabs do not wait for the deliveries of the large room. */
+  private final List<NettyRuntime> largeRoomLoops = new ArrayList<>();
+
   private final List<Room> rooms = new ArrayList<>();
   private final CompletableFuture<Void> loopFailure = new CompletableFuture<>();
   private List<TabUser> users = List.of();
@@ -81,6 +85,10 @@ public final class TabGenerator implements Load {
             Endpoints.resolveAddresses(urls, workload.tabs().localAddresses(), credentials));
     for (int index = 0; index < workload.generator().eventLoops(); index++) {
       loops.add(new NettyRuntime("bench-tabs-" + index, loopFailure::completeExceptionally));
+      if (workload.tabs().rooms().largeRoomTabs() > 0) {
+        largeRoomLoops.add(
+            new NettyRuntime("bench-large-room-" + index, loopFailure::completeExceptionally));
+      }
     }
   }
 
@@ -102,7 +110,8 @@ public final class TabGenerator implements Load {
       rooms.add(room);
       for (int index = 0; index < plan.tabCount(); index++) {
         UserScript script = plan.createScript(workload, index, ramp, seed);
-        NettyRuntime loop = loops.get(users.size() % loops.size());
+        NettyRuntime loop =
+            (plan.large() ? largeRoomLoops : loops).get(users.size() % loops.size());
         users.add(new TabUser(context, loop, room, script, startNanos));
       }
     }
@@ -240,13 +249,17 @@ public final class TabGenerator implements Load {
 
   /** Returns once the tasks submitted so far have run, or throws the failure of a loop. */
   private void waitForLoops() {
-    for (NettyRuntime loop : loops) {
+    for (NettyRuntime loop : listAllLoops()) {
       CompletableFuture.anyOf(loopFailure, CompletableFuture.runAsync(() -> {}, loop)).join();
     }
   }
 
+  private List<NettyRuntime> listAllLoops() {
+    return Stream.concat(loops.stream(), largeRoomLoops.stream()).toList();
+  }
+
   @Override
   public void close() {
-    loops.forEach(NettyRuntime::close);
+    listAllLoops().forEach(NettyRuntime::close);
   }
 }
