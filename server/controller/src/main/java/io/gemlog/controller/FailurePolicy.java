@@ -1,5 +1,7 @@
 package io.gemlog.controller;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
@@ -70,7 +72,7 @@ final class FailurePolicy {
     }
   }
 
-  private final Map<Member, Received> observations = new HashMap<>();
+  private final Map<Member, Received> observations = new LinkedHashMap<>();
 
   /** The observations that name a silent server, by the id of their sender. */
   private final Map<Integer, Received> reports = new TreeMap<>();
@@ -80,6 +82,7 @@ final class FailurePolicy {
 
   private final Map<Member, Long> suspensionNanosByServer = new HashMap<>();
   private long lastSuspensionNanos = -CAUTION_NANOS;
+  private @Nullable Member lastSuspendedServer;
   private long bucketFullNanos;
 
   void recordObservation(PeerObservation observation, long nowNanos) {
@@ -101,6 +104,16 @@ final class FailurePolicy {
         .removeIf(received -> nowNanos - received.receivedNanos() > OBSERVATION_LIFETIME_NANOS);
     probeNanosByServer.keySet().retainAll(observations.keySet());
     suspensionNanosByServer.values().removeIf(nanos -> nowNanos - nanos > SUSPENSION_NANOS);
+  }
+
+  /** Returns the latest observation of each server that is not absent. */
+  List<PeerObservation> getObservations() {
+    return observations.values().stream().map(Received::observation).toList();
+  }
+
+  /** Returns whether a server other than {@code server} was suspended a moment ago. */
+  boolean isAfterFailover(Member server, long nowNanos) {
+    return nowNanos - lastSuspensionNanos < CAUTION_NANOS && !server.equals(lastSuspendedServer);
   }
 
   /**
@@ -196,6 +209,7 @@ final class FailurePolicy {
     if (!isSuspended(server, nowNanos)) {
       suspensionNanosByServer.put(server, nowNanos);
       lastSuspensionNanos = nowNanos;
+      lastSuspendedServer = server;
       bucketFullNanos = Math.max(bucketFullNanos, nowNanos) + getNanosPerToken(serverCount);
     }
   }

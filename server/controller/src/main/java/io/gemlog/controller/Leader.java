@@ -46,7 +46,6 @@ import io.gemlog.protocol.message.ControlMessage.RecoveriesResult;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
-import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
@@ -115,8 +114,9 @@ final class Leader {
     this.state = state;
     this.commands = commands;
 
-    liveness = new Liveness(loop, state, context.settings().get(ControllerSettings.REPAIR_DELAY));
-    suspensions = new Suspensions(loop, state, commands, liveness);
+    SlownessPolicy slowness = new SlownessPolicy();
+    liveness = new Liveness(loop, state, slowness, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    suspensions = new Suspensions(loop, state, commands, liveness, slowness);
     relayedContacts = new RelayedContacts(loop, state);
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);
     planner =
@@ -181,7 +181,6 @@ final class Leader {
           commands.submitCommand(new Request(advance));
       case ShardAlerts alerts -> liveness.recordAlerts(alerts);
       case PeerObservation observation -> suspensions.handleObservation(observation);
-      case SlowPeers report -> liveness.recordSlowPeers(report);
       case FetchRecoveries fetch -> {
         ShardConfiguration current = state.findShard(fetch.shard());
         if (current != null) {
@@ -323,6 +322,7 @@ final class Leader {
     }
     int serverId = report.sender().serverId();
     liveness.recordReport(report, connection);
+    suspensions.sendVerdicts(connection);
     registrations.recordReport(serverId, connection);
     planner.recordLoads(serverId, report.loads());
     if (ServerRules.isUrgent(state, report)) {

@@ -14,7 +14,6 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
-import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
@@ -55,8 +54,7 @@ final class Liveness {
 
   private record ReceivedAlerts(long receivedNanos, ShardAlerts alerts) {}
 
-  private final SlowServers slowServers = new SlowServers();
-  private final IsolatedServers isolatedServers = new IsolatedServers();
+  private final SlownessPolicy slowness;
   private final SlowRelapses relapses = new SlowRelapses();
   private final SoleMemberGuard soleMembers = new SoleMemberGuard();
   private final EventLoop loop;
@@ -68,7 +66,8 @@ final class Liveness {
   private final Map<Integer, Long> lowDiskNanosByServerId = new HashMap<>();
   private final Map<Integer, ReceivedAlerts> alertsByServerId = new TreeMap<>();
 
-  Liveness(EventLoop loop, ClusterState state, long repairDelayNanos) {
+  Liveness(EventLoop loop, ClusterState state, SlownessPolicy slowness, long repairDelayNanos) {
+    this.slowness = slowness;
     this.loop = loop;
     this.state = state;
     this.repairDelayNanos = repairDelayNanos;
@@ -94,30 +93,9 @@ final class Liveness {
     }
   }
 
-  /** Ignores the servers that are down, which their peers cannot tell from unreachable ones. */
-  void recordSlowPeers(SlowPeers report) {
-    for (SlowServer slowServer : report.servers()) {
-      ServerInfo server = state.getView().findServer(slowServer.serverId());
-      if (server == null || !isRunning(server.toMember())) {
-        continue;
-      }
-      if (server.toMember().equals(report.sender())) {
-        Stream<Integer> runningServerIds =
-            state.getView().getServers().stream()
-                .filter(other -> isRunning(other.toMember()))
-                .map(ServerInfo::id);
-        isolatedServers.addReport(server.id(), runningServerIds, loop.getNanoTime());
-      } else {
-        slowServers.addReport(report.sender().serverId(), slowServer, loop.getNanoTime());
-      }
-    }
-  }
-
   /** Returns why {@code serverId} is slow or unreachable for its peers, or null if it is not. */
   SlowServer.@Nullable Cause findSlowCause(int serverId) {
-    return isolatedServers.isAtFault(serverId, loop.getNanoTime())
-        ? SlowServer.Cause.SILENCE
-        : slowServers.findCause(serverId, loop.getNanoTime());
+    return slowness.findCause(state.getView().getServer(serverId).toMember());
   }
 
   /**
@@ -180,6 +158,13 @@ final class Liveness {
     Contact contact = contacts.get(server.serverId());
     if (contact != null && contact.connection() != null) {
       contact.connection().send(message);
+    }
+  }
+
+  /** Sends {@code message} to every server that has reported. */
+  void sendToAllServers(Message message) {
+    for (ServerInfo server : state.getView().getServers()) {
+      sendToServer(server.toMember(), message);
     }
   }
 

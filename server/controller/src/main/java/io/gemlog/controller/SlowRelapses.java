@@ -17,7 +17,7 @@ final class SlowRelapses {
   /** Slowness is a relapse within this time after the last slowness or restriction. */
   private static final long MAX_GAP_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  private static final long FIRST_RESTRICTION_NANOS = TimeUnit.MINUTES.toNanos(15);
+  private static final long FIRST_RESTRICTION_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long MAX_RESTRICTION_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int RESTRICTION_FACTOR = 4;
 

@@ -11,6 +11,7 @@ import io.gemlog.protocol.cluster.WitnessRanking;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,23 +19,48 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the proposals with which the surviving primary of each shard would exchange a server for
- * a witness. Each is an ordinary compare-and-set. None lowers a copy count, so none restricts the
- * acknowledgments of its proposer, which therefore need not know of it.
+ * Creates the proposals with which a member of each shard would appoint a witness. Each is an
+ * ordinary compare-and-set. None lowers a copy count, so none restricts the acknowledgments of its
+ * proposer, which therefore need not know of it.
  *
  * @param usablePeers returns the peers with which a server could continue a shard
  */
 record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usablePeers) {
   /** Returns no proposal for a shard that would lose a copy, or its second member. */
   List<Propose> planSuspension(Member suspect) {
-    ClusterView view = state.getView();
     String reason = suspect + " is suspended for its silence";
+    return planShards(
+        current -> current.hasCopyOn(suspect.serverId()) ? planExchange(current, suspect, reason) : null);
+  }
+
+  /**
+   * Hands each shard that lacks a copy to a backup that reaches a spare server, once its primary
+   * has left it so from one call to the next.
+   *
+   * @param incompleteVersions what the previous call has stored in it
+   */
+  List<Propose> planMissingCopies(Map<Integer, Long> incompleteVersions) {
+    Map<Integer, Long> previousVersions = new HashMap<>(incompleteVersions);
+    incompleteVersions.clear();
+    return planShards(
+        current -> {
+          if (current.getCopyCount() >= current.targets().size()) {
+            return null;
+          }
+          incompleteVersions.put(current.shard(), current.version());
+          return previousVersions.getOrDefault(current.shard(), 0L) == current.version()
+              ? planHandoff(current)
+              : null;
+        });
+  }
+
+  private List<Propose> planShards(Function<ShardConfiguration, @Nullable Proposal> planner) {
+    ClusterView view = state.getView();
     Map<Member, Propose> requests = new LinkedHashMap<>();
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardConfiguration current = view.getShard(shard);
-      Proposal proposal =
-          current.hasCopyOn(suspect.serverId()) ? planShard(current, suspect, reason) : null;
-      if (proposal != null) {
+      Proposal proposal = current.isFenced() ? null : planner.apply(current);
+      if (proposal != null && !RebootRules.isFrozen(state, current)) {
         Member primary = proposal.members().getFirst();
         requests.putIfAbsent(primary, new Propose(primary, new ArrayList<>()));
         requests.get(primary).proposals().add(proposal);
@@ -43,20 +69,37 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
     return List.copyOf(requests.values());
   }
 
-  private @Nullable Proposal planShard(ShardConfiguration current, Member suspect, String reason) {
+  private @Nullable Proposal planExchange(ShardConfiguration current, Member suspect, String reason) {
     List<Member> members = new ArrayList<>(current.members());
-    List<Member> witnesses = new ArrayList<>();
-    for (Witness witness : current.witnesses()) {
-      witnesses.add(witness.member());
-    }
-    if (current.isFenced()
-        || RebootRules.isFrozen(state, current)
-        || !(members.remove(suspect) || witnesses.remove(suspect))
-        || members.size() < 2) {
+    List<Member> witnesses = listWitnesses(current);
+    if (!(members.remove(suspect) || witnesses.remove(suspect)) || members.size() < 2) {
       return null;
     }
     Member primary =
         suspect.equals(current.getPrimary()) ? current.selectSuccessor() : current.getPrimary();
+    return planWithPrimary(current, primary, members, witnesses, reason);
+  }
+
+  private @Nullable Proposal planHandoff(ShardConfiguration current) {
+    String reason = "handoff to a backup that reaches a spare server";
+    if (current.members().size() < 2 || planWithPrimary(current, current.getPrimary(), current.members(), listWitnesses(current), reason) != null) {
+      return null;
+    }
+    return planWithPrimary(current, current.selectSuccessor(), current.members(), listWitnesses(current), reason);
+  }
+
+  private static List<Member> listWitnesses(ShardConfiguration current) {
+    List<Member> witnesses = new ArrayList<>();
+    for (Witness witness : current.witnesses()) {
+      witnesses.add(witness.member());
+    }
+    return witnesses;
+  }
+
+  /** Returns null unless {@code primary} reaches the remaining copies, and a witness if one lacks. */
+  private @Nullable Proposal planWithPrimary(
+      ShardConfiguration current, Member primary, List<Member> remainingMembers, List<Member> witnesses, String reason) {
+    List<Member> members = new ArrayList<>(remainingMembers);
     members.remove(primary);
     members.addFirst(primary);
     List<Member> copySet = new ArrayList<>(members);

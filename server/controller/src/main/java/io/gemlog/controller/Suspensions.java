@@ -1,5 +1,9 @@
 package io.gemlog.controller;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import io.gemlog.runtime.Connection;
+import io.gemlog.protocol.message.ControlMessage.SlowServers;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.protocol.cluster.Member;
@@ -15,18 +19,23 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out the actions of the {@link FailurePolicy}. Local to one term of a leader. */
+/** Carries out the decisions of {@link FailurePolicy} and {@link SlownessPolicy}. Local to one term of a leader. */
 final class Suspensions {
   private static final Logger LOG = LoggerFactory.getLogger(Suspensions.class);
 
   /** A plan visits every shard, so one server's is repeated no sooner than this. */
   private static final long PLAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** The verdicts visit every link, so they are updated no more often than this. */
+  private static final long VERDICT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final EventLoop loop;
   private final ClusterState state;
   private final CommandQueue commands;
   private final Liveness liveness;
   private final FailurePolicy policy = new FailurePolicy();
+  private final SlownessPolicy slowness;
+  private final Runnable verdictTask = this::updateVerdicts;
 
   /** It follows all input that is ready, which may withdraw a report. */
   private final DeferredTask decisionTask;
@@ -34,7 +43,16 @@ final class Suspensions {
   /** By server id. {@link Long#MAX_VALUE} until the last plan is decided. */
   private final Map<Integer, Long> nextPlanNanos = new HashMap<>();
 
-  Suspensions(EventLoop loop, ClusterState state, CommandQueue commands, Liveness liveness) {
+  /** The versions of the shards that lacked a copy in the last round. */
+  private final Map<Integer, Long> incompleteVersions = new HashMap<>();
+
+  private boolean verdictsScheduled;
+
+  /** Null until every running server has had the time to send an observation. */
+  private @Nullable SlowServers verdicts;
+
+  Suspensions(EventLoop loop, ClusterState state, CommandQueue commands, Liveness liveness, SlownessPolicy slowness) {
+    this.slowness = slowness;
     this.loop = loop;
     this.state = state;
     this.commands = commands;
@@ -46,27 +64,56 @@ final class Suspensions {
     if (state.isReady(observation.sender())) {
       policy.recordObservation(observation, loop.getNanoTime());
       decisionTask.request();
+      if (!verdictsScheduled) {
+        verdictsScheduled = true;
+        loop.schedule(VERDICT_INTERVAL_NANOS, verdictTask);
+      }
+    }
+  }
+
+  /** Repeats the verdicts, which a server that has reconnected may have missed. */
+  void sendVerdicts(Connection connection) {
+    if (verdicts != null) {
+      connection.send(verdicts);
     }
   }
 
   void runRound() {
     policy.forgetAbsentServers(loop.getNanoTime());
+if (state.getView().hasSpareServer()) {
+    createPlanner().planMissingCopies(incompleteVersions).forEach(request -> commands.submitCommand(new Request(request)));
+}
   }
 
-  /** Returns the proposals that would suspend {@code suspect} now. */
-  List<Propose> planSuspension(Member suspect) {
+  private void updateVerdicts() {
+    verdictsScheduled = false;
+    if (!liveness.isWarm()) {
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    boolean changed =
+        slowness.updateVerdicts(
+            policy.getObservations().stream()
+                .filter(observation -> liveness.isRunning(observation.sender()))
+                .toList(),
+            server -> state.getView().hasSpareServer() && !policy.isAfterFailover(server, nowNanos),
+            nowNanos);
+    verdicts = new SlowServers(slowness.getSlowServers());
+    if (changed) {
+      LOG.info("The slow servers are now {}", verdicts.servers());
+      liveness.sendToAllServers(verdicts);
+    }
+  }
+
+  private SuspensionPlanner createPlanner() {
     long nowNanos = loop.getNanoTime();
     Map<Member, List<Member>> usablePeers = new HashMap<>();
     return new SuspensionPlanner(
-            state,
-            primary ->
-                usablePeers.computeIfAbsent(
-                    primary,
-                    _ ->
-                        liveness.isRunning(primary)
-                            ? policy.getUsablePeers(primary, nowNanos)
-                            : List.of()))
-        .planSuspension(suspect);
+        state,
+        primary ->
+            usablePeers.computeIfAbsent(
+                primary,
+                _ -> liveness.isRunning(primary) ? policy.getUsablePeers(primary, nowNanos) : List.of()));
   }
 
   private void applyPolicy() {
@@ -86,7 +133,7 @@ final class Suspensions {
   private void suspendServer(Member server, long nowNanos) {
     nextPlanNanos.put(server.serverId(), nowNanos + PLAN_INTERVAL_NANOS);
     int shardCount = 0;
-    for (Propose request : planSuspension(server)) {
+    for (Propose request : createPlanner().planSuspension(server)) {
       if (commands.submitCommand(new Request(request), _ -> finishPlan(server))) {
         nextPlanNanos.put(server.serverId(), Long.MAX_VALUE);
         shardCount += request.proposals().size();

@@ -135,7 +135,7 @@ class FailurePolicyTest {
             IntStream.rangeClosed(1, SERVER_COUNT)
                 .filter(id -> id != senderId && !silent.contains(id))
                 .mapToObj(FailurePolicyTest::createMember)
-                .toList()),
+                .toList(), List.of()),
         getNowNanos());
   }
 

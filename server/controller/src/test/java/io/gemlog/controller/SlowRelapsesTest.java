@@ -21,13 +21,13 @@ class SlowRelapsesTest {
   @Test
   void restrictionGrowsWithEachRelapseAndEndsWithARestart() {
     recordSlowness(SERVER, 0, 10);
-    assertThat(isRestricted(SERVER, 909)).isTrue();
-    assertThat(isRestricted(SERVER, 910)).isFalse();
+    assertThat(isRestricted(SERVER, 69)).isTrue();
+    assertThat(isRestricted(SERVER, 70)).isFalse();
 
-    recordSlowness(SERVER, 1_000);
-    assertThat(isRestricted(SERVER, 4_599)).isTrue();
-    assertThat(isRestricted(new Member(1, 2), 4_599)).isFalse();
-    assertThat(isRestricted(SERVER, 4_600)).isFalse();
+    recordSlowness(SERVER, 100);
+    assertThat(isRestricted(SERVER, 339)).isTrue();
+    assertThat(isRestricted(new Member(1, 2), 339)).isFalse();
+    assertThat(isRestricted(SERVER, 340)).isFalse();
   }
 
   @Test

@@ -215,13 +215,10 @@ final class MembershipPolicy {
     return false;
   }
 
-  /**
-   * Returns whether it has proposed a handoff, because only a backup reaches a learner, or a spare
-   * server that could add a missing copy.
-   */
+  /** Returns whether it has proposed a handoff, because only a backup reaches a learner. */
   private boolean avoidCutPath() {
     long nowNanos = context.loop().getNanoTime();
-    for (int serverId : listNeededServerIds()) {
+    for (int serverId : replica.getConfiguration().targets()) {
       Peer peer = context.peers().findLatestPeer(serverId);
       Member successor =
           peer != null && context.peers().isUnreachable(peer) ? findBackupReaching(peer) : null;
@@ -236,19 +233,6 @@ final class MembershipPolicy {
     }
     cutPathSinceNanos = Long.MAX_VALUE;
     return false;
-  }
-
-  /** Returns the targets and, while a witness is missing, the watched servers that could be one. */
-  private List<Integer> listNeededServerIds() {
-    ShardConfiguration configuration = replica.getConfiguration();
-    if (!lacksWitness(configuration)) {
-      return configuration.targets();
-    }
-    Stream<Integer> spareIds =
-        context.peers().getWatchedPeers().stream()
-            .map(peer -> peer.getMember().serverId())
-            .filter(serverId -> !context.view().getServer(serverId).draining());
-    return Stream.concat(configuration.targets().stream(), spareIds).toList();
   }
 
   /** Returns a backup with fast paths to {@code remote}, and to the peers that this server has. */

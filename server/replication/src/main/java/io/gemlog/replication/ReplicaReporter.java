@@ -12,7 +12,6 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
-import io.gemlog.protocol.message.ControlMessage.SlowPeers;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.Storage;
@@ -59,10 +58,6 @@ final class ReplicaReporter {
     context.metrics().set(Metric.LOG_INDEX_LIMIT_BYTES, storage.getIndexMemory().getLimitBytes());
     sendAlerts(replicas);
     context.peers().getSilenceMonitor().sendObservation();
-    List<SlowServer> slowServers = context.peers().listSlowServers();
-    if (!slowServers.isEmpty()) {
-      context.controllers().send(new SlowPeers(context.self(), slowServers));
-    }
   }
 
   private void sendReport(List<Replica> replicas, long nowNanos) {

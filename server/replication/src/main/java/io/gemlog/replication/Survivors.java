@@ -50,12 +50,19 @@ final class Survivors {
       boolean witness = !configuration.members().contains(member);
       if (peers.getStatus(member) == PeerStatus.SLOW
           && failed.size() < removableCount
-          && (witness || !lacksSlowMember)) {
+          && (witness || (!lacksSlowMember && mayRemoveSlowMember(peers, configuration, member)))) {
         failed.add(member);
         lacksSlowMember |= !witness;
       }
     }
     return failed;
+  }
+
+  /** Only lasting slowness justifies leaving a sole member. */
+  private static boolean mayRemoveSlowMember(
+      Peers peers, ShardConfiguration configuration, Member member) {
+    Peer peer = peers.findPeer(member);
+    return configuration.members().size() > 2 || (peer != null && peer.hasSlowPath());
   }
 
   private static boolean hasSlowLearner(Peers peers, ShardConfiguration configuration) {

@@ -24,21 +24,20 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
 
   /**
    * Returns how many members or witnesses may be removed for being slow. A witness must replace
-   * each of them, unless no spare server runs; then two copies and {@code min-replicas} must
-   * remain.
+   * each of them, unless the cluster has no spare server; then two copies and {@code min-replicas}
+   * must remain.
    */
   int countDispensableCopies() {
     int availableCount = configuration.getCopyCount();
-    int requiredCount = Math.max(2, context.settings().minReplicas());
     for (Peer peer : context.peers().getWatchedPeers()) {
       if (!configuration.hasCopyOn(peer.getMember().serverId())
-          && !context.view().getServer(peer.getMember().serverId()).draining()
-          && !peer.getStatus().isAtLeast(PeerStatus.SUSPECTED)) {
-        requiredCount = Math.max(requiredCount, configuration.targets().size());
-        availableCount += isUsable(peer) ? 1 : 0;
+          && !isDraining(peer.getMember())
+          && isUsable(peer)) {
+        availableCount++;
       }
     }
-    return availableCount - requiredCount;
+    int requiredCount = context.view().hasSpareServer() ? configuration.targets().size() : 2;
+    return availableCount - Math.max(requiredCount, context.settings().minReplicas());
   }
 
   /** Returns whether {@code copyCount} is so low that any witness is better than none. */
@@ -97,6 +96,9 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       // A shard that is waiting anyway tries every server that may run before it continues alone.
       boolean lastResort =
           isUrgent(copySet.size()) && (responsive || (stalled && peer.isPossiblyReachable()));
+      // A slow copy is better than none, except where no spare server could ever replace it.
+      lastResort |=
+          responsive && peer.getStatus() == PeerStatus.SLOW && context.view().hasSpareServer();
       int healthRank = usable ? (isPreferred(peer) ? 0 : 1) : (responsive ? 2 : 3);
       long score =
           ((long) healthRank << WitnessRanking.COST_BITS)

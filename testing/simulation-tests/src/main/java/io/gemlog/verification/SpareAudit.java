@@ -58,13 +58,8 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
             proposal.isDryRun() ? 0 : proposal.getCopySet().size(),
             Math::max);
       }
-    } else if (message instanceof LatencyProbe probe) {
-      // A primary adopts the verdicts of its peers, and does not repeat them in its own probes.
-      seriesByLink.keySet().removeIf(link -> probe.slowServerIds().contains(link.spareId()));
-      if (!probe.reply()) {
-        recordProbe(
-            new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
-      }
+    } else if (message instanceof LatencyProbe probe && !probe.reply()) {
+      recordProbe(new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
     }
   }
 

@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
     long stalledUntilNanos;
     double lossProbability;
     boolean refusing;
+    int maxPacketBytes = Integer.MAX_VALUE;
   }
 
   /** The bandwidth that all links from one machine, or to one, share. */
@@ -96,6 +97,11 @@ public final class SimulatedNetwork {
    */
   public void setPacketLoss(SimulatedMachine source, SimulatedMachine target, double probability) {
     getLink(source, target).lossProbability = probability;
+  }
+
+  /** Makes each larger frame on one link block its connection for good, as a wrong MTU does. */
+  public void limitPacketSize(SimulatedMachine source, SimulatedMachine target, int maxBytes) {
+    getLink(source, target).maxPacketBytes = maxBytes;
   }
 
   /** Limits the stream data that {@code source} sends on all links together. */
@@ -163,7 +169,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Ends every cut, refusal, stall, extra delay, packet loss and bandwidth limit. */
+  /** Ends every cut, refusal, stall, extra delay, packet loss, and limit of size or bandwidth. */
   public void healAllLinks() {
     links.clear();
     uplinks.clear();
@@ -214,6 +220,9 @@ public final class SimulatedNetwork {
   long drawFrameArrivalNanos(SimulatedMachine source, SimulatedMachine target, int sizeBytes) {
     Link link = getLink(source, target);
     long sentNanos = simulation.getNowNanos();
+    if (sizeBytes > link.maxPacketBytes) {
+ return sentNanos + TimeUnit.DAYS.toNanos(1);
+}
     Uplink uplink = uplinks.getOrDefault(source, downlinks.get(target));
     if (uplink != null) {
       sentNanos =

@@ -81,6 +81,20 @@ public final class ClusterView {
     return servers.size();
   }
 
+  /** Returns whether more servers are meant to hold data than a shard has copies. */
+  public boolean hasSpareServer() {
+    int count = 0;
+    for (Versioned<ServerInfo> entry : servers.values()) {
+      ServerInfo server = entry.value();
+      if (!server.draining()
+          && server.hasDiskOf(server.toMember())
+          && ++count > ShardConfiguration.REPLICATION_FACTOR) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns all servers in id order. */
   public List<ServerInfo> getServers() {
     return servers.values().stream().map(Versioned::value).toList();

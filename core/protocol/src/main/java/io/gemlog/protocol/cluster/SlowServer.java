@@ -3,8 +3,8 @@ package io.gemlog.protocol.cluster;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 
-/** A server that responds much later than the other peers of some server. */
-public record SlowServer(int serverId, Cause cause) {
+/** The leader's verdict that a server responds much later than the others. */
+public record SlowServer(Member server, Cause cause) {
   /** Where the time went. The order is part of the wire format. */
   public enum Cause {
     /** No response has arrived that could tell. */
@@ -26,10 +26,11 @@ public record SlowServer(int serverId, Cause cause) {
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(serverId).writeEnum(cause);
+    server.writeTo(writer);
+ writer.writeEnum(cause);
   }
 
   public static SlowServer readFrom(ByteReader reader) {
-    return new SlowServer(reader.readVarInt(), reader.readEnum(Cause.values()));
+    return new SlowServer(Member.readFrom(reader), reader.readEnum(Cause.values()));
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
@@ -140,18 +141,15 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /**
-   * The peers that {@code sender} finds slow. If there are any, it accompanies each {@link Report}.
-   */
-  record SlowPeers(Member sender, List<SlowServer> servers) implements ControlMessage {
+  /** All of the leader's verdicts. It follows each change of them, and answers a {@link Report}. */
+  record SlowServers(List<SlowServer> servers) implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
-      sender.writeTo(writer);
       writer.writeList(servers, SlowServer::writeTo);
     }
 
-    static SlowPeers readFrom(ByteReader reader) {
-      return new SlowPeers(Member.readFrom(reader), reader.readList(SlowServer::readFrom));
+    static SlowServers readFrom(ByteReader reader) {
+      return new SlowServers(reader.readList(SlowServer::readFrom));
     }
   }
 
@@ -169,23 +167,25 @@ public sealed interface ControlMessage extends Message {
 
   /**
    * What {@code sender} knows of its peers. It accompanies each {@link Report}, and is repeated
-   * every few milliseconds while a peer is silent.
+   * every few milliseconds while a peer is silent, and every heartbeat while one is overdue.
    *
    * @param usablePeers those with which {@code sender} could continue a shard as its primary
+   * @param delays one for each watched peer
    */
-  record PeerObservation(Member sender, List<SilentPeer> silentPeers, List<Member> usablePeers)
+  record PeerObservation(Member sender, List<SilentPeer> silentPeers, List<Member> usablePeers, List<PeerDelay> delays)
       implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       sender.writeTo(writer);
       writer.writeList(silentPeers, SilentPeer::writeTo).writeList(usablePeers, Member::writeTo);
+writer.writeList(delays, PeerDelay::writeTo);
     }
 
     static PeerObservation readFrom(ByteReader reader) {
       return new PeerObservation(
           Member.readFrom(reader),
           reader.readList(SilentPeer::readFrom),
-          reader.readList(Member::readFrom));
+          reader.readList(Member::readFrom), reader.readList(PeerDelay::readFrom));
     }
   }
 

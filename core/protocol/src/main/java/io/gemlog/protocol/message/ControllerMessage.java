@@ -74,6 +74,21 @@ public sealed interface ControllerMessage extends Message {
   }
 
   /**
+   * Zero bytes that the receiver ignores. They block a connection that loses only large packets, so
+   * that it does not seem to work.
+   */
+  record Padding(int byteCount) implements ControllerMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeBytes(new byte[byteCount]);
+    }
+
+    static Padding readFrom(ByteReader reader) {
+      return new Padding(reader.readBytes().length);
+    }
+  }
+
+  /**
    * The end of a Raft log. A higher one holds every committed entry of a lower one.
    *
    * @param generation 0 for the group that bootstrap formed; each forced recovery raises it

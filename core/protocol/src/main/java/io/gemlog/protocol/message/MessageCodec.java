@@ -95,7 +95,7 @@ public final class MessageCodec {
     registerType(
         105, ControlMessage.RecoveriesResult.class, ControlMessage.RecoveriesResult::readFrom);
     registerType(99, ControlMessage.StoredView.class, ControlMessage.StoredView::readFrom);
-    registerType(94, ControlMessage.SlowPeers.class, ControlMessage.SlowPeers::readFrom);
+    registerType(94, ControlMessage.SlowServers.class, ControlMessage.SlowServers::readFrom);
     registerType(
         96, ControlMessage.PeerObservation.class, ControlMessage.PeerObservation::readFrom);
     registerType(
@@ -106,6 +106,7 @@ public final class MessageCodec {
     registerType(113, ControllerMessage.Probe.class, ControllerMessage.Probe::readFrom);
     registerType(114, ControllerMessage.ProbeResult.class, ControllerMessage.ProbeResult::readFrom);
     registerType(115, ControllerMessage.Fragment.class, ControllerMessage.Fragment::readFrom);
+    registerType(116, ControllerMessage.Padding.class, ControllerMessage.Padding::readFrom);
     registerType(120, ArbiterMessage.RequestVote.class, ArbiterMessage.RequestVote::readFrom);
     registerType(121, ArbiterMessage.RecordLogEnd.class, ArbiterMessage.RecordLogEnd::readFrom);
     registerType(122, ArbiterMessage.ArbiterState.class, ArbiterMessage.ArbiterState::readFrom);

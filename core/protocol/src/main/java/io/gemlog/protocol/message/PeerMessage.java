@@ -69,11 +69,10 @@ public sealed interface PeerMessage extends Message {
   /**
    * Measures the delay of a link and of its other end. It does not wait for a {@link ViewMarker}.
    *
-   * @param id rises with each request of the sender, and is repeated by the reply; 0 if unsolicited
+   * @param id rises with each request of the sender, and is repeated by the reply
    * @param stallMicros how long the sender's current sync has taken or is expected to take
    * @param pauseMicros how long the sender's event loop has just been held up
    * @param lateServerIds the peers whose replies to the sender are late, or that it finds failed
-   * @param slowServerIds those of them that the sender has found slow
    * @param reachesLeader whether the leader of the controllers responds to the sender
    * @param paddingBytes the number of zero bytes that follow, to test the path with full packets
    */
@@ -83,7 +82,6 @@ public sealed interface PeerMessage extends Message {
       long stallMicros,
       long pauseMicros,
       List<Integer> lateServerIds,
-      List<Integer> slowServerIds,
       boolean reachesLeader,
       int paddingBytes)
       implements PeerMessage {
@@ -94,13 +92,8 @@ public sealed interface PeerMessage extends Message {
           .writeBoolean(reply)
           .writeVarLong(stallMicros)
           .writeVarLong(pauseMicros);
-      writeIds(lateServerIds, writer);
-      writeIds(slowServerIds, writer);
+      writer.writeList(lateServerIds, (serverId, output) -> output.writeVarLong(serverId));
       writer.writeBoolean(reachesLeader).writeBytes(new byte[paddingBytes]);
-    }
-
-    private static void writeIds(List<Integer> serverIds, ByteWriter writer) {
-      writer.writeList(serverIds, (serverId, output) -> output.writeVarLong(serverId));
     }
 
     static LatencyProbe readFrom(ByteReader reader) {
@@ -109,7 +102,6 @@ public sealed interface PeerMessage extends Message {
           reader.readBoolean(),
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readList(ByteReader::readVarInt),
           reader.readList(ByteReader::readVarInt),
           reader.readBoolean(),
           reader.readBytes().length);

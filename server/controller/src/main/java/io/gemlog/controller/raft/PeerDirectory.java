@@ -1,5 +1,6 @@
 package io.gemlog.controller.raft;
 
+import io.gemlog.protocol.message.ControllerMessage.Padding;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
@@ -42,6 +43,11 @@ final class PeerDirectory {
   private static final int MAX_PEER_COUNT = 64;
   private static final int LARGE_MESSAGE_BYTES = 256 << 10;
   private static final int MAX_QUEUED_BYTES = 8 << 20;
+
+  /** Exceeds a jumbo frame. A leader that cannot exchange those must not stay in office. */
+  private static final Padding PADDING = new Padding(10_000);
+
+  private static final long PADDING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final Network network;
@@ -162,6 +168,7 @@ final class PeerDirectory {
     private @Nullable ProbeResult result;
     private long resultNanos = loop.getNanoTime();
     private long connectNanos;
+    private long nextPaddingNanos;
     private String refusal = "";
 
     // The results on a connection answer its probes in order.
@@ -217,6 +224,10 @@ final class PeerDirectory {
         resultCount = probeCount;
         connection = network.connect(address, this);
         connection.send(hello.withBootstrapId(bootstrapId.getAsLong()));
+        nextPaddingNanos = connectNanos;
+      } else if (remoteHello != null && loop.getNanoTime() >= nextPaddingNanos) {
+        nextPaddingNanos = loop.getNanoTime() + PADDING_INTERVAL_NANOS;
+        connection.send(PADDING);
       }
       connection.send(new Probe(ownAddress, false));
       probeCount++;

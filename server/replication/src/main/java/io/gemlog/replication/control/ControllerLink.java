@@ -1,5 +1,7 @@
 package io.gemlog.replication.control;
 
+import io.gemlog.protocol.message.ControlMessage.SlowServers;
+import io.gemlog.protocol.cluster.SlowServer;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
@@ -75,6 +77,7 @@ public final class ControllerLink {
   private final List<Runnable> leaderListeners = new ArrayList<>();
   private Consumer<FloorsRaised> floorHandler = _ -> {};
   private Runnable observationHandler = () -> {};
+  private Consumer<List<SlowServer>> verdictHandler = _ -> {};
   private @Nullable Channel leader;
   private long leaderTerm;
   private long pushedIndex;
@@ -146,6 +149,11 @@ public final class ControllerLink {
   /** Sets what answers the leader's {@link RequestObservation}. */
   public void setObservationHandler(Runnable handler) {
     observationHandler = handler;
+  }
+
+  /** Sets what receives the leader's {@link SlowServers}. */
+  public void setVerdictHandler(Consumer<List<SlowServer>> handler) {
+    verdictHandler = handler;
   }
 
   void setFloorHandler(Consumer<FloorsRaised> handler) {
@@ -390,6 +398,11 @@ public final class ControllerLink {
         case ViewUpdate update -> onViewUpdate(update.delta());
         case FetchView fetch -> views.respondToNode(connection, fetch);
         case RequestObservation _ -> observationHandler.run();
+        case SlowServers verdicts -> {
+          if (equals(leader)) {
+            verdictHandler.accept(verdicts.servers());
+          }
+        }
         case FloorsRaised raised -> floorHandler.accept(raised);
         case RecoveriesResult result -> recoveryArchive.onResult(result);
         case RequestVote request -> arbiter.handleVoteRequest(request, connection::send);

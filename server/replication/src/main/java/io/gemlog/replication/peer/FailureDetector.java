@@ -21,12 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
 
-  private static final int MAX_SAMPLES_PER_TICK = 12;
-  private static final int MAX_SAMPLES_PER_PEER = 6;
-
-  /** The peers that are sampled for comparison with one that loses packets. */
-  private static final int REFERENCE_PEER_COUNT = 2;
-
   private final NodeContext node;
   private final Member self;
   private final Storage storage;
@@ -42,7 +36,6 @@ public final class FailureDetector {
   private long lastTickNanos;
   private long tickCount;
   private long heartbeatCounter;
-  private int sampledPeerIndex;
 
   public FailureDetector(
       NodeContext node, ReplicationSettings settings, Member self, Storage storage, Peers peers) {
@@ -109,54 +102,6 @@ public final class FailureDetector {
     fullDisks.onTick(nowNanos, heartbeatDue);
     peers.latencyMonitor.onTick(nowNanos, heartbeatDue);
     peers.onTick(nowNanos);
-    samplePacketLoss(nowNanos);
-  }
-
-  /** The peers that need samples get equal shares, which keeps their rates comparable. */
-  private void samplePacketLoss(long nowNanos) {
-    List<Peer> sampled = selectSampledPeers(nowNanos);
-    int sampleCount = Math.min(MAX_SAMPLES_PER_TICK, MAX_SAMPLES_PER_PEER * sampled.size());
-    if (sampled.stream()
-        .allMatch(peer -> peer.isSlow() || !peer.probing.packetLoss.isConfirmed(nowNanos))) {
-      // Only a readmission depends on these samples, and each delays the writes a little.
-      sampleCount /= 2;
-    }
-    for (int count = 0; count < sampleCount; count++) {
-      sampledPeerIndex = (sampledPeerIndex + 1) % sampled.size();
-      Peer peer = sampled.get(sampledPeerIndex);
-      sendHeartbeat(peer, peer.getHealth().getReceivedCounter(), /* replyRequested= */ true);
-      peer.probing.packetLoss.startSample(heartbeatCounter);
-    }
-  }
-
-  private List<Peer> selectSampledPeers(long nowNanos) {
-    int referenceCount = 0;
-    boolean lossConfirmed = false;
-    List<Peer> responsive = new ArrayList<>();
-    for (Peer peer : peers.getWatchedPeers()) {
-      if (peers.latencyMonitor.hasRecentPause(peer)) {
-        peer.probing.packetLoss.cancelSampling();
-      }
-      lossConfirmed |= peer.probing.packetLoss.isConfirmed(nowNanos);
-      if (peer.getHealth().getSilenceNanos(nowNanos) <= maxGapNanos) {
-        responsive.add(peer);
-        if (peer.probing.packetLoss.needsComparison()) {
-          referenceCount = REFERENCE_PEER_COUNT;
-        }
-      }
-    }
-    if (!lossConfirmed) {
-      peers.getWatchedPeers().forEach(peer -> peer.probing.packetLoss.clearSamples());
-      return List.of();
-    }
-    for (Peer peer : responsive) {
-      if (referenceCount > 0 && !peer.probing.packetLoss.needsComparison()) {
-        referenceCount--;
-        peer.probing.packetLoss.requestSamples();
-      }
-    }
-    responsive.removeIf(peer -> !peer.probing.packetLoss.needsSamples());
-    return responsive;
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
@@ -165,10 +110,7 @@ public final class FailureDetector {
     // A higher echo is for an earlier process. It would mask all echoes until the counter passed
     // it.
     if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
-      long nowNanos = node.loop().getNanoTime();
-      peer.getHealth().recordHeartbeat(heartbeat, nowNanos);
-      long maxEchoNanos = 2 * peer.getLatency().getRoundTripNanos() + tickNanos / 2;
-      peer.probing.packetLoss.recordArrival(heartbeat, nowNanos, maxGapNanos, maxEchoNanos);
+      peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
       if (heartbeat.replyRequested()) {
         sendHeartbeat(peer, heartbeat.counter(), /* replyRequested= */ false);
       }
@@ -186,7 +128,6 @@ public final class FailureDetector {
             TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
             TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
             diskMonitor.isQuarantined());
-    peer.probing.packetLoss.recordSend(heartbeatCounter, node.loop().getNanoTime());
     node.network().sendDatagram(peer.getAddress(), heartbeat);
   }
 }

@@ -1,5 +1,7 @@
 package io.gemlog.replication.peer;
 
+import java.util.ArrayList;
+import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.EventLoop;
@@ -13,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Measures how long each peer delays writes. Probes travel on the same links as the records, so
- * they wait for whatever those wait for. Owned by the loop.
+ * they wait for whatever those wait for. The leader judges the results. Owned by the loop.
  */
 final class LatencyMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(LatencyMonitor.class);
@@ -24,6 +26,15 @@ final class LatencyMonitor {
   /** Exceeds a jumbo frame, so that a path that drops only large packets never seems to work. */
   private static final int FIRST_PROBE_PADDING_BYTES = 10_000;
 
+  /** Exceeds an ordinary packet. A path can begin to drop those while its link carries none. */
+  private static final int PERIODIC_PADDING_BYTES = 2_000;
+
+  private static final long MIN_PADDING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_PADDING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** On a slow link, the interval is this multiple of the delay that the padding has added. */
+  private static final int PADDING_INTERVAL_FACTOR = 300;
+
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final EventLoop loop;
@@ -31,7 +42,10 @@ final class LatencyMonitor {
   private final Storage storage;
   private final Peers peers;
   private final String zone;
-  private final Verdicts verdicts = new Verdicts();
+  private List<Integer> lateServerIds = List.of();
+  private boolean observationDue;
+  private int paddedPeerIndex;
+  private long nextPaddingNanos;
   private long lastTickNanos;
   private long recentPauseNanos;
 
@@ -66,9 +80,6 @@ final class LatencyMonitor {
     if (!probe.reply()) {
       sender.probing.answeredId = probe.id();
       sendReply(sender, probe.id());
-    } else if (probe.id() == 0) {
-      updateVerdicts(nowNanos);
-      peers.applyVerdicts();
     } else if (probe.id() == latency.getUnansweredProbeId()) {
       sender.onProbeAnswered(probe.id());
       peers.connectivity.recordProbeReply(nowNanos);
@@ -85,14 +96,18 @@ final class LatencyMonitor {
           nowNanos,
           Math.max(0, TimeUnit.MICROSECONDS.toNanos(probe.stallMicros()) - ownDiskNanos),
           TimeUnit.MICROSECONDS.toNanos(probe.pauseMicros()));
-      if (latency.wasDelayedByNetwork()) {
-        sender.probing.packetLoss.recordLateProbe(nowNanos);
+      if (sender.probing.paddedId == probe.id()) {
+        long addedNanos = latency.getRoundTripNanos() - latency.getMinRoundTripNanos();
+        long intervalNanos =
+            Math.min(PADDING_INTERVAL_FACTOR * addedNanos, MAX_PADDING_INTERVAL_NANOS);
+        nextPaddingNanos = Math.max(nextPaddingNanos, nowNanos + intervalNanos);
       }
     }
   }
 
-  int countLateReports(int serverId) {
-    return verdicts.countLateReports(serverId);
+  /** Makes the next heartbeat tell the leader the state of the peers. */
+  void requestObservation() {
+    observationDue = true;
   }
 
   private void sendReply(Peer peer, long id) {
@@ -109,8 +124,7 @@ final class LatencyMonitor {
             TimeUnit.NANOSECONDS.toMicros(
                 Math.clamp(storage.getSyncLatencyNanos(), stallNanos, 2 * stallNanos)),
             TimeUnit.NANOSECONDS.toMicros(pauseNanos),
-            verdicts.getLateServerIds(),
-            verdicts.getSlowServerIds(),
+            lateServerIds,
             peers.hasResponsiveLeader(),
             paddingBytes);
     if (reply) {
@@ -118,13 +132,6 @@ final class LatencyMonitor {
     } else {
       peer.sendRequest(probe);
     }
-  }
-
-  /** Returns whether the event loop of this server or of {@code peer} has just been held up. */
-  boolean hasRecentPause(Peer peer) {
-    LatencyProbe report = peer.probing.lastReceived;
-    long peerPauseNanos = report == null ? 0 : TimeUnit.MICROSECONDS.toNanos(report.pauseMicros());
-    return 2 * Math.max(recentPauseNanos, peerPauseNanos) >= settings.getDetectorTickNanos();
   }
 
   /** Returns for how long this server has been paused, judging by its overdue tick. */
@@ -140,6 +147,8 @@ final class LatencyMonitor {
     lastTickNanos = nowNanos;
 
     long[] sortedMeans = getSortedMeans();
+    Peer paddedPeer = heartbeatDue ? selectPaddedPeer(nowNanos) : null;
+    List<Integer> newLateIds = new ArrayList<>();
     for (Peer peer : peers.getWatchedPeers()) {
       PeerLatency latency = peer.getLatency();
       latency.discountPause(pauseNanos, nowNanos);
@@ -148,44 +157,42 @@ final class LatencyMonitor {
       }
       latency.setDistanceNanos(getDistanceNanos(peer));
       long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
-      latency.evaluateDelay(
-          nowNanos,
-          elapsedNanos,
-          settings.slowPeerDelayNanos() + allowanceNanos,
-          isLossy(peer, nowNanos));
+      observationDue |=
+          latency.evaluateDelay(nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
+      if (latency.isLate() || peer.getStatus() == PeerStatus.FAILED) {
+        newLateIds.add(peer.getMember().serverId());
+      }
       if (nowNanos - peer.probing.receivedNanos > REPORT_LIFETIME_NANOS) {
         peer.probing.lastReceived = null;
       }
       // Without a link, the probe waits for one, which counts as delay.
-      if (!latency.isAwaitingReply() && (heartbeatDue || latency.hasRecentHarm())) {
+      if (!latency.isAwaitingReply() && (heartbeatDue || latency.getLateness() != Lateness.NONE)) {
         latency.startProbe(nowNanos);
-        sendProbe(peer, latency.getUnansweredProbeId(), /* reply= */ false, /* paddingBytes= */ 0);
+        boolean padded = peer.equals(paddedPeer);
+        peer.probing.paddedId = padded ? latency.getUnansweredProbeId() : 0;
+        sendProbe(
+            peer,
+            latency.getUnansweredProbeId(),
+            /* reply= */ false,
+            padded ? PERIODIC_PADDING_BYTES : 0);
       }
     }
-    updateVerdicts(nowNanos);
-  }
-
-  /** Peers hear of a verdict at once, so that the new primaries spread evenly. */
-  private void updateVerdicts(long nowNanos) {
-    if (verdicts.update(peers.getWatchedPeers(), nowNanos)) {
-      peers.getWatchedPeers().forEach(peer -> sendReply(peer, /* id= */ 0));
+    lateServerIds = newLateIds;
+    if (observationDue && heartbeatDue) {
+      observationDue = false;
+      peers.getSilenceMonitor().sendObservation();
     }
   }
 
-  /** Returns whether {@code measured} loses far more packets than half of the sampled peers. */
-  private boolean isLossy(Peer measured, long nowNanos) {
-    PacketLoss loss = measured.probing.packetLoss;
-    if (!loss.isConfirmed(nowNanos) || !loss.isExcessive(/* otherRate= */ 0)) {
-      return false;
+  /** Takes the peers in turn, so the cost does not grow with their number. */
+  private @Nullable Peer selectPaddedPeer(long nowNanos) {
+    if (nowNanos < nextPaddingNanos || peers.getWatchedPeers().isEmpty()) {
+      return null;
     }
-    List<Peer> others =
-        peers.getWatchedPeers().stream()
-            .filter(peer -> !peer.equals(measured) && peer.getStatus() != PeerStatus.FAILED)
-            .filter(peer -> peer.probing.packetLoss.needsSamples())
-            .toList();
-    long betterCount =
-        others.stream().filter(peer -> loss.isExcessive(peer.probing.packetLoss.getRate())).count();
-    return betterCount > 0 && 2 * betterCount >= others.size();
+    nextPaddingNanos = nowNanos + MIN_PADDING_INTERVAL_NANOS - settings.getDetectorTickNanos();
+    List<Peer> watched = List.copyOf(peers.getWatchedPeers());
+    paddedPeerIndex = (paddedPeerIndex + 1) % watched.size();
+    return watched.get(paddedPeerIndex);
   }
 
   private long[] getSortedMeans() {
@@ -247,9 +254,9 @@ final class LatencyMonitor {
 
   /** What this class keeps for each peer, besides its {@link PeerLatency}. */
   static final class ProbingState {
-    final PacketLoss packetLoss = new PacketLoss();
     @Nullable LatencyProbe lastReceived;
     private long answeredId;
+    private long paddedId;
     private long receivedNanos;
   }
 }

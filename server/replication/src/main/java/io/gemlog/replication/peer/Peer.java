@@ -1,5 +1,6 @@
 package io.gemlog.replication.peer;
 
+import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -32,6 +33,14 @@ public final class Peer {
    */
   private static final long PASSIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /**
+   * A server may keep up only as a backup, so it gets no primary for this long after it was slow,
+   * or suspended twice within {@link #RELAPSE_NANOS}.
+   */
+  private static final long SLOW_HANDOFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final long RELAPSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   final LatencyMonitor.ProbingState probing = new LatencyMonitor.ProbingState();
   final PeerSilence silence;
   final TransferProgress transferProgress = new TransferProgress();
@@ -54,10 +63,11 @@ public final class Peer {
   private long dialDelayNanos = MIN_DIAL_DELAY_NANOS;
   private PeerStatus status = PeerStatus.HEALTHY;
 
-  /** The status without the verdict of the {@link LatencyMonitor}. */
+  /** The status without the leader's verdict. */
   private PeerStatus heartbeatStatus = PeerStatus.HEALTHY;
 
-  private boolean slow;
+  private long handoffAllowedNanos = Long.MIN_VALUE;
+  private long relapseEndNanos = Long.MIN_VALUE;
 
   /** The first probe whose reply ends a suspension, or 0 if the peer is not suspended. */
   private long resumingProbeId;
@@ -121,16 +131,14 @@ public final class Peer {
         || (status == PeerStatus.HEALTHY && (!suspectedAlone || peers.hasSpareServer()));
   }
 
-  /**
-   * Returns false for a while after the peer was slow repeatedly, perhaps because of its primaries.
-   */
+  /** Returns false for a while after the peer was slow, or lacked a path to another server. */
   public boolean mayBecomePrimary(long nowNanos) {
-    return handoffBackoff.isAdmitted(nowNanos);
+    return nowNanos >= handoffAllowedNanos && handoffBackoff.isAdmitted(nowNanos);
   }
 
   /** Returns whether its replies have been late for long, even if no other server finds so. */
   public boolean hasSlowPath() {
-    return latency.isHarmful();
+    return latency.getLateness() == Lateness.LASTING;
   }
 
   /** Returns whether this peer is healthy and punctual, and its reports are current. */
@@ -200,6 +208,13 @@ public final class Peer {
    * it answers a new probe. By then it has read all that was sent before.
    */
   public void markSuspended() {
+    long nowNanos = peers.getNanoTime();
+    if (resumingProbeId == 0) {
+      if (nowNanos < relapseEndNanos) {
+        handoffAllowedNanos = nowNanos + SLOW_HANDOFF_DELAY_NANOS;
+      }
+      relapseEndNanos = nowNanos + RELAPSE_NANOS;
+    }
     resumingProbeId = latency.getNextProbeId();
     if (status == PeerStatus.HEALTHY) {
       status = PeerStatus.LATE;
@@ -276,14 +291,7 @@ public final class Peer {
   }
 
   boolean isSlow() {
-    return slow;
-  }
-
-  void setSlow(boolean newSlow, long nowNanos) {
-    slow = newSlow;
-    if (slow) {
-      delayHandoffs(nowNanos);
-    }
+    return peers.findSlowCause(member) != null;
   }
 
   String getZone() {
@@ -316,7 +324,6 @@ public final class Peer {
   private void resetStatus() {
     status = PeerStatus.HEALTHY;
     heartbeatStatus = PeerStatus.HEALTHY;
-    slow = false;
     resumingProbeId = 0;
     silence.cancelWait();
     latency.cancelProbe();
@@ -370,9 +377,13 @@ public final class Peer {
     return nowNanos - respondingNanos;
   }
 
-  /** Adopts the verdict of the {@link LatencyMonitor}, and returns whether the status changed. */
+  /** Adopts the leader's verdict, and returns whether the status changed. */
   boolean applyVerdict() {
     PeerStatus previous = status;
+    boolean slow = isSlow();
+    if (slow) {
+ handoffAllowedNanos = peers.getNanoTime() + SLOW_HANDOFF_DELAY_NANOS;
+}
     status =
         slow && !heartbeatStatus.isAtLeast(PeerStatus.SLOW) ? PeerStatus.SLOW : heartbeatStatus;
     if (status == PeerStatus.HEALTHY && resumingProbeId != 0) {

@@ -1,5 +1,7 @@
 package io.gemlog.replication.peer;
 
+import java.util.concurrent.TimeUnit;
+import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.cluster.SlowServer.Cause;
 import io.gemlog.replication.ReplicationSettings;
 
@@ -11,8 +13,14 @@ import io.gemlog.replication.ReplicationSettings;
 final class PeerLatency {
   private static final int MEAN_SAMPLE_COUNT = 32;
 
-  /** A peer that is overdue for less than a sixth of the time never becomes harmful. */
-  private static final int HARM_DECAY_DIVISOR = 5;
+  /** A peer that is overdue for less than an eleventh of the time accumulates no overdue time. */
+  private static final int OVERDUE_DECAY_DIVISOR = 10;
+
+  /** This fraction of {@code slow-peer-timeout} makes the lateness {@link Lateness#REPEATED}. */
+  private static final int REPEATED_DIVISOR = 8;
+
+  /** The time constant of {@link #overdueFraction}, and the punctual time that clears any level. */
+  private static final long HISTORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ReplicationSettings settings;
   private long probeId;
@@ -26,9 +34,14 @@ final class PeerLatency {
   private long meanNanos;
 
   /** The time for which the peer was overdue, less a fraction of the time for which it was not. */
-  private long harmNanos;
+  private long overdueNanos;
 
-  private boolean harmful;
+  /** What the unanswered probe has added to {@link #overdueNanos}. */
+  private long probeOverdueNanos;
+
+  private long punctualNanos;
+  private double overdueFraction;
+  private Lateness lateness = Lateness.NONE;
   private Cause cause = Cause.SILENCE;
 
   PeerLatency(ReplicationSettings settings) {
@@ -44,6 +57,7 @@ final class PeerLatency {
     awaitingReply = true;
     probeNanos = nowNanos;
     discounted = false;
+    probeOverdueNanos = 0;
     probeId++;
   }
 
@@ -71,8 +85,10 @@ final class PeerLatency {
     discounted |= pauseNanos > settings.getDetectorTickNanos();
   }
 
-  /** Discards the current delay of a peer whose heartbeats already show a failure. */
+  /** Discards the current delay of a peer whose heartbeats show a failure, which is no slowness. */
   void resetDelay(long nowNanos) {
+    overdueNanos = Math.max(0, overdueNanos - probeOverdueNanos);
+    probeOverdueNanos = 0;
     probeNanos = nowNanos;
     discounted = true;
     roundTripNanos = 0;
@@ -98,12 +114,6 @@ final class PeerLatency {
               ? Cause.DISK
               : 4 * peerPauseNanos >= roundTripNanos ? Cause.CPU : Cause.NETWORK;
     }
-  }
-
-  /** Returns whether the last reply was late, and neither a pause nor a disk explains that. */
-  boolean wasDelayedByNetwork() {
-    return cause == Cause.NETWORK
-        && roundTripNanos - distanceNanos >= settings.slowPeerDelayNanos();
   }
 
   private long getLastDelayNanos() {
@@ -134,41 +144,55 @@ final class PeerLatency {
   }
 
   /**
-   * Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}, or if
-   * the peer is {@code lossy}.
+   * Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}. Returns
+   * whether it did, or the lateness has changed.
    */
-  void evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos, boolean lossy) {
+  boolean evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos) {
     long waitNanos = getWaitNanos(nowNanos) - distanceNanos;
     long delayNanos = Math.max(waitNanos, getLastDelayNanos());
     meanNanos +=
         (Math.min(delayNanos, settings.failureTimeoutNanos()) - meanNanos) / MEAN_SAMPLE_COUNT;
-    boolean overdue = lossy || delayNanos >= limitNanos;
-    long maxHarmNanos = settings.slowPeerTimeoutNanos();
-    harmNanos =
-        Math.clamp(
-            harmNanos + (overdue ? elapsedNanos : -elapsedNanos / HARM_DECAY_DIVISOR),
-            0,
-            maxHarmNanos);
-    harmful = harmNanos == maxHarmNanos || (harmful && harmNanos > 0);
+    boolean overdue = delayNanos >= limitNanos;
+    overdueFraction += ((overdue ? 1 : 0) - overdueFraction) * elapsedNanos / HISTORY_NANOS;
+    punctualNanos = overdue ? 0 : punctualNanos + elapsedNanos;
+    if (overdue) {
+      long addedNanos = Math.min(elapsedNanos, settings.slowPeerTimeoutNanos() - overdueNanos);
+      overdueNanos += addedNanos;
+      probeOverdueNanos += awaitingReply ? addedNanos : 0;
+    } else if (punctualNanos < HISTORY_NANOS) {
+      overdueNanos = Math.max(0, overdueNanos - elapsedNanos / OVERDUE_DECAY_DIVISOR);
+    } else {
+      overdueNanos = 0;
+    }
     if (waitNanos >= settings.soleFailureTimeoutNanos()) {
       cause = Cause.SILENCE;
-    } else if (lossy) {
-      cause = Cause.NETWORK;
     }
+    Lateness previous = lateness;
+    lateness = classifyOverdueTime();
+    return overdue || lateness != previous;
   }
 
-  boolean hasRecentHarm() {
-    return harmNanos > 0;
+  private Lateness classifyOverdueTime() {
+    if (overdueNanos == settings.slowPeerTimeoutNanos() || (lateness == Lateness.LASTING && overdueNanos > 0)) {
+      return Lateness.LASTING;
+    }
+    if (REPEATED_DIVISOR * overdueNanos >= settings.slowPeerTimeoutNanos()) {
+      return Lateness.REPEATED;
+    }
+    return overdueNanos > 0 ? Lateness.BRIEF : Lateness.NONE;
   }
 
-  /** Returns whether the peer is at least a third of the way to being harmful. */
+  Lateness getLateness() {
+    return lateness;
+  }
+
+  int getOverduePermille() {
+    return (int) Math.round(1000 * overdueFraction);
+  }
+
+  /** Returns whether the peer is at least a third of the way to {@link Lateness#LASTING}. */
   boolean isLate() {
-    return harmful || 3 * harmNanos >= settings.slowPeerTimeoutNanos();
-  }
-
-  /** Returns whether the harm has reached {@code slow-peer-timeout}, and not yet returned to 0. */
-  boolean isHarmful() {
-    return harmful;
+    return lateness == Lateness.LASTING || 3 * overdueNanos >= settings.slowPeerTimeoutNanos();
   }
 
   Cause getCause() {

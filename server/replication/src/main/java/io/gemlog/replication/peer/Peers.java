@@ -80,6 +80,7 @@ public final class Peers {
   private final Map<Integer, Peer> peersById = new TreeMap<>();
   private final Map<Integer, ReadmissionBackoff> backoffsById = new HashMap<>();
   private final Set<PeerLink> blockedLinks = new LinkedHashSet<>();
+  private final Map<Member, SlowServer.Cause> slowCauses = new HashMap<>();
   private Set<Peer> watchedPeers = new LinkedHashSet<>();
   private Set<Integer> sharingServerIds = Set.of();
   private @Nullable PeerLink fetchingLink;
@@ -107,6 +108,7 @@ public final class Peers {
     this.latencyMonitor =
         new LatencyMonitor(
             node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
+    controllers.setVerdictHandler(this::applyVerdicts);
     node.loop().scheduleRepeatedly(ClusterClock.READING_INTERVAL_NANOS, this::requestClockReadings);
     this.heldMemory = new MemoryAccount("messages ahead of the view", settings.maxPendingBytes());
   }
@@ -154,34 +156,15 @@ public final class Peers {
     if (peer == null) {
       return member + " has restarted or lost its disk";
     }
-    PeerHealth health = peer.getHealth();
+    SlowServer.Cause cause = peer.getStatus() == PeerStatus.SLOW ? findSlowCause(member) : null;
     return member
         + " "
-        + (health.getStatus(getNanoTime()).isAtLeast(PeerStatus.SUSPECTED)
-            ? health.describeFailure(getNanoTime())
-            : peer.getLatency().getCause().getDescription());
+        + (cause == null ? peer.getHealth().describeFailure(getNanoTime()) : cause.getDescription());
   }
 
-  /**
-   * Returns the slow peers that still send heartbeats, and the unreachable ones, which may still
-   * report to the controllers. A server that reaches no peer returns itself instead.
-   */
-  public List<SlowServer> listSlowServers() {
-    if (areAllUnreachable()) {
-      return List.of(new SlowServer(self.serverId(), SlowServer.Cause.SILENCE));
-    }
-    List<SlowServer> servers = new ArrayList<>();
-    long nowNanos = getNanoTime();
-    for (Peer peer : watchedPeers) {
-      int serverId = peer.getMember().serverId();
-      if (isUnreachable(peer) && !isLikelyAtFault()) {
-        servers.add(new SlowServer(serverId, SlowServer.Cause.SILENCE));
-      } else if (peer.isSlow()
-          && peer.getHealth().getSilenceNanos(nowNanos) < settings.failureTimeoutNanos()) {
-        servers.add(new SlowServer(serverId, peer.getLatency().getCause()));
-      }
-    }
-    return servers;
+  /** Returns why the leader has found {@code member} slow, or null if it has not. */
+  SlowServer.@Nullable Cause findSlowCause(Member member) {
+    return slowCauses.get(member);
   }
 
   /**
@@ -191,7 +174,17 @@ public final class Peers {
   public boolean isLikelyAtFault() {
     return isMajorityLate()
         || getNanoTime() < majorityLateUntilNanos
-        || latencyMonitor.countLateReports(self.serverId()) >= 2;
+        || countLateReports() >= 2;
+  }
+
+  /** Returns how many peers that are not late themselves find this server late. */
+  private int countLateReports() {
+    List<Integer> ownIds = List.of(self.serverId());
+    int count = 0;
+    for (Peer peer : watchedPeers) {
+      count += !peer.getLatency().isLate() && peer.reportsLateServer(ownIds) ? 1 : 0;
+    }
+    return count;
   }
 
   /** A slow peer is known to be at fault itself, and a spare one may have stopped for good. */
@@ -357,6 +350,7 @@ public final class Peers {
   private void onStatusChanged() {
     watchServers(sharingServerIds);
     listener.onStatusChanged();
+    latencyMonitor.requestObservation();
   }
 
   /** Dials a peer that is not watched, for a few requests. Watched peers are dialed anyway. */
@@ -404,13 +398,15 @@ public final class Peers {
     return watchedPeers;
   }
 
-  void applyVerdicts() {
+  private void applyVerdicts(List<SlowServer> slowServers) {
+    slowCauses.clear();
+    slowServers.forEach(slow -> slowCauses.put(slow.server(), slow.cause()));
     boolean changed = false;
     for (Peer peer : watchedPeers) {
       changed |= peer.applyVerdict();
     }
     if (changed) {
-      listener.onStatusChanged();
+      onStatusChanged();
     }
   }
 

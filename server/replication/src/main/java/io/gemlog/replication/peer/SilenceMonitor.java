@@ -1,5 +1,6 @@
 package io.gemlog.replication.peer;
 
+import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
@@ -121,12 +122,21 @@ public final class SilenceMonitor {
     return Math.max(settings.minSuspensionTimeoutNanos(), NOISE_FACTOR * noiseNanos);
   }
 
-  /** Tells the leader which peers are silent, and with which ones this server could continue. */
+  /** Tells the leader which peers are silent or late, and with which ones this server could continue. */
   public void sendObservation() {
     long nowNanos = loop.getNanoTime();
     List<SilentPeer> silentPeers = new ArrayList<>();
     List<Member> usablePeers = new ArrayList<>();
+    List<PeerDelay> delays = new ArrayList<>();
     for (Peer peer : peers.getWatchedPeers()) {
+      PeerLatency latency = peer.getLatency();
+      delays.add(
+          new PeerDelay(
+              peer.getMember(),
+              latency.getLateness(),
+              latency.getOverduePermille(),
+              latency.getCause(),
+              peers.isUnreachable(peer)));
       if (isSilent(peer, nowNanos)) {
         silentPeers.add(
             new SilentPeer(
@@ -141,6 +151,6 @@ public final class SilenceMonitor {
       }
     }
     hasReportedSilence = !silentPeers.isEmpty();
-    controllers.send(new PeerObservation(self, silentPeers, usablePeers));
+    controllers.send(new PeerObservation(self, silentPeers, usablePeers, delays));
   }
 }

@@ -187,9 +187,9 @@ abstract class ClusterScenario {
     }
   }
 
-  /** Leaves every removal to the members, for a test of their proposals or their verdicts. */
+  /** Hides silence from the leader, for a test of the members' proposals or of slowness. */
   final void disableSuspensions() {
-    messages.select(PeerObservation.class).drop();
+    messages.select(PeerObservation.class).where(sent -> !sent.silentPeers().isEmpty()).drop();
   }
 
   /** Selects the proposals of {@code server}, including those that a peer relays. */

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +18,7 @@ final class CutSpareScenarioTest extends ShardScenario {
     var spares = listSpareServers();
     removeBackup2();
     cutLinks(primary, spares);
-    runFor(ofSeconds(10));
+    runFor(ofMillis(2_500));
     long version = cluster.getMonitor().getShardOf(LOG).version();
 
     assertThat(append("b").copyCount()).isEqualTo(3);

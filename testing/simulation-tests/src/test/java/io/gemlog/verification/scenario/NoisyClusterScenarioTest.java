@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no server is slower than the others, or none can replace it. Times are simulated. */
 class NoisyClusterScenarioTest {
@@ -89,9 +88,6 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late probes start the samples, which cause the loss that they measure",
-      withExceptions = AssertionError.class)
   void keepsServerWithLateProbesBehindADatagramRateLimit() {
     assertNoRemovalUnderRateLimit(
         /* datagramsPerSecond= */ 200,
@@ -173,9 +169,6 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a third zone, the increase looks like a delay at that server",
-      withExceptions = AssertionError.class)
   void keepsTheOnlyServerOfAZoneThatBecomesDistantAfterAnotherZoneFailed() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 5);
     scenario.powerOff(scenario.cluster.getServer(2), scenario.cluster.getServer(5));

@@ -17,17 +17,14 @@ class OutboundLossScenarioTest extends ClusterScenario {
   OutboundLossScenarioTest() {
     super(/* serverCount= */ 3, /* shardCount= */ 6, Settings.DEFAULTS, Settings.DEFAULTS);
     runFor(ofSeconds(15));
-    var samples =
-        messages.select(Heartbeat.class).from(lossy).to(observer).where(Heartbeat::replyRequested);
     startPacketLoss(cluster.getServer(3));
-    // The lossy server samples before the observer has missed a heartbeat.
-    waitUntil(() -> samples.getSent().size() > 100);
+    runFor(ofSeconds(2));
     startPacketLoss(observer);
     runFor(ofSeconds(5));
   }
 
   @Test
-  void removesServerThatStartsSamplingBeforeItsPeer() {
+  void removesServerWhoseLinksFailInTurn() {
     assertLossyServerIsRemoved();
   }
 
@@ -52,7 +49,7 @@ class OutboundLossScenarioTest extends ClusterScenario {
   }
 
   private void assertLossyServerIsRemoved() {
-    runFor(ofSeconds(15));
+    runFor(ofSeconds(30));
 
     assertThat(cluster.getMonitor().getShards())
         .allMatch(shard -> shard.findMember(lossy.getId()) == null);

@@ -79,6 +79,23 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     assertThat(cluster.getMonitor().getShards()).allMatch(shard -> shard.members().size() > 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"disk delay", "disk stall", "quota", "delay", "loss", "bandwidth"})
+  void slownessStopsMatteringWithinOneSecond(String fault) {
+    switch (fault) {
+      case "disk delay" -> faulty.getDisk().setLatency(Delay.ofMillis(80, 81));
+      case "disk stall" -> faulty.getDisk().stall(ofSeconds(2));
+      case "quota" -> limitCpuTime();
+      case "delay" -> setExtraDelay(faulty, ofMillis(50));
+      case "loss" ->
+          forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, 0.15));
+      default -> network.limitBandwidth(faulty, /* bytesPerSecond= */ 40_000);
+    }
+    assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
+
+    assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(2)));
+  }
+
   @Test
   void removesSlowDisk() {
     faulty.getDisk().setLatency(Delay.ofMillis(80, 81));
@@ -136,12 +153,11 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @Test
-  void keepsServerThatLosesOnePercentOfItsPackets() {
+  void lossOfOnePercentCostsNoCopyAndNoOtherServer() {
     losePacketsWithFastRetransmit(0.01);
 
-    runFor(ofSeconds(60));
-
-    assertThat(removedServerIds).isEmpty();
+    assertThat(measureAppends(ofSeconds(60)).getMinCopyCount()).isEqualTo(3);
+    assertThat(removedServerIds).isSubsetOf(FAULTY_ID);
   }
 
   @ParameterizedTest
@@ -196,10 +212,14 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   @Test
   void removesServerUnderACpuQuota() {
+    limitCpuTime();
+    assertExcludedFor(Cause.CPU);
+  }
+
+  private void limitCpuTime() {
     for (int period = 0; period < 150; period++) {
       simulation.schedule(ofMillis(200L * period), () -> faulty.stallCpu(ofMillis(120)));
     }
-    assertExcludedFor(Cause.CPU);
   }
 
   @Test
@@ -217,8 +237,10 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   private void assertExcluded() {
     assertThat(measureAppends(MAX_REMOVAL_TIME).getMinCopyCount()).isEqualTo(3);
-    Measurement later = measureAppends(ofSeconds(10));
+    assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(10)));
+  }
 
+  private void assertOnlyFaultyServerIsExcluded(Measurement later) {
     assertThat(later.getLatency(99)).isLessThan(baselineP99.multipliedBy(5).dividedBy(4));
     assertThat(later.getMinCopyCount()).isEqualTo(3);
     assertThat(removedServerIds).containsExactly(FAULTY_ID);

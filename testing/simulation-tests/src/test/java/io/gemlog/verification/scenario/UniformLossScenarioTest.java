@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All links between three busy servers lose packets at the same rate. Times are simulated. */
 class UniformLossScenarioTest extends TimedLoadScenario {
@@ -21,9 +20,6 @@ class UniformLossScenarioTest extends TimedLoadScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "by chance, the retransmission timeouts make one server harmful before the others",
-      withExceptions = AssertionError.class)
   void removesNobodyForASlowNetwork() {
     network.setDatagramFaults(/* newLossProbability= */ 0.05, /* newDuplicationProbability= */ 0);
     for (ClusterNode source : cluster.getServers()) {

@@ -1,0 +1,177 @@
+package io.gemlog.controller;
+
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.PeerDelay;
+import io.gemlog.protocol.cluster.PeerDelay.Lateness;
+import io.gemlog.protocol.cluster.SlowServer;
+import io.gemlog.protocol.cluster.SlowServer.Cause;
+import io.gemlog.protocol.message.ControlMessage.PeerObservation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the servers' observations which ones are slow or unreachable. A verdict needs most
+ * of a server's peers, and links between the other servers that do much better. It reads no clock
+ * and sends nothing. Local to one term of a leader. See journal/slowness-at-the-leader.md.
+ */
+final class SlownessPolicy {
+  /** A verdict needs this multiple of the time for which the other links are overdue. */
+  private static final int VERDICT_FACTOR = 4;
+
+  /** It ends below this multiple. */
+  private static final int RELEASE_FACTOR = 2;
+
+  /** One of so many servers may be slow before that has lasted, so overload cannot spread. */
+  private static final int SERVERS_PER_EARLY_VERDICT = 8;
+
+  /** Servers notice the start or the end of an outage of all links within this time. */
+  private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** What {@code observer} has measured. */
+  private record Link(Member observer, PeerDelay delay) {}
+
+  private Map<Member, Cause> slowCauses = Map.of();
+  private Set<Member> unreachableServers = Set.of();
+
+  /** Since when two running servers have reached each other, or {@link Long#MAX_VALUE}. */
+  private long connectedSinceNanos = Long.MAX_VALUE;
+
+  /** Returns the servers that their peers should replace. */
+  List<SlowServer> getSlowServers() {
+    return slowCauses.entrySet().stream()
+        .map(entry -> new SlowServer(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns why {@code server} is slow or unreachable for its peers, or null if it is not. */
+  @Nullable Cause findCause(Member server) {
+    return unreachableServers.contains(server) ? Cause.SILENCE : slowCauses.get(server);
+  }
+
+  /**
+   * Recomputes the verdicts, and returns whether {@link #getSlowServers} has changed.
+   *
+   * @param observations the latest of each running server
+   * @param mayDecideEarly accepts the servers for which {@link Lateness#REPEATED} suffices
+   */
+  boolean updateVerdicts(List<PeerObservation> observations, Predicate<Member> mayDecideEarly, long nowNanos) {
+    Set<Member> running = new HashSet<>();
+    Set<Member> isolated = new HashSet<>();
+    Map<Member, List<Link>> linksByServer = new LinkedHashMap<>();
+    for (PeerObservation observation : observations) {
+      Member observer = observation.sender();
+      running.add(observer);
+      if (!observation.delays().isEmpty()
+          && observation.delays().stream().allMatch(PeerDelay::unreachable)) {
+        isolated.add(observer);
+      } else if (!slowCauses.containsKey(observer)) {
+        for (PeerDelay delay : observation.delays()) {
+          linksByServer
+              .computeIfAbsent(delay.server(), _ -> new ArrayList<>())
+              .add(new Link(observer, delay));
+        }
+      }
+    }
+    updateUnreachableServers(linksByServer, running, isolated, nowNanos);
+    Map<Member, Cause> previous = slowCauses;
+    slowCauses = selectSlowServers(linksByServer, running, mayDecideEarly);
+    return !slowCauses.keySet().equals(previous.keySet());
+  }
+
+  /** A server that does not report is down, which its peers cannot tell from unreachable. */
+  private void updateUnreachableServers(
+      Map<Member, List<Link>> linksByServer, Set<Member> running, Set<Member> isolated, long nowNanos) {
+    unreachableServers = new HashSet<>();
+    for (Member server : running) {
+      if (isMajority(linksByServer.getOrDefault(server, List.of()), PeerDelay::unreachable)) {
+        unreachableServers.add(server);
+      }
+    }
+    if (2 * unreachableServers.size() >= running.size()) {
+      unreachableServers.clear();
+    }
+    boolean hasConnectedPair = running.size() - isolated.size() >= 2;
+    connectedSinceNanos = hasConnectedPair ? Math.min(connectedSinceNanos, nowNanos) : Long.MAX_VALUE;
+    if (hasConnectedPair && nowNanos - connectedSinceNanos >= ISOLATION_NANOS) {
+      unreachableServers.addAll(isolated);
+    }
+  }
+
+  private Map<Member, Cause> selectSlowServers(
+      Map<Member, List<Link>> linksByServer, Set<Member> running, Predicate<Member> mayDecideEarly) {
+    Map<Member, List<Link>> suspects = new LinkedHashMap<>();
+    linksByServer.forEach(
+        (server, links) -> {
+          if (hasLateness(links, slowCauses.containsKey(server) ? Lateness.BRIEF : Lateness.REPEATED)) {
+            suspects.put(server, links);
+          }
+        });
+    Map<Member, Cause> verdicts = new LinkedHashMap<>();
+    if (suspects.isEmpty()) {
+      return verdicts;
+    }
+    Predicate<Member> isReference = server -> running.contains(server) && !suspects.containsKey(server);
+    // If half of the servers are late, the cause is common, and the others would not do better.
+    boolean isCommonCause = running.stream().filter(isReference).count() <= suspects.size();
+    int referencePermille =
+        getMedianPermille(
+            linksByServer.values().stream()
+                .flatMap(List::stream)
+                .filter(link -> isReference.test(link.observer()) && isReference.test(link.delay().server()))
+                .toList());
+    long earlyCount =
+        slowCauses.keySet().stream()
+            .filter(server -> !hasLateness(suspects.getOrDefault(server, List.of()), Lateness.LASTING))
+            .count();
+    long maxEarlyCount = Math.max(1, running.size() / SERVERS_PER_EARLY_VERDICT);
+    for (Map.Entry<Member, List<Link>> suspect : suspects.entrySet()) {
+      List<Link> links = suspect.getValue();
+      int permille = getMedianPermille(links);
+      if (slowCauses.containsKey(suspect.getKey())
+          ? permille >= RELEASE_FACTOR * referencePermille
+          : !isCommonCause
+              && permille >= VERDICT_FACTOR * referencePermille
+              && (hasLateness(links, Lateness.LASTING) || (mayDecideEarly.test(suspect.getKey()) && earlyCount++ < maxEarlyCount))) {
+        verdicts.put(suspect.getKey(), findMostCommonCause(links));
+      }
+    }
+    return verdicts;
+  }
+
+  private static boolean hasLateness(List<Link> links, Lateness lateness) {
+    return isMajority(links, delay -> delay.lateness().isAtLeast(lateness));
+  }
+
+  /** One observer may itself be at fault, or its path. */
+  private static boolean isMajority(List<Link> links, Predicate<PeerDelay> condition) {
+    int count = 0;
+    for (Link link : links) {
+      count += condition.test(link.delay()) ? 1 : 0;
+    }
+    return count >= 2 && 2 * count > links.size();
+  }
+
+  private static int getMedianPermille(List<Link> links) {
+    int[] sorted = links.stream().mapToInt(link -> link.delay().overduePermille()).sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
+
+  private static Cause findMostCommonCause(List<Link> links) {
+    List<Cause> causes =
+        links.stream()
+            .map(Link::delay)
+            .filter(delay -> delay.lateness() != Lateness.NONE)
+            .map(PeerDelay::cause)
+            .toList();
+    return Collections.max(causes, Comparator.comparingInt(cause -> Collections.frequency(causes, cause)));
+  }
+}
