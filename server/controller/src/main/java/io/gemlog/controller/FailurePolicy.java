@@ -1,7 +1,6 @@
 package io.gemlog.controller;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
+import java.util.OptionalLong;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
@@ -38,18 +37,21 @@ final class FailurePolicy {
   /** The servers of one machine fail together, and are reported within this time. */
   private static final long COMMON_FAULT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A suspended server that is still reported after this long needs a new decision. */
-  private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** A server that responds again within this time of its suspension had not failed. */
+  private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  // The token bucket: a burst, and the time in which an empty bucket refills.
-  private static final int MIN_BURST_COUNT = 4;
-  private static final int SERVERS_PER_TOKEN = 16;
-  private static final long REFILL_NANOS = TimeUnit.SECONDS.toNanos(40);
+  /** After a needless suspension, every threshold is at least this multiple of its silence. */
+  private static final double FLOOR_FACTOR = 1.5;
+
+  private static final long FLOOR_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   /** What to do about the silent servers: suspend them, or ask them for a sign of life. */
   record Actions(List<Member> suspensions, List<Member> probes) {}
 
   private record Received(PeerObservation observation, long receivedNanos) {}
+
+  /** {@code silenceStartNanos} is absent once the server has responded. */
+  private record Suspension(long decisionNanos, OptionalLong silenceStartNanos) {}
 
   /** The reports of one silent server. */
   private static final class Evidence {
@@ -80,21 +82,38 @@ final class FailurePolicy {
   /** When each server was probed that has not responded since. */
   private final Map<Member, Long> probeNanosByServer = new HashMap<>();
 
-  private final Map<Member, Long> suspensionNanosByServer = new HashMap<>();
+  private final Map<Member, Suspension> suspensions = new HashMap<>();
   private long lastSuspensionNanos = -CAUTION_NANOS;
   private @Nullable Member lastSuspendedServer;
-  private long bucketFullNanos;
+  private long floorNanos;
+  private long floorTimeNanos;
 
   void recordObservation(PeerObservation observation, long nowNanos) {
     Member sender = observation.sender();
     Received received = new Received(observation, nowNanos);
     observations.put(sender, received);
     probeNanosByServer.remove(sender);
+    recordResponse(sender, nowNanos);
     if (observation.silentPeers().isEmpty()) {
       reports.remove(sender.serverId());
     } else {
       reports.put(sender.serverId(), received);
     }
+  }
+
+  /** Under load, a needless suspension delays more requests than the silence would have. */
+  private void recordResponse(Member server, long nowNanos) {
+    Suspension suspension = suspensions.get(server);
+    if (suspension != null && suspension.silenceStartNanos().isPresent() && isSuspended(server, nowNanos)) {
+      long silenceNanos = nowNanos - suspension.silenceStartNanos().getAsLong();
+      floorNanos = Math.max(getFloorNanos(nowNanos), (long) (FLOOR_FACTOR * silenceNanos));
+      floorTimeNanos = nowNanos;
+      suspensions.put(server, new Suspension(suspension.decisionNanos(), OptionalLong.empty()));
+    }
+  }
+
+  private long getFloorNanos(long nowNanos) {
+    return (long) (floorNanos * StrictMath.pow(0.5, (double) (nowNanos - floorTimeNanos) / FLOOR_HALF_LIFE_NANOS));
   }
 
   /** Forgets the processes that have sent no observation lately. */
@@ -103,7 +122,7 @@ final class FailurePolicy {
         .values()
         .removeIf(received -> nowNanos - received.receivedNanos() > OBSERVATION_LIFETIME_NANOS);
     probeNanosByServer.keySet().retainAll(observations.keySet());
-    suspensionNanosByServer.values().removeIf(nanos -> nowNanos - nanos > SUSPENSION_NANOS);
+    suspensions.values().removeIf(suspension -> nowNanos - suspension.decisionNanos() > SUSPENSION_NANOS);
   }
 
   /** Returns the latest observation of each server that is not absent. */
@@ -142,8 +161,8 @@ final class FailurePolicy {
   }
 
   private boolean isSuspended(Member server, long nowNanos) {
-    Long suspensionNanos = suspensionNanosByServer.get(server);
-    return suspensionNanos != null && nowNanos - suspensionNanos <= SUSPENSION_NANOS;
+    Suspension suspension = suspensions.get(server);
+    return suspension != null && nowNanos - suspension.decisionNanos() <= SUSPENSION_NANOS;
   }
 
   /**
@@ -155,7 +174,6 @@ final class FailurePolicy {
     Actions actions = new Actions(new ArrayList<>(), new ArrayList<>());
     // If that many seem silent, the cause is common, and the others would not do better.
     boolean isCommonCause = evidenceByServer.size() > Math.max(1, serverCount / 3);
-    int tokenCount = countTokens(serverCount, nowNanos);
     for (Map.Entry<Member, Evidence> entry : evidenceByServer.entrySet()) {
       Member server = entry.getKey();
       Evidence evidence = entry.getValue();
@@ -170,7 +188,7 @@ final class FailurePolicy {
         }
         isConfirmed = probeNanos != null && evidence.showsFailure(nowNanos - probeNanos);
       }
-      if (isSuspended(server, nowNanos) || (isConfirmed && !isCommonCause && tokenCount-- > 0)) {
+      if (isSuspended(server, nowNanos) || (isConfirmed && !isCommonCause)) {
         actions.suspensions().add(server);
       }
     }
@@ -190,8 +208,10 @@ final class FailurePolicy {
         continue;
       }
       for (SilentPeer silent : observation.silentPeers()) {
-        boolean isRaised = isCautious && !isSuspended(silent.server(), nowNanos);
-        long thresholdNanos = silent.thresholdNanos() * (isRaised ? CAUTION_FACTOR : 1);
+        long thresholdNanos =
+            isSuspended(silent.server(), nowNanos)
+                ? silent.thresholdNanos()
+                : Math.max(silent.thresholdNanos() * (isCautious ? CAUTION_FACTOR : 1), getFloorNanos(nowNanos));
         if (silent.silenceNanos() >= thresholdNanos) {
           evidenceByServer.putIfAbsent(silent.server(), new Evidence());
           Evidence evidence = evidenceByServer.get(silent.server());
@@ -204,22 +224,17 @@ final class FailurePolicy {
     return evidenceByServer;
   }
 
-  /** Takes a token, unless {@code server} is suspended already. */
-  void recordSuspension(Member server, int serverCount, long nowNanos) {
+  void recordSuspension(Member server, long nowNanos) {
     if (!isSuspended(server, nowNanos)) {
-      suspensionNanosByServer.put(server, nowNanos);
+      long silenceNanos = 0;
+      for (Received report : reports.values()) {
+        for (SilentPeer silent : report.observation().silentPeers()) {
+          silenceNanos = Math.max(silenceNanos, silent.server().equals(server) ? silent.silenceNanos() : 0);
+        }
+      }
+      suspensions.put(server, new Suspension(nowNanos, OptionalLong.of(nowNanos - silenceNanos)));
       lastSuspensionNanos = nowNanos;
       lastSuspendedServer = server;
-      bucketFullNanos = Math.max(bucketFullNanos, nowNanos) + getNanosPerToken(serverCount);
     }
-  }
-
-  private int countTokens(int serverCount, long nowNanos) {
-    long filledNanos = REFILL_NANOS - Math.max(0, bucketFullNanos - nowNanos);
-    return (int) (filledNanos / getNanosPerToken(serverCount));
-  }
-
-  private static long getNanosPerToken(int serverCount) {
-    return REFILL_NANOS / Math.max(MIN_BURST_COUNT, serverCount / SERVERS_PER_TOKEN);
   }
 }

@@ -140,7 +140,7 @@ if (state.getView().hasSpareServer()) {
       }
     }
     if (shardCount > 0) {
-      policy.recordSuspension(server, state.getView().getServerCount(), nowNanos);
+      policy.recordSuspension(server, nowNanos);
       int loggedCount = shardCount;
       // Writes would wait for the logging.
       loop.schedule(

@@ -90,14 +90,24 @@ class FailurePolicyTest {
   }
 
   @Test
-  void emptyBucketRefusesUntilItHasAToken() {
-    for (int count = 0; count < 4; count++) {
-      assertThat(reportFromTwoServers(100, 6)).containsExactly(6);
-      nowMillis += 1000;
-    }
-    assertThat(reportFromTwoServers(100, 6)).isEmpty();
-    nowMillis += 6000;
-    assertThat(reportFromTwoServers(100, 6)).containsExactly(6);
+  void needlessSuspensionRaisesEveryThresholdForSomeTime() {
+    assertThat(reportFromTwoServers(THRESHOLD_MILLIS, 6)).containsExactly(6);
+    nowMillis += 80;
+    report(6, 0);
+
+    nowMillis += 5000;
+    assertThat(reportFromTwoServers(100, 5)).isEmpty();
+    nowMillis += 60_000;
+    assertThat(reportFromTwoServers(THRESHOLD_MILLIS, 5)).containsExactly(5);
+  }
+
+  @Test
+  void realFaultRaisesNoThresholdBeyondItsFailover() {
+    assertThat(reportFromTwoServers(THRESHOLD_MILLIS, 6)).containsExactly(6);
+    nowMillis += 3000;
+    report(6, 0);
+
+    assertThat(reportFromTwoServers(THRESHOLD_MILLIS, 5)).containsExactly(5);
   }
 
   @Test
@@ -144,7 +154,7 @@ class FailurePolicyTest {
     selectActions();
     nowMillis += 2;
     List<Member> suspensions = selectActions().suspensions();
-    suspensions.forEach(server -> policy.recordSuspension(server, SERVER_COUNT, getNowNanos()));
+    suspensions.forEach(server -> policy.recordSuspension(server, getNowNanos()));
     return suspensions.stream().map(Member::serverId).toList();
   }
 
