@@ -1,5 +1,6 @@
 package io.gemlog.controller;
 
+import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
@@ -43,7 +44,13 @@ final class FailurePolicy {
   /** After a needless suspension, every threshold is at least this multiple of its silence. */
   private static final double FLOOR_FACTOR = 1.5;
 
+  /** Limits each rise, since one long silence is a fault, and only repeated ones are noise. */
+  private static final int MAX_FLOOR_STEP = 3;
+
+  /** In a larger cluster it is shorter in proportion, since a suspension moves less of the load. */
   private static final long FLOOR_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private static final int SMALL_CLUSTER_SIZE = 8;
 
   /** What to do about the silent servers: suspend them, or ask them for a sign of life. */
   record Actions(List<Member> suspensions, List<Member> probes) {}
@@ -105,15 +112,21 @@ final class FailurePolicy {
   private void recordResponse(Member server, long nowNanos) {
     Suspension suspension = suspensions.get(server);
     if (suspension != null && suspension.silenceStartNanos().isPresent() && isSuspended(server, nowNanos)) {
-      long silenceNanos = nowNanos - suspension.silenceStartNanos().getAsLong();
-      floorNanos = Math.max(getFloorNanos(nowNanos), (long) (FLOOR_FACTOR * silenceNanos));
+      long startNanos = suspension.silenceStartNanos().getAsLong();
+      long raisedNanos =
+          Math.min(
+              (long) (FLOOR_FACTOR * (nowNanos - startNanos)),
+              MAX_FLOOR_STEP * (suspension.decisionNanos() - startNanos));
+      floorNanos = Math.max(getFloorNanos(nowNanos), raisedNanos);
       floorTimeNanos = nowNanos;
       suspensions.put(server, new Suspension(suspension.decisionNanos(), OptionalLong.empty()));
     }
   }
 
   private long getFloorNanos(long nowNanos) {
-    return (long) (floorNanos * StrictMath.pow(0.5, (double) (nowNanos - floorTimeNanos) / FLOOR_HALF_LIFE_NANOS));
+    double halfLifeNanos =
+        FLOOR_HALF_LIFE_NANOS * Math.min(1, (double) SMALL_CLUSTER_SIZE / observations.size());
+    return (long) (floorNanos * StrictMath.pow(0.5, (nowNanos - floorTimeNanos) / halfLifeNanos));
   }
 
   /** Forgets the processes that have sent no observation lately. */

@@ -96,9 +96,19 @@ class FailurePolicyTest {
     report(6, 0);
 
     nowMillis += 5000;
-    assertThat(reportFromTwoServers(100, 5)).isEmpty();
+    assertThat(reportFromTwoServers(2 * THRESHOLD_MILLIS, 5)).isEmpty();
     nowMillis += 60_000;
     assertThat(reportFromTwoServers(THRESHOLD_MILLIS, 5)).containsExactly(5);
+  }
+
+  @Test
+  void oneLongSilenceAtMostTriplesTheThreshold() {
+    assertThat(reportFromTwoServers(THRESHOLD_MILLIS, 6)).containsExactly(6);
+    nowMillis += 300;
+    report(6, 0);
+
+    nowMillis += 3000;
+    assertThat(reportFromTwoServers(3 * THRESHOLD_MILLIS, 5)).containsExactly(5);
   }
 
   @Test

@@ -51,7 +51,7 @@ public record ReplicationSettings(
       Setting.ofPositiveNanos(
           "slow-peer-timeout",
           "3s",
-          "Time for which a peer must be overdue before it is replaced.");
+          "Overdue time after which a peer is removed. An eighth suffices if a spare server replaces it.");
   public static final Setting<Long> MIN_SUSPENSION_TIMEOUT =
       Setting.ofPositiveNanos(
           "min-suspension-timeout",
