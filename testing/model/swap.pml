@@ -1,5 +1,5 @@
 /*
- * The reversible swap of one shard, of which the product implements only a part: see swap.md. Spin
+ * The reversible swap of one shard, with two hedges that the product lacks: see swap.md. Spin
  * explores every order of the steps below, so a suspension, right or wrong, can follow any step.
  */
 
@@ -59,6 +59,9 @@ proctype run_target(byte s) {
       deliver_to_witness(s, j) DONE
 #if REMOVALS
   :: STEP(MAY_PROPOSE(s) && COPY_SET(CURRENT) != SET(s)) remove_servers(s, ~SET(s)) DONE
+  :: STEP(MAY_CHANGE && CONTAINS(CURRENT.members, s) && SIZE(CURRENT.members) == 2
+        && CURRENT.witness == NONE)
+      appoint_witness(s) DONE
 #endif
 #if HEDGES
   :: STEP(IS_PRIMARY(s) && processes[s].commit < replicas[s].tail && IS_RUNNING(VIEW(s).standby))
@@ -82,8 +85,7 @@ proctype run_target(byte s) {
 proctype run_pair(byte s; byte peer) {
   do
   :: STEP(peer < COPIES && IS_PRIMARY(s) && IS_RUNNING(peer)) deliver_to_replica(s, peer) DONE
-  :: STEP(MAY_CHANGE && MAY_REQUEST(s, peer) && IS_VALID_SUSPENSION(s, peer))
-      suspend_server(s, peer) DONE
+  :: STEP(MAY_CHANGE && MAY_SUSPEND(s, peer)) suspend_server(s, peer) DONE
 #if REMOVALS
   :: STEP(MAY_PROPOSE(s) && MAY_REQUEST(s, peer)) remove_servers(s, SET(peer)) DONE
 #endif

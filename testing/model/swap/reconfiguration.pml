@@ -17,28 +17,42 @@ inline publish_version() {
   version++
 }
 
-/*
- * A request binds its sender to nothing, so it needs no state while it is in flight. The primary
- * may ask to suspend any other copy, and a backup the primary.
- */
+/* The primary may remove any other copy, and a backup the primary. */
 #define MAY_REQUEST(s, suspect) (CONTAINS(VIEW(s).members, s) && CONTAINS(COPY_SET(VIEW(s)), suspect) \
   && (VIEW(s).primary == s || VIEW(s).primary == suspect))
 
-#define IS_VALID_SUSPENSION(s, suspect) ((processes[s].view == version || !HAS(SWAP_VERSION)) \
+/*
+ * The leader plans a suspension from the current configuration, whatever the view of its primary
+ * `s`. Without the version check, a plan from any version that a view still shows would apply.
+ */
+#define PLANNED(s) configurations[version - !HAS(SWAP_VERSION) * (version - processes[s].view)]
+
+#define MAY_SUSPEND(s, suspect) (CONTAINS(PLANNED(s).members, s) \
+  && CONTAINS(COPY_SET(PLANNED(s)), suspect) \
+  && (PLANNED(s).primary == s || PLANNED(s).primary == suspect) \
   && (IS_RUNNING(s) || !HAS(SWAP_RUNNING_PRIMARY)) \
-  && (IS_RUNNING(VIEW(s).standby) || !HAS(SWAP_RUNNING_STANDBY)) \
-  && (VIEW(s).members == TARGETS || VIEW(s).witness == suspect || !HAS(SWAP_ONE_MEMBER)))
+  && (IS_RUNNING(PLANNED(s).standby) || !HAS(SWAP_RUNNING_STANDBY)) \
+  && (PLANNED(s).members == TARGETS || PLANNED(s).witness == suspect || !HAS(SWAP_ONE_MEMBER)))
 
 /* The suspect and the standby exchange their roles. */
 inline suspend_server(s, suspect) {
-  copy_configuration(VIEW(s));
+  copy_configuration(PLANNED(s));
   NEXT.primary = s;
   NEXT.members = NEXT.members & ~SET(suspect);
   WHEN(HAS(SWAP_STANDBY))
-    NEXT.witness = VIEW(s).standby;
+    NEXT.witness = PLANNED(s).standby;
     NEXT.appointment = version + 1
   END;
   check_suspension();
+  publish_version()
+}
+
+/* The leader restores a missing copy, with any member as the primary. */
+inline appoint_witness(s) {
+  copy_configuration(CURRENT);
+  NEXT.primary = s;
+  NEXT.witness = CURRENT.standby;
+  NEXT.appointment = version + 1;
   publish_version()
 }
 
