@@ -92,6 +92,6 @@ class SlownessPolicyTest {
   private static PeerDelay createDelay(int serverId, char symbol) {
     int level = Math.max(0, ".brL".indexOf(symbol));
     return new PeerDelay(
-        new Member(serverId, 1), Lateness.values()[level], 100 * level, Cause.CPU, symbol == 'U');
+        new Member(serverId, 1), List.of(Lateness.values()).get(level), 100 * level, Cause.CPU, symbol == 'U');
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,7 +55,10 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
 
   @Test
   void runningBackupsDoNotRemoveTheOnlyInformedServer() {
+    // A view that waited in the socket of a paused backup would inform that too.
+    backups.forEach(backup -> messages.select(ViewUpdate.class).to(backup).drop());
     rollBackControllers(() -> backups.forEach(backup -> backup.getMachine().getProcess().pause()));
+    messages.stopDropping();
     backups.forEach(backup -> backup.getMachine().getProcess().resume());
 
     assertUnavailable();
