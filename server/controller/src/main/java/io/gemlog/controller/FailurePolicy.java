@@ -1,7 +1,5 @@
 package io.gemlog.controller;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
@@ -10,8 +8,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from the servers' observations which server to suspend. A wrong decision costs no copy,
@@ -111,7 +111,9 @@ final class FailurePolicy {
   /** Under load, a needless suspension delays more requests than the silence would have. */
   private void recordResponse(Member server, long nowNanos) {
     Suspension suspension = suspensions.get(server);
-    if (suspension != null && suspension.silenceStartNanos().isPresent() && isSuspended(server, nowNanos)) {
+    if (suspension != null
+        && suspension.silenceStartNanos().isPresent()
+        && isSuspended(server, nowNanos)) {
       long startNanos = suspension.silenceStartNanos().getAsLong();
       long raisedNanos =
           Math.min(
@@ -135,7 +137,9 @@ final class FailurePolicy {
         .values()
         .removeIf(received -> nowNanos - received.receivedNanos() > OBSERVATION_LIFETIME_NANOS);
     probeNanosByServer.keySet().retainAll(observations.keySet());
-    suspensions.values().removeIf(suspension -> nowNanos - suspension.decisionNanos() > SUSPENSION_NANOS);
+    suspensions
+        .values()
+        .removeIf(suspension -> nowNanos - suspension.decisionNanos() > SUSPENSION_NANOS);
   }
 
   /** Returns the latest observation of each server that is not absent. */
@@ -224,7 +228,9 @@ final class FailurePolicy {
         long thresholdNanos =
             isSuspended(silent.server(), nowNanos)
                 ? silent.thresholdNanos()
-                : Math.max(silent.thresholdNanos() * (isCautious ? CAUTION_FACTOR : 1), getFloorNanos(nowNanos));
+                : Math.max(
+                    silent.thresholdNanos() * (isCautious ? CAUTION_FACTOR : 1),
+                    getFloorNanos(nowNanos));
         if (silent.silenceNanos() >= thresholdNanos) {
           evidenceByServer.putIfAbsent(silent.server(), new Evidence());
           Evidence evidence = evidenceByServer.get(silent.server());
@@ -242,7 +248,8 @@ final class FailurePolicy {
       long silenceNanos = 0;
       for (Received report : reports.values()) {
         for (SilentPeer silent : report.observation().silentPeers()) {
-          silenceNanos = Math.max(silenceNanos, silent.server().equals(server) ? silent.silenceNanos() : 0);
+          silenceNanos =
+              Math.max(silenceNanos, silent.server().equals(server) ? silent.silenceNanos() : 0);
         }
       }
       suspensions.put(server, new Suspension(nowNanos, OptionalLong.of(nowNanos - silenceNanos)));

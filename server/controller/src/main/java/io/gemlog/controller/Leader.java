@@ -115,7 +115,9 @@ final class Leader {
     this.commands = commands;
 
     SlownessPolicy slowness = new SlownessPolicy();
-    liveness = new Liveness(loop, state, slowness, context.settings().get(ControllerSettings.REPAIR_DELAY));
+    liveness =
+        new Liveness(
+            loop, state, slowness, context.settings().get(ControllerSettings.REPAIR_DELAY));
     suspensions = new Suspensions(loop, state, commands, liveness, slowness);
     relayedContacts = new RelayedContacts(loop, state);
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);

@@ -63,7 +63,8 @@ final class SlownessPolicy {
    * @param observations the latest of each running server
    * @param mayDecideEarly accepts the servers for which {@link Lateness#REPEATED} suffices
    */
-  boolean updateVerdicts(List<PeerObservation> observations, Predicate<Member> mayDecideEarly, long nowNanos) {
+  boolean updateVerdicts(
+      List<PeerObservation> observations, Predicate<Member> mayDecideEarly, long nowNanos) {
     Set<Member> running = new HashSet<>();
     Set<Member> isolated = new HashSet<>();
     Map<Member, List<Link>> linksByServer = new LinkedHashMap<>();
@@ -89,7 +90,10 @@ final class SlownessPolicy {
 
   /** A server that does not report is down, which its peers cannot tell from unreachable. */
   private void updateUnreachableServers(
-      Map<Member, List<Link>> linksByServer, Set<Member> running, Set<Member> isolated, long nowNanos) {
+      Map<Member, List<Link>> linksByServer,
+      Set<Member> running,
+      Set<Member> isolated,
+      long nowNanos) {
     unreachableServers = new HashSet<>();
     for (Member server : running) {
       if (isMajority(linksByServer.getOrDefault(server, List.of()), PeerDelay::unreachable)) {
@@ -100,18 +104,22 @@ final class SlownessPolicy {
       unreachableServers.clear();
     }
     boolean hasConnectedPair = running.size() - isolated.size() >= 2;
-    connectedSinceNanos = hasConnectedPair ? Math.min(connectedSinceNanos, nowNanos) : Long.MAX_VALUE;
+    connectedSinceNanos =
+        hasConnectedPair ? Math.min(connectedSinceNanos, nowNanos) : Long.MAX_VALUE;
     if (hasConnectedPair && nowNanos - connectedSinceNanos >= ISOLATION_NANOS) {
       unreachableServers.addAll(isolated);
     }
   }
 
   private Map<Member, Cause> selectSlowServers(
-      Map<Member, List<Link>> linksByServer, Set<Member> running, Predicate<Member> mayDecideEarly) {
+      Map<Member, List<Link>> linksByServer,
+      Set<Member> running,
+      Predicate<Member> mayDecideEarly) {
     Map<Member, List<Link>> suspects = new LinkedHashMap<>();
     linksByServer.forEach(
         (server, links) -> {
-          if (hasLateness(links, slowCauses.containsKey(server) ? Lateness.BRIEF : Lateness.REPEATED)) {
+          if (hasLateness(
+              links, slowCauses.containsKey(server) ? Lateness.BRIEF : Lateness.REPEATED)) {
             suspects.put(server, links);
           }
         });
@@ -119,18 +127,23 @@ final class SlownessPolicy {
     if (suspects.isEmpty()) {
       return verdicts;
     }
-    Predicate<Member> isReference = server -> running.contains(server) && !suspects.containsKey(server);
+    Predicate<Member> isReference =
+        server -> running.contains(server) && !suspects.containsKey(server);
     // If half of the servers are late, the cause is common, and the others would not do better.
     boolean isCommonCause = running.stream().filter(isReference).count() <= suspects.size();
     int referencePermille =
         getMedianPermille(
             linksByServer.values().stream()
                 .flatMap(List::stream)
-                .filter(link -> isReference.test(link.observer()) && isReference.test(link.delay().server()))
+                .filter(
+                    link ->
+                        isReference.test(link.observer())
+                            && isReference.test(link.delay().server()))
                 .toList());
     long earlyCount =
         slowCauses.keySet().stream()
-            .filter(server -> !hasLateness(suspects.getOrDefault(server, List.of()), Lateness.LASTING))
+            .filter(
+                server -> !hasLateness(suspects.getOrDefault(server, List.of()), Lateness.LASTING))
             .count();
     long maxEarlyCount = Math.max(1, running.size() / SERVERS_PER_EARLY_VERDICT);
     for (Map.Entry<Member, List<Link>> suspect : suspects.entrySet()) {
@@ -140,7 +153,8 @@ final class SlownessPolicy {
           ? permille >= RELEASE_FACTOR * referencePermille
           : !isCommonCause
               && permille >= VERDICT_FACTOR * referencePermille
-              && (hasLateness(links, Lateness.LASTING) || (mayDecideEarly.test(suspect.getKey()) && earlyCount++ < maxEarlyCount))) {
+              && (hasLateness(links, Lateness.LASTING)
+                  || (mayDecideEarly.test(suspect.getKey()) && earlyCount++ < maxEarlyCount))) {
         verdicts.put(suspect.getKey(), findMostCommonCause(links));
       }
     }
@@ -161,7 +175,8 @@ final class SlownessPolicy {
   }
 
   private static int getMedianPermille(List<Link> links) {
-    int[] sorted = links.stream().mapToInt(link -> link.delay().overduePermille()).sorted().toArray();
+    int[] sorted =
+        links.stream().mapToInt(link -> link.delay().overduePermille()).sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 
@@ -172,6 +187,7 @@ final class SlownessPolicy {
             .filter(delay -> delay.lateness() != Lateness.NONE)
             .map(PeerDelay::cause)
             .toList();
-    return Collections.max(causes, Comparator.comparingInt(cause -> Collections.frequency(causes, cause)));
+    return Collections.max(
+        causes, Comparator.comparingInt(cause -> Collections.frequency(causes, cause)));
   }
 }

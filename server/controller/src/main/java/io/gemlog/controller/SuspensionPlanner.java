@@ -30,7 +30,8 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
   List<Propose> planSuspension(Member suspect) {
     String reason = suspect + " is suspended for its silence";
     return planShards(
-        current -> current.hasCopyOn(suspect.serverId()) ? planExchange(current, suspect, reason) : null);
+        current ->
+            current.hasCopyOn(suspect.serverId()) ? planExchange(current, suspect, reason) : null);
   }
 
   /**
@@ -69,7 +70,8 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
     return List.copyOf(requests.values());
   }
 
-  private @Nullable Proposal planExchange(ShardConfiguration current, Member suspect, String reason) {
+  private @Nullable Proposal planExchange(
+      ShardConfiguration current, Member suspect, String reason) {
     List<Member> members = new ArrayList<>(current.members());
     List<Member> witnesses = listWitnesses(current);
     if (!(members.remove(suspect) || witnesses.remove(suspect)) || members.size() < 2) {
@@ -82,10 +84,14 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
 
   private @Nullable Proposal planHandoff(ShardConfiguration current) {
     String reason = "handoff to a backup that reaches a spare server";
-    if (current.members().size() < 2 || planWithPrimary(current, current.getPrimary(), current.members(), listWitnesses(current), reason) != null) {
+    if (current.members().size() < 2
+        || planWithPrimary(
+                current, current.getPrimary(), current.members(), listWitnesses(current), reason)
+            != null) {
       return null;
     }
-    return planWithPrimary(current, current.selectSuccessor(), current.members(), listWitnesses(current), reason);
+    return planWithPrimary(
+        current, current.selectSuccessor(), current.members(), listWitnesses(current), reason);
   }
 
   private static List<Member> listWitnesses(ShardConfiguration current) {
@@ -96,9 +102,15 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
     return witnesses;
   }
 
-  /** Returns null unless {@code primary} reaches the remaining copies, and a witness if one lacks. */
+  /**
+   * Returns null unless {@code primary} reaches the remaining copies, and a witness if one lacks.
+   */
   private @Nullable Proposal planWithPrimary(
-      ShardConfiguration current, Member primary, List<Member> remainingMembers, List<Member> witnesses, String reason) {
+      ShardConfiguration current,
+      Member primary,
+      List<Member> remainingMembers,
+      List<Member> witnesses,
+      String reason) {
     List<Member> members = new ArrayList<>(remainingMembers);
     members.remove(primary);
     members.addFirst(primary);

@@ -1,25 +1,27 @@
 package io.gemlog.controller;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import io.gemlog.runtime.Connection;
-import io.gemlog.protocol.message.ControlMessage.SlowServers;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RequestObservation;
+import io.gemlog.protocol.message.ControlMessage.SlowServers;
+import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out the decisions of {@link FailurePolicy} and {@link SlownessPolicy}. Local to one term of a leader. */
+/**
+ * Carries out the decisions of {@link FailurePolicy} and {@link SlownessPolicy}. Local to one term
+ * of a leader.
+ */
 final class Suspensions {
   private static final Logger LOG = LoggerFactory.getLogger(Suspensions.class);
 
@@ -51,7 +53,12 @@ final class Suspensions {
   /** Null until every running server has had the time to send an observation. */
   private @Nullable SlowServers verdicts;
 
-  Suspensions(EventLoop loop, ClusterState state, CommandQueue commands, Liveness liveness, SlownessPolicy slowness) {
+  Suspensions(
+      EventLoop loop,
+      ClusterState state,
+      CommandQueue commands,
+      Liveness liveness,
+      SlownessPolicy slowness) {
     this.slowness = slowness;
     this.loop = loop;
     this.state = state;
@@ -80,9 +87,11 @@ final class Suspensions {
 
   void runRound() {
     policy.forgetAbsentServers(loop.getNanoTime());
-if (state.getView().hasSpareServer()) {
-    createPlanner().planMissingCopies(incompleteVersions).forEach(request -> commands.submitCommand(new Request(request)));
-}
+    if (state.getView().hasSpareServer()) {
+      createPlanner()
+          .planMissingCopies(incompleteVersions)
+          .forEach(request -> commands.submitCommand(new Request(request)));
+    }
   }
 
   private void updateVerdicts() {
@@ -113,7 +122,10 @@ if (state.getView().hasSpareServer()) {
         primary ->
             usablePeers.computeIfAbsent(
                 primary,
-                _ -> liveness.isRunning(primary) ? policy.getUsablePeers(primary, nowNanos) : List.of()));
+                _ ->
+                    liveness.isRunning(primary)
+                        ? policy.getUsablePeers(primary, nowNanos)
+                        : List.of()));
   }
 
   private void applyPolicy() {

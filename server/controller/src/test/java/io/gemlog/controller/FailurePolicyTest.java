@@ -155,7 +155,8 @@ class FailurePolicyTest {
             IntStream.rangeClosed(1, SERVER_COUNT)
                 .filter(id -> id != senderId && !silent.contains(id))
                 .mapToObj(FailurePolicyTest::createMember)
-                .toList(), List.of()),
+                .toList(),
+            List.of()),
         getNowNanos());
   }
 

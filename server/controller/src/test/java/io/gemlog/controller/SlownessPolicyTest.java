@@ -79,7 +79,8 @@ class SlownessPolicyTest {
               .filter(serverId -> serverId != observerId)
               .mapToObj(serverId -> createDelay(serverId, row.charAt(serverId)))
               .toList();
-      observations.add(new PeerObservation(new Member(observerId, 1), List.of(), List.of(), delays));
+      observations.add(
+          new PeerObservation(new Member(observerId, 1), List.of(), List.of(), delays));
     }
     policy.updateVerdicts(observations, _ -> mayDecideEarly, SECONDS.toNanos(nowSeconds));
     return observations.stream()
@@ -92,6 +93,10 @@ class SlownessPolicyTest {
   private static PeerDelay createDelay(int serverId, char symbol) {
     int level = Math.max(0, ".brL".indexOf(symbol));
     return new PeerDelay(
-        new Member(serverId, 1), List.of(Lateness.values()).get(level), 100 * level, Cause.CPU, symbol == 'U');
+        new Member(serverId, 1),
+        List.of(Lateness.values()).get(level),
+        100 * level,
+        Cause.CPU,
+        symbol == 'U');
   }
 }

@@ -7,7 +7,6 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;

@@ -59,7 +59,8 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
             Math::max);
       }
     } else if (message instanceof LatencyProbe probe && !probe.reply()) {
-      recordProbe(new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
+      recordProbe(
+          new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
     }
   }
 

@@ -12,6 +12,6 @@ class FleetSimulationTest {
     // Ten per second and peer. The whole view has about 30 KB.
     assertThat(result.idleHeartbeatsPerSecond()).isBetween(10L, 250L);
     assertThat(result.failoverViewBytes()).isBetween(1L, 5_000L);
-    assertThat(result.failoverMillis()).isBetween(300L, 700L);
+    assertThat(result.failoverMillis()).isBetween(1L, 300L);
   }
 }

@@ -221,8 +221,8 @@ public final class SimulatedNetwork {
     Link link = getLink(source, target);
     long sentNanos = simulation.getNowNanos();
     if (sizeBytes > link.maxPacketBytes) {
- return sentNanos + TimeUnit.DAYS.toNanos(1);
-}
+      return sentNanos + TimeUnit.DAYS.toNanos(1);
+    }
     Uplink uplink = uplinks.getOrDefault(source, downlinks.get(target));
     if (uplink != null) {
       sentNanos =

@@ -24,7 +24,9 @@ public record PeerDelay(
     BRIEF,
     /** Long enough to exchange the peer for a spare server, which costs no copy. */
     REPEATED,
-    /** For {@code slow-peer-timeout}, which justifies a copy less. Only {@link #NONE} follows it. */
+    /**
+     * For {@code slow-peer-timeout}, which justifies a copy less. Only {@link #NONE} follows it.
+     */
     LASTING;
 
     public boolean isAtLeast(Lateness other) {

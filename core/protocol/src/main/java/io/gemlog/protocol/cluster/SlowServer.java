@@ -27,7 +27,7 @@ public record SlowServer(Member server, Cause cause) {
 
   public void writeTo(ByteWriter writer) {
     server.writeTo(writer);
- writer.writeEnum(cause);
+    writer.writeEnum(cause);
   }
 
   public static SlowServer readFrom(ByteReader reader) {

@@ -1,11 +1,11 @@
 package io.gemlog.protocol.message;
 
-import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerLocation;
@@ -172,20 +172,22 @@ public sealed interface ControlMessage extends Message {
    * @param usablePeers those with which {@code sender} could continue a shard as its primary
    * @param delays one for each watched peer
    */
-  record PeerObservation(Member sender, List<SilentPeer> silentPeers, List<Member> usablePeers, List<PeerDelay> delays)
+  record PeerObservation(
+      Member sender, List<SilentPeer> silentPeers, List<Member> usablePeers, List<PeerDelay> delays)
       implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       sender.writeTo(writer);
       writer.writeList(silentPeers, SilentPeer::writeTo).writeList(usablePeers, Member::writeTo);
-writer.writeList(delays, PeerDelay::writeTo);
+      writer.writeList(delays, PeerDelay::writeTo);
     }
 
     static PeerObservation readFrom(ByteReader reader) {
       return new PeerObservation(
           Member.readFrom(reader),
           reader.readList(SilentPeer::readFrom),
-          reader.readList(Member::readFrom), reader.readList(PeerDelay::readFrom));
+          reader.readList(Member::readFrom),
+          reader.readList(PeerDelay::readFrom));
     }
   }
 

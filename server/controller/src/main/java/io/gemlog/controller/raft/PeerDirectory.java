@@ -1,10 +1,10 @@
 package io.gemlog.controller.raft;
 
-import io.gemlog.protocol.message.ControllerMessage.Padding;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ControllerId;
+import io.gemlog.protocol.message.ControllerMessage.Padding;
 import io.gemlog.protocol.message.ControllerMessage.Probe;
 import io.gemlog.protocol.message.ControllerMessage.ProbeResult;
 import io.gemlog.protocol.message.ControllerMessage.RaftEnvelope;

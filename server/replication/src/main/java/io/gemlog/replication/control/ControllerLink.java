@@ -1,11 +1,10 @@
 package io.gemlog.replication.control;
 
-import io.gemlog.protocol.message.ControlMessage.SlowServers;
-import io.gemlog.protocol.cluster.SlowServer;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.ArbiterMessage.RecordLogEnd;
 import io.gemlog.protocol.message.ArbiterMessage.RequestVote;
 import io.gemlog.protocol.message.ControlMessage;
@@ -14,6 +13,7 @@ import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.ControlMessage.RecoveriesResult;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.RequestObservation;
+import io.gemlog.protocol.message.ControlMessage.SlowServers;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;

@@ -8,8 +8,6 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.storage.Storage;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,11 +1,11 @@
 package io.gemlog.replication.peer;
 
-import java.util.ArrayList;
 import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -158,7 +158,8 @@ final class LatencyMonitor {
       latency.setDistanceNanos(getDistanceNanos(peer));
       long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
       observationDue |=
-          latency.evaluateDelay(nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
+          latency.evaluateDelay(
+              nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
       if (latency.isLate() || peer.getStatus() == PeerStatus.FAILED) {
         newLateIds.add(peer.getMember().serverId());
       }

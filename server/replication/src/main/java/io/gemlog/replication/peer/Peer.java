@@ -1,8 +1,8 @@
 package io.gemlog.replication.peer;
 
-import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Confirmation;
@@ -382,8 +382,8 @@ public final class Peer {
     PeerStatus previous = status;
     boolean slow = isSlow();
     if (slow) {
- handoffAllowedNanos = peers.getNanoTime() + SLOW_HANDOFF_DELAY_NANOS;
-}
+      handoffAllowedNanos = peers.getNanoTime() + SLOW_HANDOFF_DELAY_NANOS;
+    }
     status =
         slow && !heartbeatStatus.isAtLeast(PeerStatus.SLOW) ? PeerStatus.SLOW : heartbeatStatus;
     if (status == PeerStatus.HEALTHY && resumingProbeId != 0) {

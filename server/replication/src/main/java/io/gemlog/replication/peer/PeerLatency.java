@@ -1,9 +1,9 @@
 package io.gemlog.replication.peer;
 
-import java.util.concurrent.TimeUnit;
 import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.cluster.SlowServer.Cause;
 import io.gemlog.replication.ReplicationSettings;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The delay that one peer adds to a write, and for how long it has been excessive. The delay is the
@@ -173,7 +173,8 @@ final class PeerLatency {
   }
 
   private Lateness classifyOverdueTime() {
-    if (overdueNanos == settings.slowPeerTimeoutNanos() || (lateness == Lateness.LASTING && overdueNanos > 0)) {
+    if (overdueNanos == settings.slowPeerTimeoutNanos()
+        || (lateness == Lateness.LASTING && overdueNanos > 0)) {
       return Lateness.LASTING;
     }
     if (REPEATED_DIVISOR * overdueNanos >= settings.slowPeerTimeoutNanos()) {

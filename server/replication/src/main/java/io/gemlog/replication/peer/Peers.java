@@ -159,7 +159,9 @@ public final class Peers {
     SlowServer.Cause cause = peer.getStatus() == PeerStatus.SLOW ? findSlowCause(member) : null;
     return member
         + " "
-        + (cause == null ? peer.getHealth().describeFailure(getNanoTime()) : cause.getDescription());
+        + (cause == null
+            ? peer.getHealth().describeFailure(getNanoTime())
+            : cause.getDescription());
   }
 
   /** Returns why the leader has found {@code member} slow, or null if it has not. */
@@ -172,9 +174,7 @@ public final class Peers {
    * just were, or several find it late.
    */
   public boolean isLikelyAtFault() {
-    return isMajorityLate()
-        || getNanoTime() < majorityLateUntilNanos
-        || countLateReports() >= 2;
+    return isMajorityLate() || getNanoTime() < majorityLateUntilNanos || countLateReports() >= 2;
   }
 
   /** Returns how many peers that are not late themselves find this server late. */

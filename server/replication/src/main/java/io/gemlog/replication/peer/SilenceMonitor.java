@@ -1,7 +1,7 @@
 package io.gemlog.replication.peer;
 
-import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
 import io.gemlog.replication.ReplicationSettings;
@@ -122,7 +122,10 @@ public final class SilenceMonitor {
     return Math.max(settings.minSuspensionTimeoutNanos(), NOISE_FACTOR * noiseNanos);
   }
 
-  /** Tells the leader which peers are silent or late, and with which ones this server could continue. */
+  /**
+   * Tells the leader which peers are silent or late, and with which ones this server could
+   * continue.
+   */
   public void sendObservation() {
     long nowNanos = loop.getNanoTime();
     List<SilentPeer> silentPeers = new ArrayList<>();

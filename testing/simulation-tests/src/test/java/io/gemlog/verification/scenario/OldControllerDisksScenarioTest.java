@@ -1,12 +1,12 @@
 package io.gemlog.verification.scenario;
 
-import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
