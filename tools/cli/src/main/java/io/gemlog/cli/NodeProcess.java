@@ -112,6 +112,7 @@ final class NodeProcess {
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
     if (node instanceof DataServer server) {
       HeapPrefaulter.start();
+      runtime.execute(CoreSeparator::start);
       Supplier<Measurements> measure =
           () ->
               new Measurements(
