@@ -19,7 +19,7 @@ declare const gemlog: typeof import("./open-workload.js");
 const LOG = "document";
 const BATCH_ENTRIES = 5000;
 /** A tail is longest while its editor types without a pause, at 1.9 times the threshold. */
-const TAIL_LENGTHS = [0, 400, 1100];
+const TAIL_LENGTHS = [0, 300, 580];
 
 const [traceFile, runs = "5"] = process.argv.slice(2);
 const trace = JSON.parse(

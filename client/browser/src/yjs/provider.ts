@@ -114,6 +114,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
     doc.on("beforeTransaction", this.handleTransactionStart);
     doc.on("afterAllTransactions", this.handleTransactionsEnd);
+    doc.on("afterTransactionCleanup", this.selectUpdate);
     doc.on("update", this.handleUpdate);
     doc.on("destroy", this.handleDocumentDestroy);
     this.removeStatusListener = client.addStatusListener(({ state, error }) => {
@@ -294,6 +295,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.removeStatusListener();
     this.doc.off("beforeTransaction", this.handleTransactionStart);
     this.doc.off("afterAllTransactions", this.handleTransactionsEnd);
+    this.doc.off("afterTransactionCleanup", this.selectUpdate);
     this.doc.off("update", this.handleUpdate);
     this.doc.off("destroy", this.handleDocumentDestroy);
     if (this.ownsAwareness) {
@@ -362,20 +364,25 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.inTransaction = false;
   };
 
+  /** Yjs next encodes the transaction if anything listens, which for a snapshot is the whole document. */
+  private readonly selectUpdate = (transaction: Y.Transaction): void => {
+    if (this.connection?.sync.isStored(transaction)) {
+      this.doc.off("update", this.handleUpdate);
+    } else if (!this.destroyed) {
+      this.doc.on("update", this.handleUpdate);
+    }
+  };
+
   private readonly handleUpdate = (
     update: Uint8Array,
     origin: unknown,
-    _doc: Y.Doc,
-    transaction: Y.Transaction,
   ): void => {
-    if (!this.connection?.sync.isStored(transaction)) {
-      this.progress.recordChange();
-      this.connection?.sync.addUpdate(update);
-      if (origin !== this.store) {
-        this.store?.addUpdate(update);
-      }
-      this.scheduleEvents();
+    this.progress.recordChange();
+    this.connection?.sync.addUpdate(update);
+    if (origin !== this.store) {
+      this.store?.addUpdate(update);
     }
+    this.scheduleEvents();
   };
 
   private hasOwnChanges(): boolean {

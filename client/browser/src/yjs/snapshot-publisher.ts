@@ -10,8 +10,8 @@ import {
 import { encodeState } from "./snapshot-format.js";
 import type { StoredDocument } from "./stored-document.js";
 
-/** Applying an update takes about as long as loading this much more of a snapshot. */
-const UPDATE_COST_BYTES = 200;
+/** Opening takes time per update, so the default threshold allows about 300. */
+const UPDATE_COST_BYTES = 400;
 
 /** An upload delays the edits behind it, so it waits for such a pause, up to a multiple of the threshold. */
 const IDLE_MILLIS = 1000;

@@ -5,7 +5,7 @@ export interface ProviderOptions {
   awareness?: Awareness;
   /** Whether to connect at once. The default is true. */
   connect?: boolean;
-  /** The minimum size of the updates between two snapshots, in which each counts 200 bytes more. The default is 128 KiB; `Infinity` stores no snapshot. */
+  /** The minimum size of the updates between two snapshots, in which each counts 400 bytes more. The default is 128 KiB; `Infinity` stores no snapshot. */
   snapshotThresholdBytes?: number;
   /** Whether a browser keeps unsaved changes in IndexedDB. The default is true. */
   persist?: boolean;
