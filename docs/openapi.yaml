@@ -17,6 +17,7 @@ paths:
       operationId: createLog
       summary: Create a log, or confirm that it has this media type, expiry and closure
       parameters:
+        - $ref: "#/components/parameters/writerEpoch"
         - $ref: "#/components/parameters/streamClosed"
         - name: If-None-Match
           in: header
@@ -45,6 +46,7 @@ paths:
         The status is 204, except that new entries from a producer get 200.
         The three producer headers must be given together. With them, a denial gets 401 instead of 403.
       parameters:
+        - $ref: "#/components/parameters/writerEpoch"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
         - $ref: "#/components/parameters/streamClosed"
@@ -203,6 +205,7 @@ paths:
       operationId: deleteLog
       summary: Delete a log, whose entry numbers are never reused
       parameters:
+        - $ref: "#/components/parameters/writerEpoch"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
       responses:
@@ -213,6 +216,7 @@ paths:
       operationId: trimLog
       summary: Remove the entries below a number
       parameters:
+        - $ref: "#/components/parameters/writerEpoch"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
@@ -224,11 +228,26 @@ paths:
       responses:
         "204": { description: The entries are removed. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/fence/{name}:
+    post:
+      operationId: fenceLog
+      summary: Issue a writer epoch, without which every later write to the name gets 412
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "204":
+          description: The fence is durable.
+          headers:
+            Gemlog-Writer-Epoch:
+              description: Higher than every earlier one of this name.
+              schema: { $ref: "#/components/schemas/Number" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/retention/{name}:
     put:
       operationId: setRetention
       summary: Change the given limits of an existing log
       parameters:
+        - $ref: "#/components/parameters/writerEpoch"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
@@ -254,6 +273,7 @@ paths:
       operationId: putSnapshot
       summary: Store a version, or replace the unnamed snapshot at a lower offset
       parameters:
+        - $ref: "#/components/parameters/writerEpoch"
         - name: confirm
           in: query
           description: Lets retention trim through this unnamed snapshot. It needs manage.
@@ -290,6 +310,8 @@ paths:
     delete:
       operationId: discardSnapshot
       summary: Remove a snapshot. Give name or at, so that a repetition removes no other
+      parameters:
+        - $ref: "#/components/parameters/writerEpoch"
       responses:
         "204": { description: The snapshot is removed. }
         default: { $ref: "#/components/responses/Error" }
@@ -401,6 +423,11 @@ components:
       in: header
       description: Restricts the request to the log that reported this value, or 0. After its deletion, the request gets 410.
       schema: { $ref: "#/components/schemas/Number" }
+    writerEpoch:
+      name: Gemlog-Writer-Epoch
+      in: header
+      description: The latest epoch of a fenced name.
+      schema: { $ref: "#/components/schemas/Number" }
     retainEntries:
       name: Gemlog-Retain-Entries
       in: header
@@ -475,7 +502,7 @@ components:
         | 408 | slow-sender |
         | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded |
         | 410 | trimmed, deleted, history-changed, other-cluster |
-        | 412 | precondition-failed |
+        | 412 | precondition-failed, fenced |
         | 413, 414, 431 | too-large |
         | 423 | sealed |
         | 429 | too-many-readers |

@@ -15,6 +15,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Keeping a running client out of another history](replaced-history.md)
 - [The identity of a log in offsets and cursors](log-identity.md)
 - [Snapshots, versions and retention](snapshots.md)
+- [The writer fence](writer-fence.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The whole recovery history](recovery-archive.md)
 - [Records that a salvage can neither prove nor refute](unconfirmed-records.md)

@@ -1,4 +1,4 @@
-/** Snapshots and retention through HTTP and the TypeScript client, with tokens. */
+/** Snapshots, retention and fences through HTTP and the TypeScript client, with tokens. */
 
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { decodeText } from "../../client/browser/src/messages.js";
@@ -257,3 +257,51 @@ test.each(["notes/docs/stock", "log/declared"])(
     await pollValue(() => client.findFirstEntryNumber(log)).toBe(3);
   },
 );
+
+test("a fence refuses every write without the latest epoch, whatever its subject", async () => {
+  const [owner, deposed] = [openClientAs("owner"), openClientAs("editor")];
+  const log = "log/fenced";
+  await expect(deposed.fence(log)).rejects.toMatchObject({ code: "forbidden" });
+  const oldEpoch = await owner.fence(log);
+  await deposed.append(log, "a", { writerEpoch: oldEpoch });
+  const writerEpoch = await owner.fence(log);
+  expect(writerEpoch).toBeGreaterThan(oldEpoch);
+
+  const createWrites = (options: { writerEpoch?: number }) => [
+    () => deposed.append(log, "b", options),
+    () => deposed.putSnapshot(log, 1, "a", options),
+    () => owner.discardSnapshot(log, { ...options, at: 1 }),
+    () => owner.setRetention(log, { entries: 9 }, options),
+    () => owner.trim(log, 2, options),
+    () => owner.closeLog(log, options),
+    () => owner.delete(log, options),
+    () => deposed.append(log, "c", options),
+  ];
+  for (const [index, write] of createWrites({ writerEpoch }).entries()) {
+    for (const options of [{}, { writerEpoch: oldEpoch }]) {
+      await expect(createWrites(options)[index]()).rejects.toMatchObject({
+        code: "fenced",
+      });
+    }
+    await write();
+  }
+
+  expect(
+    (await owner.read(log)).entries.map(({ data }) => decodeText(data)),
+  ).toEqual(["c"]);
+});
+
+test("a fenced name is created only with its epoch, and confirmed without", async () => {
+  const { headers } = await sendRequest("owner", "POST fence/log/claimed");
+  const epoch = { "gemlog-writer-epoch": headers.get("gemlog-writer-epoch")! };
+
+  expect([
+    await getOutcome("editor", "PUT stream/log/claimed"),
+    await getOutcome("editor", "PUT stream/log/claimed", undefined, epoch),
+    await getOutcome("editor", "PUT stream/log/claimed"),
+    await getOutcome("editor", "POST stream/log/claimed", "a"),
+    await getOutcome("editor", "POST stream/log/claimed", "a", {
+      "gemlog-writer-epoch": "x",
+    }),
+  ]).toEqual(["412 fenced", "201", "200", "412 fenced", "400 invalid"]);
+});

@@ -80,7 +80,7 @@ export class AppendQueue {
     this.onIdle();
   }
 
-  /** A conditional append is a batch of its own, and a batch has one `createdAfter` and `snapshotted`. */
+  /** A conditional append is a batch of its own, and a batch has one value of each option. */
   private selectBatch(): QueuedAppend[] {
     const selected: QueuedAppend[] = [];
     let sizeBytes = 0;
@@ -94,6 +94,7 @@ export class AppendQueue {
         selected.length > 0 &&
         (conditional ||
           append.createdAfter !== selected[0]?.createdAfter ||
+          append.writerEpoch !== selected[0]?.writerEpoch ||
           append.snapshotted !== selected[0]?.snapshotted ||
           sizeBytes > MAX_BATCH_BYTES ||
           entryCount > MAX_BODY_ENTRIES)

@@ -12,7 +12,9 @@ import {
 } from "./errors.js";
 import {
   checkCursor,
+  encodeName,
   formatIdentity,
+  formatWriterEpoch,
   parseOffset,
   createListRequest,
   formatPath,
@@ -68,7 +70,7 @@ import type {
 const DEFAULT_MAX_QUEUED_BYTES = 32 << 20;
 const DEFAULT_MAX_QUEUED_REQUESTS = 100_000;
 const MAX_SUBSCRIPTIONS = 1000;
-const REQUEST_OPTIONS = ["signal", "createdAfter"];
+const REQUEST_OPTIONS = ["signal", "createdAfter", "writerEpoch"];
 const SNAPSHOT_OPTIONS = [...REQUEST_OPTIONS, "name", "at"];
 const READ_OPTIONS = [
   ...REQUEST_OPTIONS,
@@ -187,6 +189,7 @@ export class GemlogClient {
             ...append,
             createdAfter: options?.createdAfter,
             snapshotted: options?.snapshotted,
+            writerEpoch: options?.writerEpoch,
             onFirstRetained: options?.onFirstRetained,
           },
           signal,
@@ -374,6 +377,19 @@ export class GemlogClient {
     );
   }
 
+  /** Returns a new epoch. From then on, every write to `log` needs it as `writerEpoch`, also after a delete. */
+  async fence(
+    log: string,
+    options?: Pick<RequestOptions, "signal">,
+  ): Promise<number> {
+    checkOptions("fence", options, ["signal"]);
+    const response = await this.sendWrite(
+      { method: "POST", target: `/v1/fence/${encodeName("log", log)}` },
+      options,
+    );
+    return Number(response?.headers["gemlog-writer-epoch"]);
+  }
+
   /** Restricts a request to the log that has the name now. Before its first entry, only its end tells it from a successor. */
   private async changeCurrentLog(
     log: string,
@@ -397,7 +413,8 @@ export class GemlogClient {
         },
       };
       try {
-        return await this.sendWrite(request, options, successCodes);
+        await this.sendWrite(request, options, successCodes);
+        return;
       } catch (error) {
         if (!(error instanceof ConflictError)) {
           throw error;
@@ -406,18 +423,22 @@ export class GemlogClient {
     }
   }
 
-  /** Sends a request that is safe to repeat. */
+  /** Sends a request that is safe to repeat. It returns undefined for one of `successCodes`. */
   private async sendWrite(
     request: HttpRequest,
     options?: RequestOptions,
     successCodes: RejectionCode[] = [],
-  ): Promise<void> {
+  ): Promise<HttpResponse | undefined> {
     const attempts = new Attempts();
+    const headers = {
+      ...request.headers,
+      ...formatWriterEpoch(options?.writerEpoch),
+    };
     try {
-      await this.requests.runOperation(
+      return await this.requests.runOperation(
         (signal) =>
           this.requester.fetchSuccess({
-            createRequest: () => request,
+            createRequest: () => ({ ...request, headers }),
             signal,
             attempts,
           }),
@@ -428,6 +449,7 @@ export class GemlogClient {
       if (!hasCode(error, ...successCodes)) {
         throw attempts.getOutcome(toError(error));
       }
+      return undefined;
     }
   }
 

@@ -22,6 +22,7 @@ export type RejectionCode =
   | "subject-changed"
   | "closed"
   | "deleted"
+  | "fenced"
   | "forbidden"
   | "invalid"
   | "not-found"

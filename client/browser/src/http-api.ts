@@ -108,6 +108,16 @@ export function formatIdentity(createdAfter: number | undefined): Head {
       };
 }
 
+export function formatWriterEpoch(writerEpoch: number | undefined): Head {
+  return writerEpoch === undefined
+    ? {}
+    : {
+        "gemlog-writer-epoch": String(
+          checkInteger("writerEpoch", writerEpoch, 1),
+        ),
+      };
+}
+
 export function createListRequest(
   prefix: string,
   { after = "", limit }: ListOptions = {},

@@ -1,6 +1,7 @@
 import { ConflictError, hasCode } from "./errors.js";
 import {
   formatIdentity,
+  formatWriterEpoch,
   isSuccess,
   parseError,
   type HttpRequest,
@@ -27,6 +28,7 @@ export interface AppendCondition {
   expectedCursor?: string;
   createdAfter?: number;
   snapshotted?: boolean;
+  writerEpoch?: number;
 }
 
 export interface Write extends AppendCondition {
@@ -131,12 +133,14 @@ export class Producer {
     expectedCursor,
     createdAfter,
     snapshotted,
+    writerEpoch,
   }: Write): HttpRequest {
     return {
       method: "POST",
       target: `${this.target}&format=length-prefixed`,
       headers: {
         ...formatIdentity(createdAfter),
+        ...formatWriterEpoch(writerEpoch),
         "producer-id": this.identity.id,
         "producer-epoch": String(this.epoch),
         "producer-seq": String(this.sequence),

@@ -27,6 +27,8 @@ export interface RequestOptions {
   signal?: AbortSignal;
   /** That of an earlier page. The request fails with the code `deleted` once that page's log is deleted. */
   createdAfter?: number;
+  /** What `fence` returned. A write to a log with another epoch fails with the code `fenced`. */
+  writerEpoch?: number;
 }
 
 export interface AppendOptions extends RequestOptions {

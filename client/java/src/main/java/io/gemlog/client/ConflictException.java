@@ -2,7 +2,10 @@ package io.gemlog.client;
 
 /** The write had no effect: its condition was false, or an append that it continues failed. */
 public sealed class ConflictException extends GemlogException
-    permits PredecessorFailedException, OrderConflictException, SnapshotConflictException {
+    permits FencedException,
+        PredecessorFailedException,
+        OrderConflictException,
+        SnapshotConflictException {
   private static final long serialVersionUID = 1;
 
   private final long lastEntryNumber;

@@ -16,6 +16,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
@@ -35,11 +36,18 @@ final class DefaultClient implements BackupClient {
   private final ClientEngine engine;
   private final long timeoutNanos;
   private final Runnable loopCloser;
+  private final long writerEpoch;
 
   DefaultClient(ClientEngine engine, Duration timeout, Runnable loopCloser) {
+    this(engine, timeout.toNanos(), loopCloser, WriterFence.NO_EPOCH);
+  }
+
+  private DefaultClient(
+      ClientEngine engine, long timeoutNanos, Runnable loopCloser, long writerEpoch) {
     this.engine = engine;
-    this.timeoutNanos = timeout.toNanos();
+    this.timeoutNanos = timeoutNanos;
     this.loopCloser = loopCloser;
+    this.writerEpoch = writerEpoch;
   }
 
   static void checkTimeout(Duration timeout) {
@@ -68,7 +76,12 @@ final class DefaultClient implements BackupClient {
           var append = new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates);
           var write =
               new WriteRequest(
-                  engine.inbox, computeDeadline(), LogName.of(log), condition, append, order);
+                  engine.inbox,
+                  computeDeadline(),
+                  LogName.of(log),
+                  condition.withWriterEpoch(writerEpoch),
+                  append,
+                  order);
           submitRequest(write);
           return write.future;
         });
@@ -184,7 +197,12 @@ final class DefaultClient implements BackupClient {
 
   WriteRequest createWrite(LogName name, WriteCondition condition, WriteOperation operation) {
     return new WriteRequest(
-        engine.inbox, computeDeadline(), name, condition, operation, AppendOrder.NONE);
+        engine.inbox,
+        computeDeadline(),
+        name,
+        condition.withWriterEpoch(writerEpoch),
+        operation,
+        AppendOrder.NONE);
   }
 
   boolean submitRequest(Request request) {
@@ -413,7 +431,25 @@ final class DefaultClient implements BackupClient {
   @Override
   public GemlogClient withTimeout(Duration timeout) {
     checkTimeout(timeout);
-    return new DefaultClient(engine, timeout, loopCloser);
+    return new DefaultClient(engine, timeout.toNanos(), loopCloser, writerEpoch);
+  }
+
+  @Override
+  public GemlogClient withWriterEpoch(long epoch) {
+    WriterFence.checkEpoch(epoch);
+    return new DefaultClient(engine, timeoutNanos, loopCloser, epoch);
+  }
+
+  @Override
+  public CompletableFuture<Long> fence(String log) {
+    return new FenceWrite(this, log).raiseEpoch();
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> claimWriterEpoch(String log, long epoch) {
+    var unfenced = new DefaultClient(engine, timeoutNanos, loopCloser, WriterFence.NO_EPOCH);
+    return rejectIfInvalid(
+        () -> unfenced.submitWrite(log, WriteCondition.NONE, new WriteOperation.Fence(epoch)));
   }
 
   @Override

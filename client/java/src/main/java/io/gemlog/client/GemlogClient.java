@@ -271,6 +271,21 @@ public interface GemlogClient extends SnapshotClient, AutoCloseable {
   CompletableFuture<LogPage> listPage(String prefix, String afterName, int maxNames);
 
   /**
+   * Returns a new writer epoch of a name, which need not have a log. From then on, every write to
+   * it without that epoch fails with a {@link FencedException}, also after a delete. A token needs
+   * {@code manage}.
+   */
+  CompletableFuture<Long> fence(String log);
+
+  /**
+   * Returns a handle like {@link #withTimeout}, whose writes have an epoch from {@link #fence}, or
+   * none for 0.
+   *
+   * @throws IllegalArgumentException if the epoch is out of range
+   */
+  GemlogClient withWriterEpoch(long epoch);
+
+  /**
    * Returns a handle on this client whose requests have another timeout. It shares connections,
    * buffers and write order, and closing either closes both.
    */

@@ -34,7 +34,7 @@ final class SnapshotWrite {
         client.submitWrite(log, WriteCondition.NONE.withIdentity(identity), put);
     return write.exceptionallyCompose(
         failure ->
-            failure instanceof ConflictException
+            failure instanceof ConflictException && !(failure instanceof FencedException)
                 ? client
                     .readWithProperties(log, 1, 0, 1)
                     .handle(

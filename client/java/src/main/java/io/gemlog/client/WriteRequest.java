@@ -229,6 +229,14 @@ final class WriteRequest extends Request {
   private ConflictException createConflict(WriteResult result) {
     long last = result.lastEntryNumber();
     String suffix = " lastEntryNumber=" + last + " for log=" + name;
+    Long fencingEpoch = result.fencingEpoch();
+    if (fencingEpoch != null) {
+      return new FencedException(
+          "the write has writerEpoch=%d, but log=%s has writerEpoch=%d"
+              .formatted(condition.getWriterEpoch(), name, fencingEpoch),
+          last,
+          fencingEpoch);
+    }
     OrderVerdict verdict = result.verdict();
     if (verdict != null) {
       return new OrderConflictException(

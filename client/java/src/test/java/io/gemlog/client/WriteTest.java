@@ -122,7 +122,16 @@ class WriteTest {
         write ->
             answers.add(
                 new WriteResult(
-                    write.requestId(), true, 1, false, 1, 3, creditBytes, HistoryMark.NONE, null)));
+                    write.requestId(),
+                    true,
+                    1,
+                    false,
+                    1,
+                    3,
+                    creditBytes,
+                    HistoryMark.NONE,
+                    null,
+                    null)));
     cluster.machines.getFirst().getProcess().execute(() -> answers.forEach(primary::sendToAll));
     cluster.runForMillis(10);
     return writes.size();

@@ -61,12 +61,16 @@ public final class LifecycleProperties {
 
   /** Returns the value of {@code key}, or -1 unless it is a non-negative integer. */
   public static long getNumber(LogState state, String key) {
-    int valueBytes = state.properties().getValueBytes(key);
+    return getNumber(state.properties(), key);
+  }
+
+  static long getNumber(LogProperties properties, String key) {
+    int valueBytes = properties.getValueBytes(key);
     if (valueBytes == 0 || valueBytes > PropertySummary.MAX_VALUE_BYTES) {
       return -1;
     }
     try {
-      return Math.max(-1, Long.parseLong(state.properties().getValue(key)));
+      return Math.max(-1, Long.parseLong(properties.getValue(key)));
     } catch (NumberFormatException e) {
       return -1;
     }

@@ -44,9 +44,25 @@ public record LogState(
     return properties.isEmpty() ? this : withProperties(LogProperties.EMPTY);
   }
 
-  /** Returns the state after a delete. */
+  public long getWriterEpoch() {
+    return WriterFence.getEpoch(properties);
+  }
+
+  /** Returns the state after a delete, which keeps only the writer epoch. */
   public LogState toDeleted() {
-    return ofDeleted(lastEntryNumber);
+    return ofDeleted(lastEntryNumber).withProperties(WriterFence.toProperty(getWriterEpoch()));
+  }
+
+  /**
+   * Returns the deleted state in which this name continues after a loss. A fenced one gets an epoch
+   * that no writer has, since its latest may be lost.
+   */
+  public LogState toDeletedAfterLoss(long lostEntryNumberBound) {
+    long epoch = getWriterEpoch();
+    return ofDeleted(lostEntryNumberBound)
+        .withProperties(
+            WriterFence.toProperty(
+                epoch == WriterFence.NO_EPOCH ? epoch : Math.max(epoch + 1, lostEntryNumberBound)));
   }
 
   public static LogState ofDeleted(long lastEntryNumber) {

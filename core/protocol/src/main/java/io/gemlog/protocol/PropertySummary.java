@@ -29,7 +29,11 @@ public final class PropertySummary {
 
   /** In ascending order. This list is part of the disk format. */
   public static final List<String> STORED_KEYS =
-      Stream.concat(KEYS.stream(), LifecycleProperties.KEYS.stream()).distinct().sorted().toList();
+      Stream.of(KEYS, LifecycleProperties.KEYS, List.of(WriterFence.KEY))
+          .flatMap(List::stream)
+          .distinct()
+          .sorted()
+          .toList();
 
   /** A total order of summaries. Unlike with their hash codes, clients cannot cause collisions. */
   public static final Comparator<LogProperties> ORDER =

@@ -48,6 +48,21 @@ public record WriteCondition(
     return new WriteCondition(expectedLastEntryNumber, existence, expectedProperties, required);
   }
 
+  /** Returns this condition for a writer with that {@linkplain WriterFence epoch}. */
+  public WriteCondition withWriterEpoch(long epoch) {
+    return epoch == WriterFence.NO_EPOCH
+        ? this
+        : new WriteCondition(
+            expectedLastEntryNumber,
+            existence,
+            expectedProperties.addUpdates(WriterFence.toProperty(epoch)),
+            identity);
+  }
+
+  public long getWriterEpoch() {
+    return WriterFence.getEpoch(expectedProperties);
+  }
+
   public static WriteCondition ofLastEntryNumber(long expectedLastEntryNumber) {
     return new WriteCondition(expectedLastEntryNumber, Existence.ANY, LogProperties.EMPTY);
   }

@@ -61,6 +61,7 @@ public sealed interface WriteOperation {
               EntryBatch.readFrom(reader),
               reader.readNullable(ByteReader::readLong));
       case DiscardSnapshot.TAG -> new DiscardSnapshot(SnapshotId.readFrom(reader));
+      case Fence.TAG -> new Fence(reader.readVarLong());
       default -> throw new MalformedDataException("unknown write operation tag=" + tag);
     };
   }
@@ -127,7 +128,7 @@ public sealed interface WriteOperation {
     }
   }
 
-  /** Removes all entries and properties. The name keeps its last entry number. */
+  /** Removes all entries and properties. The name keeps its last entry number and writer epoch. */
   record Delete() implements WriteOperation {
     private static final int TAG = 3;
 
@@ -235,6 +236,37 @@ public sealed interface WriteOperation {
     @Override
     public void writeTo(ByteWriter writer) {
       id.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /**
+   * Sets the {@linkplain WriterFence writer epoch} of a name, or conflicts unless that raises it.
+   * It creates no log, and needs version 3.
+   */
+  record Fence(long epoch) implements WriteOperation {
+    private static final int TAG = 7;
+
+    @Override
+    public void validate() {
+      WriterFence.checkEpoch(epoch);
+    }
+
+    @Override
+    public boolean needsAllProperties() {
+      return true;
+    }
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      LogProperties update = WriterFence.toProperty(epoch);
+      return state.exists()
+          ? new Append(EntryBatch.EMPTY, update).toChange(name, state, timestampMillis)
+          : new LogChange.Reset(name, state.withProperties(update));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarLong(epoch);
     }
   }
 

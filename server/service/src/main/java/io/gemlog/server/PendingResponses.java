@@ -27,6 +27,7 @@ final class PendingResponses {
       boolean atLogStart,
       long firstRetainedNumber,
       @Nullable OrderVerdict verdict,
+      @Nullable Long fencingEpoch,
       int bytes,
       int excessBytes,
       boolean retry) {}
@@ -87,6 +88,7 @@ final class PendingResponses {
       boolean atLogStart,
       long firstRetainedNumber,
       @Nullable OrderVerdict verdict,
+      @Nullable Long fencingEpoch,
       boolean retry) {
     int bytes = WriteAdmission.estimateBytes(write);
     int excess = services.admission.fitsShare(pendingBytes + bytes) ? 0 : bytes;
@@ -102,6 +104,7 @@ final class PendingResponses {
             atLogStart,
             firstRetainedNumber,
             verdict,
+            fencingEpoch,
             bytes,
             excess,
             retry));
@@ -125,7 +128,8 @@ final class PendingResponses {
               copyCount,
               creditBytes.getAsInt(),
               primary.getHistoryMark(),
-              response.verdict());
+              response.verdict(),
+              response.fencingEpoch());
       response.session().send(result);
     }
   }

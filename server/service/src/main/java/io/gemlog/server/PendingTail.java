@@ -160,7 +160,9 @@ final class PendingTail {
 
   /** Returns the changes of its slots that must accompany the delete of a log in {@code state}. */
   List<LogChange> createSlotDeletes(LogName name, LogState state) {
-    return state.properties().isEmpty() ? List.of() : slots.createDeletes(name, isSealed(name));
+    return !state.exists() || state.properties().isEmpty()
+        ? List.of()
+        : slots.createDeletes(name, isSealed(name));
   }
 
   /** Trims a log for its retention. {@code state} has all of its properties. */

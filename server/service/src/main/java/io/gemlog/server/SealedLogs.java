@@ -107,8 +107,9 @@ public final class SealedLogs {
   }
 
   LogState getDeletedState(LogName name) {
-    long last = recoveries.computeEntryNumberAfterLoss(storage.getLogState(name).lastEntryNumber());
-    return LogState.ofDeleted(last);
+    LogState stored = storage.getLogState(name);
+    return stored.toDeletedAfterLoss(
+        recoveries.computeEntryNumberAfterLoss(stored.lastEntryNumber()));
   }
 
   public Refusal createRefusal(long requestId, LogName name) {

@@ -2,10 +2,12 @@ package io.gemlog.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
@@ -135,14 +137,18 @@ final class WriteExecutor {
     Outcome original = passed ? findOriginalOutcome(clientId, write) : null;
     if (original != null) {
       LOGGER.debug("Answering a retry from its receipt");
+      LogState state = tail.getPendingState(write.name());
+      // An append with an order may have been a duplicate, which its repetition shows.
+      boolean fenced = !original.applied() && write.order().isEmpty() && write.isFencedBy(state);
       responses.addResponse(
           session,
           write,
           original.applied(),
           original.lastEntryNumber(),
           createsEmptyLog(write),
-          tail.getPendingState(write.name()).firstEntryNumber(),
+          state.firstEntryNumber(),
           /* verdict= */ null,
+          fenced ? state.getWriterEpoch() : null,
           /* retry= */ true);
       responses.sendCommittedResponses();
       return false;
@@ -229,6 +235,7 @@ final class WriteExecutor {
             && write.order().isEmpty()
             && write.operation() instanceof WriteOperation.Append
             && write.condition().isSatisfiedBy(state)
+            && !write.isFencedBy(state)
             && write.operation().isApplicableTo(state)
             && !tail.isExpired(write.name(), state)
             && write.operation().toChange(write.name(), state, 0) instanceof LogChange.Append append
@@ -243,8 +250,10 @@ final class WriteExecutor {
     LogName name = write.name();
     boolean sealed = tail.isSealed(name);
     LogState state = tail.prepareState(write);
+    boolean fenced = !sealed && write.isFencedBy(state);
     boolean applied =
-        write.condition().isSatisfiedBy(state)
+        !fenced
+            && write.condition().isSatisfiedBy(state)
             && write
                 .condition()
                 .identity()
@@ -256,7 +265,9 @@ final class WriteExecutor {
     if (!write.order().isEmpty() && write.operation() instanceof WriteOperation.Append append) {
       OrderRules rules = new OrderRules(write.order(), state);
       verdict = rules.findVerdict(write.condition(), applied);
+      fenced &= verdict != null && verdict.cause() != OrderVerdict.Cause.DUPLICATE;
       if (verdict != null
+          && !fenced
           && verdict.isEarly()
           && mayHold
           && heldWrites.tryHoldWrite(session, write)) {
@@ -264,7 +275,9 @@ final class WriteExecutor {
         return false;
       }
       applied = verdict == null;
-      operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
+      if (!fenced) {
+        operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
+      }
     }
     List<LogChange> slotChanges = List.of();
     SnapshotRules.Decision decision = applied ? decideSnapshot(write, state) : null;
@@ -296,7 +309,14 @@ final class WriteExecutor {
       state = logChange.applyTo(previous);
       Refusal refusal = findExceededLimit(write.requestId(), logChange, previous, state);
       if (refusal == null && !slotChanges.isEmpty()) {
-        refusal = findFullIndex(write.requestId(), slotChanges.getLast());
+        LogChange slotChange = slotChanges.getLast();
+        refusal =
+            findFullIndex(
+                write.requestId(), slotChange, tail.getSlots().getState(slotChange.name()));
+      } else if (refusal == null && !state.exists() && operation instanceof WriteOperation.Fence) {
+        // The fence of an absent log takes as much of the index as an append would.
+        var append = new LogChange.Append(name, 1, 0, EntryBatch.EMPTY, state.properties());
+        refusal = findFullIndex(write.requestId(), append, previous);
       }
       if (refusal != null) {
         session.send(refusal);
@@ -325,6 +345,7 @@ final class WriteExecutor {
         state.createdAfter() == state.lastEntryNumber(),
         state.firstEntryNumber(),
         verdict,
+        fenced ? state.getWriterEpoch() : null,
         /* retry= */ false);
     return applied;
   }
@@ -341,17 +362,19 @@ final class WriteExecutor {
   }
 
   private static @Nullable String findForbiddenUpdate(Write write, LogState state) {
-    return write.operation() instanceof WriteOperation.Append append
-            && !append.propertyUpdates().isEmpty()
-        ? new SnapshotCatalog(state.properties()).findForbiddenUpdate(append.propertyUpdates())
-        : null;
+    if (!(write.operation() instanceof WriteOperation.Append append)
+        || append.propertyUpdates().isEmpty()) {
+      return null;
+    }
+    return WriterFence.isUpdatedBy(append.propertyUpdates())
+        ? "only a fence changes property=" + WriterFence.KEY
+        : new SnapshotCatalog(state.properties()).findForbiddenUpdate(append.propertyUpdates());
   }
 
-  private @Nullable Refusal findFullIndex(long requestId, LogChange slotChange) {
+  private @Nullable Refusal findFullIndex(long requestId, LogChange change, LogState before) {
     String exhaustion =
-        slotChange instanceof LogChange.Append append
-            ? services.admission.findExhaustedCapacity(
-                primary, append, tail.getSlots().getState(append.name()))
+        change instanceof LogChange.Append append
+            ? services.admission.findExhaustedCapacity(primary, append, before)
             : null;
     return exhaustion == null
         ? null
@@ -366,9 +389,9 @@ final class WriteExecutor {
       if (excess != null) {
         return new Refusal(requestId, RefusalCode.INVALID, 0, excess);
       }
-      String exhaustion = services.admission.findExhaustedCapacity(primary, append, before);
+      Refusal exhaustion = findFullIndex(requestId, append, before);
       if (exhaustion != null) {
-        return new Refusal(requestId, RefusalCode.STORAGE_FULL, 0, exhaustion);
+        return exhaustion;
       }
     }
     String overload = tail.findOverload(change.name(), after);

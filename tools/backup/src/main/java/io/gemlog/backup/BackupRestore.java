@@ -9,6 +9,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -96,7 +97,14 @@ public record BackupRestore(
                     data.length, () -> client.importSnapshot(name, stored.info(), data)),
                 data.length);
           }
-          restoreState(name, state, window, budget);
+          restoreState(
+              name,
+              state.withProperties(WriterFence.omitEpoch(state.properties())),
+              window,
+              budget);
+          if (state.getWriterEpoch() != WriterFence.NO_EPOCH) {
+            window.addRequest(client.claimWriterEpoch(name, state.getWriterEpoch()), 0);
+          }
         }
         progress.addLog();
       }

@@ -40,7 +40,7 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
     long number = shards.get(log.name().getShard(shards.size())).unusedLastEntryNumber();
     return log.state().exists() || log.state().lastEntryNumber() >= number
         ? log
-        : new LogImage(log.name(), LogState.ofDeleted(number), List.of());
+        : new LogImage(log.name(), log.state().toDeletedAfterLoss(number), List.of());
   }
 
   void writeTo(ByteWriter writer) {

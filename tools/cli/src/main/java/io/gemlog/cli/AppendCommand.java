@@ -44,15 +44,17 @@ final class AppendCommand extends LogCommand {
   private final AtomicLong appendedLineCount = new AtomicLong();
   private long lastEntryNumber;
 
+  @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
+
   @Override
   void run(StandardStreams streams) throws IOException, InterruptedException {
     var _ = LogName.of(log); // Refuses a bad name before any wait for input.
     try (GemlogClient client =
         clientOptions.createClientBuilder().storesEntryNumbers(ifLast.isPresent()).build()) {
       if (data == null) {
-        appendLines(client, streams);
+        appendLines(writerEpoch.applyTo(client), streams);
       } else {
-        appendBatch(client, List.of(data.getBytes(UTF_8)));
+        appendBatch(writerEpoch.applyTo(client), List.of(data.getBytes(UTF_8)));
       }
       streams.printLine(appendedLineCount.get() > 0 ? lastEntryNumber : checkCondition(client));
     }

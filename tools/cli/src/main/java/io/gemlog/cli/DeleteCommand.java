@@ -9,11 +9,13 @@ import picocli.CommandLine.Mixin;
 final class DeleteCommand extends LogCommand {
   @Mixin private final ConditionOption ifLast = new ConditionOption();
 
+  @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
+
   @Override
   void run(StandardStreams streams) throws IOException {
     try (GemlogClient client =
         clientOptions.createClientBuilder().storesEntryNumbers(ifLast.isPresent()).build()) {
-      client.deleteIf(log, ifLast.getCondition()).join();
+      writerEpoch.applyTo(client).deleteIf(log, ifLast.getCondition()).join();
     }
   }
 }

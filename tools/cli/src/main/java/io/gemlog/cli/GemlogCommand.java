@@ -36,6 +36,7 @@ public final class GemlogCommand {
           "read",
           "trim",
           "retain",
+          "fence",
           "snapshot",
           "delete",
           "list",
@@ -124,6 +125,7 @@ public final class GemlogCommand {
       case "dump" -> NodeCommand.createDumpCommand();
       case "append" -> new AppendCommand();
       case "read" -> new ReadCommand();
+      case "fence" -> new FenceCommand();
       case "retain" -> new RetainCommand();
       case "snapshot" -> new SnapshotCommand();
       case "trim" -> new TrimCommand();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Set what a log retains. The server trims whatever is beyond either limit.")
@@ -18,6 +19,8 @@ final class RetainCommand extends LogCommand {
 
   @Option(names = "--all", description = "Remove both limits.")
   private boolean all;
+
+  @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
 
   @Override
   void run(StandardStreams streams) throws IOException {
@@ -33,7 +36,7 @@ final class RetainCommand extends LogCommand {
     var retention = new Retention(entryCount, seconds == null ? null : Duration.ofSeconds(seconds));
     try (GemlogClient client =
         clientOptions.createClientBuilder().storesEntryNumbers(false).build()) {
-      client.setRetention(log, retention).join();
+      writerEpoch.applyTo(client).setRetention(log, retention).join();
     }
   }
 }

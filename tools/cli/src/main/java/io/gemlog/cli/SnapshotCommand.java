@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -58,6 +59,8 @@ final class SnapshotCommand {
     @Option(names = "--confirm", description = "Let the log's retention trim those entries.")
     private boolean confirms;
 
+    @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
+
     @Override
     void run(StandardStreams streams) throws IOException {
       SnapshotId id = getId();
@@ -75,12 +78,13 @@ final class SnapshotCommand {
       }
       LogCursor at = LogCursor.ofEntryNumber(id.entryNumber());
       try (GemlogClient client = connect()) {
+        GemlogClient writer = writerEpoch.applyTo(client);
         if (confirms) {
-          client.putConfirmedSnapshot(log, at, data).join();
+          writer.putConfirmedSnapshot(log, at, data).join();
         } else if (id.isNamed()) {
-          client.putNamedSnapshot(log, id.name(), at, data).join();
+          writer.putNamedSnapshot(log, id.name(), at, data).join();
         } else {
-          client.putSnapshot(log, at, data).join();
+          writer.putSnapshot(log, at, data).join();
         }
       }
     }
@@ -163,11 +167,13 @@ final class SnapshotCommand {
 
   @Command(name = "discard", description = "Remove a snapshot; by default, the latest unnamed one.")
   static final class Discard extends SelectingCommand {
+    @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
+
     @Override
     void run(StandardStreams streams) throws IOException {
       SnapshotId id = getId();
       try (GemlogClient client = connect()) {
-        client.discardSnapshot(log, id).join();
+        writerEpoch.applyTo(client).discardSnapshot(log, id).join();
       }
     }
   }

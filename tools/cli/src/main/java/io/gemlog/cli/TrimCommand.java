@@ -13,11 +13,13 @@ final class TrimCommand extends LogCommand {
 
   @Mixin private final ConditionOption ifLast = new ConditionOption();
 
+  @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
+
   @Override
   void run(StandardStreams streams) throws IOException {
     checkMinimum("N", beforeEntryNumber, 1);
     try (GemlogClient client = clientOptions.connect()) {
-      client.trimIf(log, ifLast.getCondition(), beforeEntryNumber).join();
+      writerEpoch.applyTo(client).trimIf(log, ifLast.getCondition(), beforeEntryNumber).join();
     }
   }
 }

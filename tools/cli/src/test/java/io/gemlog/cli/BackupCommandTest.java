@@ -11,6 +11,7 @@ import io.gemlog.backup.Progress;
 import io.gemlog.backup.Snapshot;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.ConflictException;
+import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.RejectedException;
@@ -148,7 +149,7 @@ class BackupCommandTest {
   }
 
   @Test
-  void restoresSnapshotsAndRetention() throws Exception {
+  void restoresSnapshotsRetentionAndFences() throws Exception {
     client.append("doc", encode("predecessor")).join();
     client.delete("doc").join();
     client.appendBatch("doc", List.of(encode("a"), encode("b"), encode("c"))).join();
@@ -161,6 +162,8 @@ class BackupCommandTest {
     client.putSnapshot("doc", LogCursor.ofEntryNumber(4), encode("abc")).join();
     client.setRetention("doc", Retention.ofEntries(1)).join();
     client.appendBatchIf("doc", WriteCondition.NONE, List.of(), CLOSED).join();
+    long epoch = client.fence("doc").join();
+    client.fence("absent").join();
     runBackup(source, "export").assertSuccess();
     runBackup(source, "verify", "--compare").assertSuccess();
     Path dataFile = backup.resolve("data/shard-" + LogName.of("doc").getShard(2));
@@ -178,7 +181,9 @@ class BackupCommandTest {
         .hasSize(3)
         .isEqualTo(client.listSnapshots("doc").join());
     assertThat(restored.getSnapshot("doc").join().orElseThrow().data()).isEqualTo(encode("abc"));
-    restored.discardSnapshot("doc", SnapshotId.ofName("kept")).join();
+    assertThatThrownBy(() -> restored.append("absent", encode("a")).join())
+        .hasCauseInstanceOf(FencedException.class);
+    restored.withWriterEpoch(epoch).discardSnapshot("doc", SnapshotId.ofName("kept")).join();
     runBackup(target, "verify", "--compare").assertFailure(1, "the snapshots of log=doc differ");
   }
 

@@ -65,9 +65,25 @@ final class LogCommandsTest {
                 .asBoolean())
         .isTrue();
     runCommand("retain", "state", "--entries=1");
-    while (!runCommand("read", "state").equals("c\n")) {
+    // A read that the trim overtakes fails.
+    while (!CLUSTER.runCommand("read", "state", "--from=1").error().contains("trimmed")) {
       Thread.sleep(50);
     }
+    assertThat(runCommand("read", "state", "--from=3")).isEqualTo("c\n");
+  }
+
+  @Test
+  void fencedLogNeedsItsEpoch() {
+    String option = "--writer-epoch=" + runCommand("fence", "fenced").strip();
+
+    CLUSTER.runCommand("append", "fenced", "a").assertFailure(3, "writerEpoch=1");
+    assertThat(runCommand("append", "fenced", "a", option)).isEqualTo("1\n");
+    runCommand("snapshot", "put", "fenced", "--at=1", option);
+    runCommand("snapshot", "discard", "fenced", option);
+    runCommand("retain", "fenced", "--all", option);
+    runCommand("trim", "fenced", "2", option);
+    CLUSTER.runCommand("delete", "fenced").assertFailure(3, "writerEpoch=1");
+    runCommand("delete", "fenced", option);
   }
 
   @Test

@@ -76,6 +76,13 @@ public sealed interface ClientMessage extends Message {
           AppendOrder.NONE);
     }
 
+    /** Returns whether the writer epoch of {@code state} makes this write conflict. */
+    public boolean isFencedBy(LogState state) {
+      return operation instanceof WriteOperation.Fence fence
+          ? fence.epoch() <= state.getWriterEpoch()
+          : condition.getWriterEpoch() != state.getWriterEpoch();
+    }
+
     /** Returns whether a summary of the log's properties does not suffice for the effect. */
     public boolean needsAllProperties() {
       return operation.needsAllProperties() || !order.isEmpty();
@@ -121,6 +128,7 @@ public sealed interface ClientMessage extends Message {
    *     unacknowledged
    * @param verdict why an append with an order was not applied. A receipt lacks it, so a retry may
    *     get a conflict without one
+   * @param fencingEpoch the log's writer epoch, if the write conflicts with that
    */
   record WriteResult(
       long requestId,
@@ -131,7 +139,8 @@ public sealed interface ClientMessage extends Message {
       int copyCount,
       int creditBytes,
       HistoryMark mark,
-      @Nullable OrderVerdict verdict)
+      @Nullable OrderVerdict verdict,
+      @Nullable Long fencingEpoch)
       implements ClientMessage {
     /** The credit of a result that no primary has sized. */
     public static final int DEFAULT_CREDIT_BYTES = 1 << 20;
@@ -147,6 +156,7 @@ public sealed interface ClientMessage extends Message {
           copyCount,
           DEFAULT_CREDIT_BYTES,
           mark,
+          null,
           null);
     }
 
@@ -161,6 +171,7 @@ public sealed interface ClientMessage extends Message {
       mark.writeTo(writer);
       if (writer.getVersion() >= 3) {
         writer.writeNullable(verdict, OrderVerdict::writeTo);
+        writer.writeNullable(fencingEpoch, (epoch, output) -> output.writeVarLong(epoch));
       }
     }
 
@@ -174,7 +185,8 @@ public sealed interface ClientMessage extends Message {
           reader.readVarInt(),
           reader.readVarInt(),
           HistoryMark.readFrom(reader),
-          reader.getVersion() >= 3 ? reader.readNullable(OrderVerdict::readFrom) : null);
+          reader.getVersion() >= 3 ? reader.readNullable(OrderVerdict::readFrom) : null,
+          reader.getVersion() >= 3 ? reader.readNullable(ByteReader::readVarLong) : null);
     }
   }
 

@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.Acknowledgment;
-import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.OrderConflictException;
 import io.gemlog.http.transport.Exchange;
@@ -123,7 +122,7 @@ sealed class AppendRequest extends WriteRequest permits YjsAppendRequest {
       countAttempt();
       precondition.checkSlice(
           client, conflict.getSlice(), _ -> handleVerdict(conflict.getVerdict()), this::start);
-    } else if (failure instanceof ConflictException && !order.isEmpty()) {
+    } else if (StreamErrors.isUnexplainedConflict(failure) && !order.isEmpty()) {
       // A later read could show the effect of this append through another server, as a rival's.
       countAttempt();
       start();

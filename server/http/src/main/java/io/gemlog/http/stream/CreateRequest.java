@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
 import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** PUT: creates a log, or confirms that it exists with the same configuration. */
 final class CreateRequest extends WriteRequest {
@@ -44,6 +46,7 @@ final class CreateRequest extends WriteRequest {
   private final LogProperties retention;
   private final LogProperties properties;
   private final List<byte[]> entries;
+  private @Nullable FencedException fence;
 
   /** {@code mark} is the update that declares the log snapshotted, or empty. */
   CreateRequest(
@@ -125,11 +128,28 @@ final class CreateRequest extends WriteRequest {
 
   private void createLog() {
     exchange.getAuthorization().checkLog(Operation.APPEND, log);
-    awaitAttempt(client.appendBatchIf(log, IF_ABSENT, entries, properties));
+    awaitAttempt(
+        client.appendBatchIf(
+            log, IF_ABSENT.withWriterEpoch(precondition.writerEpoch), entries, properties));
+  }
+
+  /** Confirming an existing log is no write, and needs no epoch. */
+  @Override
+  void handleFailure(Throwable failure) {
+    if (failure instanceof FencedException fenced) {
+      fence = fenced;
+      readState();
+    } else {
+      super.handleFailure(failure);
+    }
   }
 
   @Override
   void handleState(LogState state) {
+    if (!state.exists() && fence != null) {
+      super.handleFailure(fence);
+      return;
+    }
     if (!state.exists()) {
       createLog();
       return;

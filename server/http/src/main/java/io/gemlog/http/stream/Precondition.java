@@ -15,12 +15,14 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.function.Consumer;
 
 /**
- * What If-Match and Gemlog-Created-After require of a write, and the identity of the log at the
- * request's latest read or verdict. Owned by the loop.
+ * What If-Match, Gemlog-Created-After and Gemlog-Writer-Epoch require of a write, and the identity
+ * of the log at the request's latest read or verdict. Owned by the loop.
  */
 final class Precondition {
   /** That of If-Match, or {@link WriteCondition#ANY_ENTRY_NUMBER}. */
   final long expectedLastEntryNumber;
+
+  final long writerEpoch;
 
   private final Exchange exchange;
   private final String log;
@@ -30,6 +32,7 @@ final class Precondition {
   Precondition(Exchange exchange, String log) {
     this.exchange = exchange;
     this.log = log;
+    this.writerEpoch = StreamHeaders.parseWriterEpoch(exchange);
     String tag = exchange.findHeader(HttpHeaderNames.IF_MATCH);
     LogCursor cursor =
         tag == null || tag.equals("*")
@@ -40,7 +43,8 @@ final class Precondition {
   }
 
   WriteCondition createCondition(WriteCondition.Existence existence, LogProperties properties) {
-    return new WriteCondition(expectedLastEntryNumber, existence, properties, requiredIdentity);
+    return new WriteCondition(expectedLastEntryNumber, existence, properties, requiredIdentity)
+        .withWriterEpoch(writerEpoch);
   }
 
   /**

@@ -57,8 +57,9 @@ final class SnapshotRequest {
   /** Checks the method, the parameters and the token, or throws {@link HttpError}. */
   SnapshotRequest(
       GemlogClient client, GemlogClient bulkClient, ReadPacer pacer, Exchange exchange) {
-    this.client = client;
-    this.bulkClient = bulkClient;
+    long writerEpoch = StreamHeaders.parseWriterEpoch(exchange);
+    this.client = client.withWriterEpoch(writerEpoch);
+    this.bulkClient = bulkClient.withWriterEpoch(writerEpoch);
     this.pacer = pacer;
     this.exchange = exchange;
     this.lists = exchange.getPath().startsWith(LIST_PREFIX);
@@ -157,10 +158,10 @@ final class SnapshotRequest {
             case NAME_TAKEN -> new HttpError(CONFLICT, "snapshot-exists", message);
             case SUPERSEDED -> new HttpError(CONFLICT, "snapshot-superseded", message);
           };
-      case ConflictException _ ->
+      case ConflictException conflict when StreamErrors.isUnexplainedConflict(conflict) ->
           HttpError.ofUnavailable("the log has changed meanwhile: " + message);
       case TrimmedException removal -> StreamErrors.createRemoved(removal);
-      default -> failure;
+      default -> StreamErrors.translateFence(failure);
     };
   }
 
@@ -183,12 +184,12 @@ final class SnapshotRequest {
         client.discardSnapshotIf(log, condition, id),
         _ -> exchange.respond(NO_CONTENT, exchange.createHeaders()),
         failure -> {
-          if (failure instanceof ConflictException) {
+          if (StreamErrors.isUnexplainedConflict(failure)) {
             exchange.await(
                 client.getState(log, PropertySummary.KEYS),
                 state -> exchange.fail(createAbsence(id, identity, state)));
           } else {
-            exchange.fail(failure);
+            exchange.fail(StreamErrors.translateFence(failure));
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import io.gemlog.client.GemlogClient;
@@ -35,6 +36,7 @@ public final class StreamApi {
   private static final String TRIM_PREFIX = "/v1/trim/";
   private static final String PRESENCE_PREFIX = "/v1/presence/";
   private static final String RETENTION_PREFIX = "/v1/retention/";
+  private static final String FENCE_PREFIX = "/v1/fence/";
   private static final String LIST_PATH = "/v1/streams";
   private static final String SOCKET_PATH = "/v1/socket";
 
@@ -101,6 +103,8 @@ public final class StreamApi {
         this::trimLog,
         RETENTION_PREFIX,
         this::setRetention,
+        FENCE_PREFIX,
+        this::fenceLog,
         SnapshotRequest.SNAPSHOT_PREFIX,
         this::handleSnapshot,
         SnapshotRequest.LIST_PREFIX,
@@ -319,6 +323,22 @@ public final class StreamApi {
             new RetentionRequest(
                     client, exchange, log, yjsRequests.selectSnapshottedUpdate(exchange, log))
                 .startUnlessDisconnected());
+  }
+
+  private void fenceLog(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.POST);
+    RangeParameters.checkSupported(exchange);
+    String log = exchange.getPath().substring(FENCE_PREFIX.length());
+    exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null
+        || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
+      throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on a fence");
+    }
+    exchange.await(
+        client.fence(log),
+        epoch ->
+            exchange.respond(
+                NO_CONTENT, exchange.createHeaders().add(StreamHeaders.WRITER_EPOCH, epoch)));
   }
 
   private void handleSnapshot(Exchange exchange) {

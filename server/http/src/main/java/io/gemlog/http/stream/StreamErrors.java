@@ -3,8 +3,11 @@ package io.gemlog.http.stream;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.GONE;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.DeletedException;
+import io.gemlog.client.FencedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogIdentity;
@@ -43,6 +46,18 @@ final class StreamErrors {
   static Throwable unwrapFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  /** Returns whether only the state of the log tells how to respond to {@code failure}. */
+  static boolean isUnexplainedConflict(Throwable failure) {
+    return failure instanceof ConflictException && !(failure instanceof FencedException);
+  }
+
+  /** Returns the error for a fenced write, or else {@code failure}. */
+  static Throwable translateFence(Throwable failure) {
+    return failure instanceof FencedException
+        ? new HttpError(PRECONDITION_FAILED, "fenced", String.valueOf(failure.getMessage()))
+        : failure;
   }
 
   static HttpError createRemoved(TrimmedException removal) {

@@ -5,6 +5,7 @@ import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
+import io.gemlog.protocol.WriterFence;
 import io.netty.util.AsciiString;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +33,7 @@ final class StreamHeaders {
   static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
   static final AsciiString FIRST_RETAINED = AsciiString.cached("gemlog-first-retained");
   static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");
+  static final AsciiString WRITER_EPOCH = AsciiString.cached("gemlog-writer-epoch");
   static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
   static final AsciiString TRUE = AsciiString.cached("true");
 
@@ -56,6 +58,11 @@ final class StreamHeaders {
           parameter + "=\"" + text + "\" is not a decimal integer from 0 to " + MAX_NUMBER);
     }
     return Long.parseLong(text);
+  }
+
+  static long parseWriterEpoch(Exchange exchange) {
+    String text = exchange.findHeader(WRITER_EPOCH);
+    return text == null ? WriterFence.NO_EPOCH : parseNumber("Gemlog-Writer-Epoch", text);
   }
 
   static boolean requestsClose(Exchange exchange) {

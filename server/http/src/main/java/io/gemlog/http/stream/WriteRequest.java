@@ -1,7 +1,6 @@
 package io.gemlog.http.stream;
 
 import io.gemlog.client.Acknowledgment;
-import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
@@ -110,10 +109,10 @@ abstract sealed class WriteRequest
   }
 
   void handleFailure(Throwable failure) {
-    if (failure instanceof ConflictException) {
+    if (StreamErrors.isUnexplainedConflict(failure)) {
       readState();
     } else {
-      exchange.fail(failure);
+      exchange.fail(StreamErrors.translateFence(failure));
     }
   }
 }

@@ -55,6 +55,7 @@ public final class FullDisks {
    */
   public @Nullable Refusal findRefusal(Write write, ShardConfiguration configuration) {
     if (fullSinceNanos.isEmpty()
+        || write.operation() instanceof WriteOperation.Fence
         || write.operation() instanceof WriteOperation.Trim
         || write.operation() instanceof WriteOperation.DiscardSnapshot
         || write.operation() instanceof WriteOperation.Delete) {

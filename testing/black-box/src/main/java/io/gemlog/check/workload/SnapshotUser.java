@@ -3,6 +3,7 @@ package io.gemlog.check.workload;
 import io.gemlog.check.history.SnapshotCheck;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
+import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.GemlogException;
 import io.gemlog.client.OutcomeUnknownException;
@@ -27,8 +28,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only writer of a log with snapshots and a retention. After each write, it compares the log
- * with a {@link SnapshotModel}. It is deterministic and never blocks, so the simulator runs it too.
+ * The only writer of a log with snapshots, a retention and a writer fence. After each write, it
+ * compares the log with a {@link SnapshotModel}. It is deterministic and never blocks, so the
+ * simulator runs it too.
  */
 public final class SnapshotUser {
   private static final int RETAINED_ENTRY_COUNT = 3;
@@ -38,7 +40,7 @@ public final class SnapshotUser {
       LogProperties.of(Map.of(LifecycleProperties.RETAIN_ENTRIES, "" + RETAINED_ENTRY_COUNT))
           .addUpdates(SnapshotCatalog.SNAPSHOTTED_UPDATE);
 
-  private final GemlogClient client;
+  private GemlogClient client;
   private final String log;
   private final int maxSnapshotBytes;
   private final RandomGenerator random;
@@ -49,6 +51,11 @@ public final class SnapshotUser {
 
   /** The state at the last comparison, or null if a write has followed it. */
   private @Nullable LogState checkedState;
+
+  private long writerEpoch;
+
+  /** Whether a fence with an unknown outcome may have raised the epoch. */
+  private boolean epochInDoubt;
 
   private boolean sealed;
 
@@ -97,7 +104,10 @@ public final class SnapshotUser {
   }
 
   private CompletableFuture<?> writeLog(LogState state, SnapshotModel model) {
-    int choice = random.nextInt(40);
+    int choice = random.nextInt(42);
+    if (choice >= 40) {
+      return choice == 40 || writerEpoch == 0 ? fenceLog() : writeWithOldEpoch();
+    }
     if (!model.exists() || choice < 14) {
       List<byte[]> entries = Collections.nCopies(random.nextInt(1, 5), new byte[1]);
       LogProperties updates = model.exists() ? LogProperties.EMPTY : RETENTION;
@@ -113,6 +123,32 @@ public final class SnapshotUser {
         ? recordWrite(
             client.discardSnapshot(log, discarded.getId()), model.discardSnapshot(discarded))
         : putSnapshot(state, model);
+  }
+
+  private CompletableFuture<?> fenceLog() {
+    epochInDoubt = true;
+    return client
+        .fence(log)
+        .thenAccept(
+            epoch -> {
+              if (epoch <= writerEpoch) {
+                throw new AssertionError(
+                    "a fence returned epoch=" + epoch + " after " + writerEpoch);
+              }
+              setWriterEpoch(epoch);
+            });
+  }
+
+  private void setWriterEpoch(long epoch) {
+    writerEpoch = epoch;
+    epochInDoubt = false;
+    client = client.withWriterEpoch(epoch);
+  }
+
+  private CompletableFuture<?> writeWithOldEpoch() {
+    GemlogClient deposed = client.withWriterEpoch(random.nextLong(writerEpoch));
+    return recordWrite(
+        random.nextBoolean() ? deposed.delete(log) : deposed.append(log, new byte[1]), null);
   }
 
   private CompletableFuture<?> putSnapshot(LogState state, SnapshotModel model) {
@@ -144,8 +180,7 @@ public final class SnapshotUser {
             possibleModels.removeIf(_ -> cause == null);
             possibleModels.add(result);
           } else if (cause == null) {
-            throw new AssertionError(
-                "a put succeeded although it conflicts with " + possibleModels);
+            throw new AssertionError("a write succeeded despite the fence or " + possibleModels);
           } else if (result != null || !(cause instanceof ConflictException)) {
             throw cause instanceof GemlogException known ? known : new CompletionException(cause);
           }
@@ -155,7 +190,10 @@ public final class SnapshotUser {
 
   /** A write that changes nothing first ends the doubt about an earlier one. */
   private CompletableFuture<?> compareLog() {
-    return (possibleModels.size() > 1 ? client.trim(log, 0) : CompletableFuture.allOf())
+    boolean inDoubt = possibleModels.size() > 1 || epochInDoubt;
+    return (inDoubt
+            ? client.trim(log, 0).exceptionally(SnapshotUser::ignoreFence)
+            : CompletableFuture.allOf())
         .thenCompose(_ -> client.getState(log))
         .thenCompose(
             state -> {
@@ -173,7 +211,19 @@ public final class SnapshotUser {
             });
   }
 
+  private static @Nullable Acknowledgment ignoreFence(Throwable failure) {
+    if (!(failure instanceof FencedException)) {
+      throw new CompletionException(failure);
+    }
+    return null;
+  }
+
   private SnapshotModel compareState(LogState state) {
+    long epoch = state.getWriterEpoch();
+    if (epoch < writerEpoch || (epoch > writerEpoch && !epochInDoubt)) {
+      throw new AssertionError("found writerEpoch=" + epoch + ", expected " + writerEpoch);
+    }
+    setWriterEpoch(epoch);
     var actual =
         new SnapshotModel(
             state.exists(),
