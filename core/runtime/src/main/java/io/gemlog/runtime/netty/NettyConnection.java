@@ -87,6 +87,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean batchedFlushRequested;
   private boolean drainEventDue;
   private @Nullable Channel channel;
+
+  /** Present once the channel has left the loop for its {@link SocketThread}. */
+  private @Nullable SocketBridge bridge;
+
   private @Nullable ByteWriter openFrame;
   private long finishedBytes;
 
@@ -171,7 +175,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Returns the bytes received, plus those that the socket has accepted. */
   long getTransferredBytes() {
-    ChannelOutboundBuffer output = requireNonNull(channel).unsafe().outboundBuffer();
+    // A frame that another thread sends counts once it is complete.
+    ChannelOutboundBuffer output =
+        bridge == null ? requireNonNull(channel).unsafe().outboundBuffer() : null;
     return receivedBytes
         + sentBytes
         + (output == null
@@ -362,7 +368,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  private void requestFlush() {
+  void requestFlush() {
     if (!flushRequested) {
       loop.checkCurrentThread();
       flushRequested = true;
@@ -373,16 +379,32 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** While the socket is full, output stays here, where small messages still share a frame. */
   private void flushOutput() {
     flushRequested = false;
-    if (state == State.OPEN && channelBytes == 0) {
+    if (state == State.OPEN && !isSocketFull()) {
       writeFrames();
-      if (channelBytes > 0) {
+      if (isSocketFull()) {
         drainEventDue = true;
       } else if (drainEventDue) {
         drainEventDue = false;
         loop.execute(this::reportDrain);
+      } else if (fromClient && bridge == null) {
+        moveToSocketThread();
       }
     }
     reportBufferChange();
+  }
+
+  /** The socket thread gets a frame's worth ahead, since it reports a write only later. */
+  private boolean isSocketFull() {
+    return bridge == null
+        ? channelBytes > 0
+        : channelBytes > TARGET_FRAME_BYTES || bridge.isMoving();
+  }
+
+  private void moveToSocketThread() {
+    SocketThread thread = loop.findSocketThread();
+    if (thread != null && state == State.OPEN) {
+      bridge = new SocketBridge(loop, thread, this, requireNonNull(channel));
+    }
   }
 
   private void reportBufferChange() {
@@ -398,7 +420,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (openFrame == null) {
       return 0;
     }
-    return channelBytes > 0 ? openFrame.getArray().length : openFrame.getSize();
+    return isSocketFull() ? openFrame.getArray().length : openFrame.getSize();
   }
 
   private long getBufferedBytes() {
@@ -430,20 +452,26 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     finishedBytes = 0;
     for (ByteBuf frame : finishedFrames) {
       int frameBytes = frame.readableBytes();
-      target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
+      if (bridge == null) {
+        target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
+      } else {
+        bridge.writeFrame(frame);
+      }
     }
     finishedFrames.clear();
-    target.flush();
+    if (bridge == null) {
+      target.flush();
+    }
   }
 
-  private void completeWrite(int frameBytes, @Nullable Throwable cause) {
+  void completeWrite(int frameBytes, @Nullable Throwable cause) {
     channelBytes -= frameBytes;
     sentBytes += frameBytes;
     outputStalledTicks = 0;
     if (cause != null) {
       // Deferred, since Netty may call this from within writeFrames.
       loop.execute(() -> abort(false, Sockets.describeError(cause)));
-    } else if (channelBytes == 0 && drainEventDue) {
+    } else if (!isSocketFull() && drainEventDue) {
       requestFlush();
     }
   }
@@ -480,8 +508,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void updateAutoRead() {
-    if (channel != null && state != State.CLOSED) {
-      channel.config().setAutoRead(readEnabled && heldInput == null && !isFrameWaiting());
+    boolean enabled = readEnabled && heldInput == null && !isFrameWaiting();
+    if (bridge != null) {
+      bridge.setReadEnabled(enabled);
+    } else if (channel != null && state != State.CLOSED) {
+      channel.config().setAutoRead(enabled);
     }
   }
 
@@ -531,7 +562,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void flushAndClose() {
-    if (state == State.OPEN) {
+    if (state == State.OPEN && (bridge == null || !bridge.isMoving())) {
       writeFrames();
     }
     releaseResources();
@@ -549,9 +580,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (observer != null) {
       observer.onRelease();
     }
-    if (channel != null && channel.isOpen()) {
-      // Closes below TLS, whose closing alert would wait behind the unsent output.
-      channel.pipeline().firstContext().close();
+    if (bridge != null) {
+      bridge.closeChannel();
+    } else if (channel != null) {
+      Sockets.closeBelowTls(channel);
     }
   }
 
@@ -581,7 +613,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (fromClient && parser.getIncompletePayloadLength() >= TARGET_FRAME_BYTES) {
       loop.runGuarded(this::reportFrameProgress);
     }
-    if (heldInput != null && heldInput.following().readableBytes() > MAX_HELD_READ_BYTES) {
+    int maxHeldBytes = MAX_HELD_READ_BYTES + (bridge == null ? 0 : SocketBridge.MAX_LATE_INPUT_BYTES);
+    if (heldInput != null && heldInput.following().readableBytes() > maxHeldBytes) {
       abort(false, "connection closed by the other side");
     }
     loop.runGuarded(this::reportBufferChange);
