@@ -33,17 +33,11 @@ final class LoopThread implements FairExecutor {
   /** The number of flushes over which {@link #flushNanos} is averaged. */
   private static final int FLUSH_SMOOTHING = 1024;
 
-  /** The loop gets a socket thread once writes to clients take this share of a period. */
-  private static final double MAX_FLUSH_SHARE = Integer.getInteger("flushShare", 12) / 100.0;
-
-  private static final long FLUSH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   final FairScheduler fairScheduler;
 
   /** As one task, the flushes of a fan-out delay other work by one quantum. */
   final FairQueue batchedFlushes = new FairQueue(this);
 
-  private final Transport transport;
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
@@ -59,10 +53,6 @@ final class LoopThread implements FairExecutor {
   /** The mean time of a write to a client's socket, which the task that causes one is charged. */
   private long flushNanos;
 
-  private long flushPeriodStartNanos = System.nanoTime();
-  private long periodFlushNanos;
-  private @Nullable SocketThread socketThread;
-
   private long extendedEndNanos = System.nanoTime();
 
   private final Object externalTasksLock = new Object();
@@ -70,7 +60,6 @@ final class LoopThread implements FairExecutor {
   private List<Runnable> spareTaskList = new ArrayList<>();
 
   LoopThread(String name, Transport transport, Consumer<Throwable> failureHandler) {
-    this.transport = transport;
     this.failureHandler = failureHandler;
     fairScheduler = new FairScheduler(() -> System.nanoTime() + flushNanos * clientFlushes.size());
     // Netty's buffer pool has a thread-local cache only on this kind of thread.
@@ -105,11 +94,6 @@ final class LoopThread implements FairExecutor {
     ChannelPromise registration = channel.newPromise();
     channel.unsafe().register(nettyLoop, registration);
     return registration;
-  }
-
-  /** Returns the thread to which client connections should move, or null if they should stay. */
-  @Nullable SocketThread findSocketThread() {
-    return socketThread;
   }
 
   EventLoopGroup getNettyLoop() {
@@ -251,25 +235,9 @@ final class LoopThread implements FairExecutor {
     if (count > 0) {
       long startNanos = System.nanoTime();
       runFlushes(clientFlushes);
-      long endNanos = System.nanoTime();
-      flushNanos = (FLUSH_SMOOTHING * flushNanos + endNanos - startNanos) / (FLUSH_SMOOTHING + count);
-      if (socketThread == null) {
-        measureFlushShare(startNanos, endNanos);
-      }
-    }
-  }
-
-  /** A lightly loaded loop keeps its sockets, since a further thread costs a wake-up each way. */
-  private void measureFlushShare(long startNanos, long endNanos) {
-    periodFlushNanos += endNanos - startNanos;
-    long periodNanos = endNanos - flushPeriodStartNanos;
-    if (periodNanos >= FLUSH_PERIOD_NANOS) {
-      if (periodFlushNanos > MAX_FLUSH_SHARE * periodNanos
-          && Runtime.getRuntime().availableProcessors() > Integer.getInteger("minCores", 2)) {
-        socketThread = new SocketThread(this, transport);
-      }
-      flushPeriodStartNanos = endNanos;
-      periodFlushNanos = 0;
+      flushNanos =
+          (FLUSH_SMOOTHING * flushNanos + System.nanoTime() - startNanos)
+              / (FLUSH_SMOOTHING + count);
     }
   }
 
@@ -304,9 +272,6 @@ final class LoopThread implements FairExecutor {
   }
 
   private void closeChannels() {
-    if (socketThread != null) {
-      socketThread.stop();
-    }
     nettyLoop.shutdownGracefully(0, 0, TimeUnit.NANOSECONDS);
     while (!nettyLoop.isTerminated()) {
       nettyLoop.runNow();

@@ -87,10 +87,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean batchedFlushRequested;
   private boolean drainEventDue;
   private @Nullable Channel channel;
-
-  /** Present once the channel has left the loop for its {@link SocketThread}. */
-  private @Nullable SocketBridge bridge;
-
   private @Nullable ByteWriter openFrame;
   private long finishedBytes;
 
@@ -175,9 +171,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Returns the bytes received, plus those that the socket has accepted. */
   long getTransferredBytes() {
-    // A frame that another thread sends counts once it is complete.
-    ChannelOutboundBuffer output =
-        bridge == null ? requireNonNull(channel).unsafe().outboundBuffer() : null;
+    ChannelOutboundBuffer output = requireNonNull(channel).unsafe().outboundBuffer();
     return receivedBytes
         + sentBytes
         + (output == null
@@ -368,7 +362,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  void requestFlush() {
+  private void requestFlush() {
     if (!flushRequested) {
       loop.checkCurrentThread();
       flushRequested = true;
@@ -379,32 +373,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** While the socket is full, output stays here, where small messages still share a frame. */
   private void flushOutput() {
     flushRequested = false;
-    if (state == State.OPEN && !isSocketFull()) {
+    if (state == State.OPEN && channelBytes == 0) {
       writeFrames();
-      if (isSocketFull()) {
+      if (channelBytes > 0) {
         drainEventDue = true;
       } else if (drainEventDue) {
         drainEventDue = false;
         loop.execute(this::reportDrain);
-      } else if (fromClient && bridge == null) {
-        moveToSocketThread();
       }
     }
     reportBufferChange();
-  }
-
-  /** The socket thread gets a frame's worth ahead, since it reports a write only later. */
-  private boolean isSocketFull() {
-    return bridge == null
-        ? channelBytes > 0
-        : channelBytes > TARGET_FRAME_BYTES || bridge.isMoving();
-  }
-
-  private void moveToSocketThread() {
-    SocketThread thread = loop.findSocketThread();
-    if (thread != null && state == State.OPEN) {
-      bridge = new SocketBridge(loop, thread, this, requireNonNull(channel));
-    }
   }
 
   private void reportBufferChange() {
@@ -420,7 +398,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (openFrame == null) {
       return 0;
     }
-    return isSocketFull() ? openFrame.getArray().length : openFrame.getSize();
+    return channelBytes > 0 ? openFrame.getArray().length : openFrame.getSize();
   }
 
   private long getBufferedBytes() {
@@ -452,26 +430,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     finishedBytes = 0;
     for (ByteBuf frame : finishedFrames) {
       int frameBytes = frame.readableBytes();
-      if (bridge == null) {
-        target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
-      } else {
-        bridge.writeFrame(frame);
-      }
+      target.write(frame).addListener(result -> completeWrite(frameBytes, result.cause()));
     }
     finishedFrames.clear();
-    if (bridge == null) {
-      target.flush();
-    }
+    target.flush();
   }
 
-  void completeWrite(int frameBytes, @Nullable Throwable cause) {
+  private void completeWrite(int frameBytes, @Nullable Throwable cause) {
     channelBytes -= frameBytes;
     sentBytes += frameBytes;
     outputStalledTicks = 0;
     if (cause != null) {
       // Deferred, since Netty may call this from within writeFrames.
       loop.execute(() -> abort(false, Sockets.describeError(cause)));
-    } else if (!isSocketFull() && drainEventDue) {
+    } else if (channelBytes == 0 && drainEventDue) {
       requestFlush();
     }
   }
@@ -508,11 +480,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void updateAutoRead() {
-    boolean enabled = readEnabled && heldInput == null && !isFrameWaiting();
-    if (bridge != null) {
-      bridge.setReadEnabled(enabled);
-    } else if (channel != null && state != State.CLOSED) {
-      channel.config().setAutoRead(enabled);
+    if (channel != null && state != State.CLOSED) {
+      channel.config().setAutoRead(readEnabled && heldInput == null && !isFrameWaiting());
     }
   }
 
@@ -562,7 +531,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void flushAndClose() {
-    if (state == State.OPEN && (bridge == null || !bridge.isMoving())) {
+    if (state == State.OPEN) {
       writeFrames();
     }
     releaseResources();
@@ -580,10 +549,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (observer != null) {
       observer.onRelease();
     }
-    if (bridge != null) {
-      bridge.closeChannel();
-    } else if (channel != null) {
-      Sockets.closeBelowTls(channel);
+    if (channel != null && channel.isOpen()) {
+      // Closes below TLS, whose closing alert would wait behind the unsent output.
+      channel.pipeline().firstContext().close();
     }
   }
 
@@ -613,8 +581,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (fromClient && parser.getIncompletePayloadLength() >= TARGET_FRAME_BYTES) {
       loop.runGuarded(this::reportFrameProgress);
     }
-    int maxHeldBytes = MAX_HELD_READ_BYTES + (bridge == null ? 0 : SocketBridge.MAX_LATE_INPUT_BYTES);
-    if (heldInput != null && heldInput.following().readableBytes() > maxHeldBytes) {
+    if (heldInput != null && heldInput.following().readableBytes() > MAX_HELD_READ_BYTES) {
       abort(false, "connection closed by the other side");
     }
     loop.runGuarded(this::reportBufferChange);

@@ -1,6 +1,5 @@
 package io.gemlog.runtime.netty;
 
-import io.netty.util.concurrent.FastThreadLocal;
 import io.gemlog.protocol.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -44,17 +43,10 @@ final class Sockets {
   /** High enough that the heartbeats queued during a pause are read before the timers run. */
   private static final int MAX_DATAGRAMS_PER_ITERATION = 4096;
 
-  /** One for each thread, since a channel can move to a {@link SocketThread}. */
-  private static final FastThreadLocal<ByteBuf> RECEIVE_BUFFER =
-      new FastThreadLocal<>() {
-        @Override
-        protected ByteBuf initialValue() {
-          return Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(FrameBuffers.MAX_READ_BYTES));
-        }
-      };
-
   private final LoopThread loop;
   private final Transport transport;
+  private final ByteBuf receiveBuffer =
+      Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(FrameBuffers.MAX_READ_BYTES));
   private final RecvByteBufAllocator streamAllocator =
       new SharedBufferAllocator().maxMessagesPerRead(MAX_STREAM_READS_PER_ITERATION);
 
@@ -140,13 +132,6 @@ final class Sockets {
     }
   }
 
-  /** TLS would send a closing alert, which would wait behind the unsent output. */
-  static void closeBelowTls(Channel channel) {
-    if (channel.isOpen()) {
-      channel.pipeline().firstContext().close();
-    }
-  }
-
   /** Returns the message of {@code cause} without the system call that epoll puts in front. */
   static String describeError(Throwable cause) {
     if (findCause(cause, NotSslRecordException.class) != null) {
@@ -186,18 +171,18 @@ final class Sockets {
   }
 
   /** Every read fills the same buffer, since each handler consumes its input before it returns. */
-  private static final class SharedBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+  private final class SharedBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
     @Override
     public MaxMessageHandle newHandle() {
       return new MaxMessageHandle() {
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-          return RECEIVE_BUFFER.get().clear().retain();
+          return receiveBuffer.clear().retain();
         }
 
         @Override
         public int guess() {
-          return FrameBuffers.MAX_READ_BYTES;
+          return receiveBuffer.capacity();
         }
       };
     }
