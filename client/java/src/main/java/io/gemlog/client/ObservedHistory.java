@@ -31,6 +31,10 @@ final class ObservedHistory {
     }
   }
 
+  long getSequence() {
+    return sequence;
+  }
+
   private HistoryMark getMark() {
     return new HistoryMark(branchId, epoch, sequence);
   }
