@@ -4,10 +4,7 @@ import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.ClientMessage;
-import io.gemlog.protocol.message.ClientMessage.Delivery;
-import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
-import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PresenceMessage;
 import io.gemlog.protocol.message.RefusalCode;
@@ -37,7 +34,6 @@ final class ClientEngine implements ServerConnection.Listener {
 
   private final ClusterView view = new ClusterView();
   private final RequestTable table = new RequestTable();
-  private final DeliveryBatch deliveries;
   private final ConnectionPool pool;
   private final ViewFollower follower;
   private final RequestTimer timer;
@@ -50,7 +46,6 @@ final class ClientEngine implements ServerConnection.Listener {
   ClientEngine(EventLoop loop, Network network, ClientOptions options) {
     this.loop = loop;
     this.options = options;
-    this.deliveries = new DeliveryBatch(loop, table);
     this.pool = new ConnectionPool(loop, network, options, view, this);
     this.router = new Router(pool, view, table, options.mayHaveForeignCursors());
     this.follower = new ViewFollower(pool, view, options.bootstrapAddresses());
@@ -120,13 +115,6 @@ final class ClientEngine implements ServerConnection.Listener {
 
   @Override
   public void onMessage(ServerConnection connection, Message message) {
-    if (message instanceof Delivery delivery) {
-      deliveries.addDelivery(connection, delivery);
-      return;
-    }
-    if (!(message instanceof ReadResult || message instanceof WriteResult)) {
-      deliveries.dispatchDeliveries();
-    }
     if (message instanceof ClientMessage answer) {
       table.dispatchResponse(connection, answer);
       coalescer.onAnswerHandled();
@@ -161,7 +149,6 @@ final class ClientEngine implements ServerConnection.Listener {
 
   @Override
   public void onLoss(ServerConnection connection) {
-    deliveries.dispatchDeliveries();
     if (connection.hasFailed()) {
       LOGGER.debug("The connection to {}", connection.describeWaitReason());
     }

@@ -31,10 +31,6 @@ final class ObservedHistory {
     }
   }
 
-  long getSequence() {
-    return sequence;
-  }
-
   private HistoryMark getMark() {
     return new HistoryMark(branchId, epoch, sequence);
   }

@@ -42,10 +42,6 @@ final class RequestTable {
     return request.hasDeadline() ? timedRequests : subscriptions;
   }
 
-  @Nullable Request findSubscription(long requestId) {
-    return subscriptions.get(requestId);
-  }
-
   private @Nullable Request findRequest(ClientMessage answer) {
     long requestId = getRequestId(answer);
     Request timed = answer instanceof Delivery ? null : timedRequests.get(requestId);

@@ -171,16 +171,6 @@ final class Subscription extends Query implements Flow.Subscription {
         LogIdentity.ofCreatedAfter(maxCreatedAfter));
   }
 
-  /** Loads what a delivery will need into the CPU cache. The result has no meaning. */
-  long prefetchState() {
-    return demand
-        + creditBytes
-        + (finalRejection == null ? 0 : 1)
-        + (subscriber instanceof TailSubscriber ? 1 : 0)
-        + (history == null ? 0 : history.getSequence())
-        + (queue != null && queue.hasFailedSinceSuccess() ? 1 : 0);
-  }
-
   @Override
   void handleResult(ClientMessage result) {
     if (result instanceof SubscribedLog log) {
