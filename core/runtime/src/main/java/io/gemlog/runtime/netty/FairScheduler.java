@@ -36,7 +36,6 @@ final class FairScheduler {
   private long quantumEndNanos;
   private long sliceEndNanos;
 
-  /** {@code clock} is ahead by the expected time of the flushes that have been requested. */
   FairScheduler(LongSupplier clock) {
     this.clock = clock;
   }
