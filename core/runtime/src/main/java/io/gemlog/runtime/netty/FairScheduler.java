@@ -36,6 +36,7 @@ final class FairScheduler {
   private long quantumEndNanos;
   private long sliceEndNanos;
 
+  /** {@code clock} is ahead by the expected time of the flushes that have been requested. */
   FairScheduler(LongSupplier clock) {
     this.clock = clock;
   }

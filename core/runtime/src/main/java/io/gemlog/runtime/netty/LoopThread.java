@@ -23,15 +23,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread of a {@link NettyRuntime}. One iteration reads the ready sockets, runs the due timers
  * and the submitted tasks, and flushes the connections to other nodes. It then runs a slice of the
- * work for clients, and a slice of their {@link ClientTurns}. What other threads submitted meanwhile gets one
+ * work for clients, and flushes their connections. What other threads submitted meanwhile gets one
  * more round of tasks and flushes.
  */
 final class LoopThread implements FairExecutor {
   /** A longer chain of tasks that submit tasks resumes in the next iteration, after I/O. */
   private static final int MAX_TASK_GENERATIONS = 16;
 
-  final FairScheduler fairScheduler = new FairScheduler(System::nanoTime);
-  final ClientTurns clientTurns = new ClientTurns(System::nanoTime);
+  /** The number of flushes over which {@link #flushNanos} is averaged. */
+  private static final int FLUSH_SMOOTHING = 1024;
+
+  final FairScheduler fairScheduler;
 
   /** As one task, the flushes of a fan-out delay other work by one quantum. */
   final FairQueue batchedFlushes = new FairQueue(this);
@@ -41,11 +43,16 @@ final class LoopThread implements FairExecutor {
   private final Consumer<Throwable> failureHandler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Queue<Runnable> clientFlushes = new ArrayDeque<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private boolean closeRequested;
   private volatile boolean stopped;
   private long extensionNanos;
+
+  /** The mean time of a write to a client's socket, which the task that causes one is charged. */
+  private long flushNanos;
+
   private long extendedEndNanos = System.nanoTime();
 
   private final Object externalTasksLock = new Object();
@@ -54,6 +61,7 @@ final class LoopThread implements FairExecutor {
 
   LoopThread(String name, Transport transport, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
+    fairScheduler = new FairScheduler(() -> System.nanoTime() + flushNanos * clientFlushes.size());
     // Netty's buffer pool has a thread-local cache only on this kind of thread.
     thread = new FastThreadLocalThread(this::runUntilStopped, name);
     thread.setDaemon(true);
@@ -132,8 +140,8 @@ final class LoopThread implements FairExecutor {
   }
 
   /** Runs {@code flush} after the tasks of this iteration. */
-  void requestFlush(Runnable flush) {
-    flushes.add(flush);
+  void requestFlush(Runnable flush, boolean toClient) {
+    (toClient ? clientFlushes : flushes).add(flush);
   }
 
   /** Runs node code from a Netty callback, where an exception would otherwise only be logged. */
@@ -176,9 +184,6 @@ final class LoopThread implements FairExecutor {
       while (!stopped && !closeRequested) {
         runIteration();
       }
-      while (!stopped && clientTurns.hasTurns()) {
-        clientTurns.runSlice();
-      }
     } catch (Throwable cause) {
       fail(cause);
     }
@@ -195,21 +200,18 @@ final class LoopThread implements FairExecutor {
   }
 
   private void runIteration() {
-    if (tasks.isEmpty() && !fairScheduler.hasTasks() && !clientTurns.hasTurns()) {
+    if (tasks.isEmpty() && !fairScheduler.hasTasks()) {
       nettyLoop.run(/* waitNanos= */ 0); // Blocks until there is I/O, a timer or a wake-up.
     } else {
       nettyLoop.runNow();
     }
     takeExternalTasks();
-    runTasksAndFlushes();
+    runTasks();
+    runFlushes(flushes);
     if (!stopped) {
       fairScheduler.runSlice();
     }
     runTasksAndFlushes();
-    if (!stopped) {
-      clientTurns.runSlice();
-    }
-    runFlushes();
     if (extensionNanos > 0) {
       LockSupport.parkNanos(extendedEndNanos + extensionNanos - System.nanoTime());
       extendedEndNanos = System.nanoTime();
@@ -222,7 +224,21 @@ final class LoopThread implements FairExecutor {
 
   private void runTasksAndFlushes() {
     runTasks();
-    runFlushes();
+    while (!(flushes.isEmpty() && clientFlushes.isEmpty()) && !stopped) {
+      runFlushes(flushes);
+      flushClients();
+    }
+  }
+
+  private void flushClients() {
+    int count = clientFlushes.size();
+    if (count > 0) {
+      long startNanos = System.nanoTime();
+      runFlushes(clientFlushes);
+      flushNanos =
+          (FLUSH_SMOOTHING * flushNanos + System.nanoTime() - startNanos)
+              / (FLUSH_SMOOTHING + count);
+    }
   }
 
   private void runTasks() {
@@ -233,9 +249,9 @@ final class LoopThread implements FairExecutor {
     }
   }
 
-  private void runFlushes() {
-    while (!flushes.isEmpty() && !stopped) {
-      flushes.remove().run();
+  private void runFlushes(Queue<Runnable> queue) {
+    while (!queue.isEmpty() && !stopped) {
+      queue.remove().run();
     }
   }
 

@@ -78,16 +78,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final LargeFrameGate frameGate;
   private final FrameParser parser;
   private final VersionNegotiation negotiation = new VersionNegotiation();
-  private final Runnable flushTask = this::runRequestedFlush;
+  private final Runnable flushTask = this::flushOutput;
   private final Runnable batchedFlushTask = this::flushBatch;
   private final List<ByteBuf> finishedFrames = new ArrayList<>();
   private State state = State.CONNECTING;
   private boolean readEnabled = true;
   private boolean flushRequested;
-
-  /** Whether a client's input waits for its next turn, which is also its next flush. */
-  private boolean awaitsTurn;
-
   private boolean batchedFlushRequested;
   private boolean drainEventDue;
   private @Nullable Channel channel;
@@ -139,7 +135,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /**
-   * Makes this connection share the time of the {@link FairScheduler}, and use its socket in {@link ClientTurns}.
+   * Makes this connection share the time of the {@link FairScheduler}, and flush after those of
+   * nodes.
    */
   void markAsClient() {
     fromClient = true;
@@ -292,8 +289,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     long bufferedBytes = getBufferedBytes();
     addMessage(message);
     if (getQueuedBytes() > MAX_BATCHED_BYTES) {
-      flushOutput(); // At the expense of the running task, and not of the clients that await a turn.
-    } else if (!batchedFlushRequested && !flushRequested) {
+      requestFlush();
+    } else if (!batchedFlushRequested) {
       batchedFlushRequested = true;
       loop.batchedFlushes.addStep(batchedFlushTask);
     }
@@ -369,32 +366,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!flushRequested) {
       loop.checkCurrentThread();
       flushRequested = true;
-      if (fromClient) {
-        loop.clientTurns.addTurn(flushTask);
-      } else {
-        loop.requestFlush(flushTask);
-      }
+      loop.requestFlush(flushTask, fromClient);
     }
-  }
-
-  private void runRequestedFlush() {
-    flushRequested = false;
-    flushOutput();
-    if (awaitsTurn) {
-      awaitsTurn = false;
-      updateAutoRead();
-    }
-  }
-
-  /** While clients wait for their turns, each is read once in a round, and so in larger batches. */
-  private void pauseUntilTurn() {
-    awaitsTurn = true;
-    updateAutoRead();
-    requestFlush();
   }
 
   /** While the socket is full, output stays here, where small messages still share a frame. */
   private void flushOutput() {
+    flushRequested = false;
     if (state == State.OPEN && channelBytes == 0) {
       writeFrames();
       if (channelBytes > 0) {
@@ -503,7 +481,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void updateAutoRead() {
     if (channel != null && state != State.CLOSED) {
-      channel.config().setAutoRead(readEnabled && !awaitsTurn && heldInput == null && !isFrameWaiting());
+      channel.config().setAutoRead(readEnabled && heldInput == null && !isFrameWaiting());
     }
   }
 
@@ -594,9 +572,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     receivedBytes += input.readableBytes();
     if (fromClient) {
       loop.fairScheduler.startInput();
-      if (loop.clientTurns.isBacklogged()) {
-        pauseUntilTurn();
-      }
       if (frameTicket != null) {
         frameTicket.recordProgress(input.readableBytes());
       }
