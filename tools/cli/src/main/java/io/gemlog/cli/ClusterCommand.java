@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       ClusterCommand.StartCommand.class,
       ClusterCommand.StatusCommand.class,
-      ClusterCommand.StopCommand.class
+      ClusterCommand.StopCommand.class,
+      ClusterTrainCommand.class
     })
 final class ClusterCommand {
   abstract static class DirectoryCommand extends Subcommand {

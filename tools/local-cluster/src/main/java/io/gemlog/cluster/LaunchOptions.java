@@ -1,6 +1,7 @@
 package io.gemlog.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.gemlog.cluster.NodeId.Role;
@@ -41,6 +42,7 @@ public final class LaunchOptions {
   private String classPath = System.getProperty("java.class.path");
   private boolean detached;
   private boolean secure;
+  private boolean recordsAotCaches;
   private int serverCount = 1;
 
   /** Gives a new cluster {@link LocalCredentials}, which it then uses for good. */
@@ -66,6 +68,12 @@ public final class LaunchOptions {
   /** Runs the nodes from another build than that of this process. */
   public synchronized LaunchOptions setClassPath(String classPath) {
     this.classPath = classPath;
+    return this;
+  }
+
+  /** Makes each node record a new {@link AotCache}, instead of using that of its build. */
+  public synchronized LaunchOptions recordAotCaches() {
+    recordsAotCaches = true;
     return this;
   }
 
@@ -132,6 +140,13 @@ public final class LaunchOptions {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(marker);
+    Path cache = AotCache.getPath(classPath, id.role());
+    if (recordsAotCaches) {
+      Path dataDirectory = Path.of(requireNonNull(nodeSettings.get("data-directory")));
+      command.add("-XX:AOTCacheOutput=" + AotCache.getRecordingPath(dataDirectory));
+    } else if (Files.exists(cache)) {
+      command.add("-XX:AOTCache=" + cache);
+    }
     command.addAll(getJvmOptions(id.role()));
     command.addAll(List.of("-cp", classPath));
     command.addAll(
