@@ -25,6 +25,10 @@ public final class Backup implements ReplicaRole {
     this.context = context;
     this.replica = replica;
     this.follower = replica.getFollower();
+    context
+        .throttle()
+        .getHandoffRamp()
+        .startRamp(getConfiguration().getPrimary(), context.loop().getNanoTime());
   }
 
   public ShardConfiguration getConfiguration() {

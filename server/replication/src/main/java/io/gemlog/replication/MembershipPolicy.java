@@ -285,8 +285,11 @@ final class MembershipPolicy {
         && successor != null
         && stableNanos >= context.settings().handoffDelayNanos()
         && (mayBecomePrimary(successor) || !targets.contains(context.self().serverId()))
+        && context
+            .throttle()
+            .getHandoffRamp()
+            .admitsHandoff(replica.getShard(), successor, context.loop().getNanoTime())
         && context.throttle().tryPlannedStep()) {
-
       proposePrimary(successor, "handoff to the preferred primary");
     }
   }

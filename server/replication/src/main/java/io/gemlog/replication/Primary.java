@@ -80,6 +80,7 @@ public final class Primary implements ReplicaRole {
   private long sliceRecords;
   private long backlogEndSequence;
   private long reportedSequence;
+  private long tickCommitSequence;
 
   /** The ticks in which records have waited, since the last commit. */
   private long stalledTickCount;
@@ -95,6 +96,7 @@ public final class Primary implements ReplicaRole {
     this.epochStartSequence = beginEpoch();
     this.inheritedTail = storage.getPosition(epochStartSequence - 1);
     this.reportedSequence = epochStartSequence;
+    this.tickCommitSequence = storage.getCommitSequence();
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
@@ -313,6 +315,11 @@ public final class Primary implements ReplicaRole {
   @Override
   public void onTick(long nowNanos) {
     stalledTickCount += storage.getCommitSequence() < storage.getLastSequence() ? 1 : 0;
+    context
+        .throttle()
+        .getHandoffRamp()
+        .recordCommits(storage.getCommitSequence() - tickCommitSequence);
+    tickCommitSequence = storage.getCommitSequence();
     replicaSet.onTick();
     reads.onTick(context.settings().soleStallTimeoutNanos());
     listener.onTick(nowNanos);

@@ -64,6 +64,7 @@ public final class Throttle {
   private final int pageBytes;
   private final Deque<Step> continuations = new ArrayDeque<>();
   private final Deque<Step> starts = new ArrayDeque<>();
+  private final HandoffRamp handoffRamp = new HandoffRamp();
   private int activeStepCount;
   private long nextStepNanos;
 
@@ -173,6 +174,10 @@ public final class Throttle {
     return permitted;
   }
 
+  public HandoffRamp getHandoffRamp() {
+    return handoffRamp;
+  }
+
   public void recordCommitLatency(long nanos) {
     sampleSumNanos += nanos;
     sampleCount++;
@@ -184,6 +189,7 @@ public final class Throttle {
 
   /** Ends an interval, which counts as congested if clients are {@code backlogged}. */
   public void onTick(int replicaCount, boolean backlogged) {
+    handoffRamp.onTick();
     intervalsSinceWork = Math.min(intervalsSinceWork + 1, IDLE_INTERVALS);
     intervalsSinceSample = sampleCount > 0 ? 0 : Math.min(intervalsSinceSample + 1, IDLE_INTERVALS);
     if (sampleCount > 0) {
