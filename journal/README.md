@@ -95,7 +95,9 @@ One entry for each design decision, with the options, their measurements and the
 - [Retries and failover in the browser client](browser-failover.md)
 - [The cost of a browser tab](browser-tabs.md)
 - [A benchmark with one socket per tab](tabs-benchmark.md)
+- [Presence outside the logs](presence.md)
 - [A Yjs provider of our own](yjs-provider.md)
+- [Edits that survive a reload](offline-edits.md)
 - [Opening a Yjs document from a snapshot](yjs-snapshots.md)
 - [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
 - [A read that is not live returns everything](complete-reads.md)
