@@ -80,6 +80,8 @@ One entry for each design decision, with the options, their measurements and the
 - [The hot path: cache misses and collections](hot-path.md)
 - [JVM options, and the search for the tail](jvm-options.md)
 - [A young generation that grows with the load](growing-young-generation.md)
+- [Where the slow saves of `gemline` come from](tail-latency.md)
+- [The structure of a busy event loop](event-loop-structure.md)
 - [Network runtime](network-runtime.md)
 - [epoll or io_uring](epoll-or-io-uring.md)
 - [Fan-out or chain replication](fan-out-or-chain.md)

@@ -62,7 +62,7 @@ The runs of `huge-entries` at 4/s were meant to be at 25/s. The generator drew i
 | A second thread for client sockets (5b0170f) | `gemline` at 100,000/s: the same p50 (9.5 ms), p99 38 against 20 ms, and 10.4 server cores instead of 7.6. It competes with the log's thread and the readers for the second core. |
 | ZGC and generational Shenandoah again, on the idle VM | G1, ZGC, Shenandoah: p99 of 8 to 20, 23 to 35, and 57 to 136 ms for `append-only` at 350,000/s. For `gemline`, 56 to 80, 100 to 143, and 129 to 199. Their barriers cost a saturated loop more than G1's pauses. |
 | Avoiding the fence in G1's write barrier | Parallel GC, which has none, needed 2.9 and 2.5 µs of the loop per record against 3.0 and 2.8 (*busy*). That bounds the gain, so nothing was built. |
-| Keeping the workers off one core | No gain: p99 61, 17, 14 against 12, 15, 13 ms for `append-only`, and 62, 97, 29 against 42, 33, 38 for `gemline` |
+| Keeping the workers off one core | No gain, unless they [follow the loop](tail-latency.md#the-loops-core): p99 61, 17, 14 against 12, 15, 13 ms for `append-only`, and 62, 97, 29 against 42, 33, 38 for `gemline` |
 | Polling for 0.5 ms before the loop blocks, in servers and clients (251f065) | p50 at 1,000/s of 0.67, 0.69, 0.78 against 0.86, 0.86, 1.04 ms. That still misses the target, and takes 1.2 more cores in the servers and 0.7 in the client. |
 | Serving peers more often than clients within an iteration | Not built. With the measured cost of each socket, the best split would save about a fifth of `gemline`'s latency. |
 | io_uring | [No gain](epoll-or-io-uring.md) |

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * thread may call the methods of {@link Flow.Subscription}; the loop owns the rest.
  *
  * <p>A delivery to a subscriber with demand touches no other object of the subscription, since each
- * would be a cache miss. See journal/hot-path.md.
+ * would be a cache miss. See journal/event-loop-structure.md.
  */
 final class Subscription extends Query implements Flow.Subscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(Subscription.class);
