@@ -16,11 +16,17 @@ The first format was always gzipped. `CompressionStream` is asynchronous, so an 
 
 ## The threshold
 
-The old one counted bytes: the larger of 128 KiB and the snapshot, or about 15,000 keystrokes here. Opening costs per update, and most before the code is compiled: a profile gave 87 ms for the snapshot, and 74 ms for 1,400 updates. So each update counts 200 bytes more, which leaves about 650. The price is an upload of 160 kB per 650 keystrokes. It waits for a pause of a second, because it delays the edits behind it.
+The old one counted bytes: the larger of 128 KiB and the snapshot, or about 15,000 keystrokes here. Opening costs per update, and most before the code is compiled: a profile gave 87 ms for the snapshot, and 74 ms for 1,400 updates. So each update counts some bytes more. The upload waits for a pause of a second, because it delays the edits behind it, up to a multiple of the threshold.
 
-The provider applies everything twice: to its copy of the log's content, and to the user's document. Building the copy later would save about 90 of those 161 ms. But the copy is also the test that a snapshot applies, and Yjs cannot undo half an update. That was not built.
+| Version | No tail, ms | A short tail | Longest tail | Machine |
+|---|---|---|---|---|
+| 200 bytes more, up to twice the threshold | 139 to 218 | 400 entries: 166 to 270 | 1,400: 196 to 257 | Shared cores |
+| Up to 1.5 times; no diff of an update that only deletes (12 ms in the profile) | 131 to 239 | 400: 184 to 264 | 1,100: 256 to 290 | A whole build on the same cores |
+| 400 bytes more; no listener makes Yjs encode the loaded snapshot again (18 ms in the profile) | 105 to 202 | 300: 176 to 200 | 580: 171 to 195 | Own cores, the others saturated |
 
-The profile also showed 12 ms in diffs of updates that only delete, which have nothing to skip.
+The machines differ by more than the changes do, so only the profile says what each gains. The last version is kept. Its price is an upload of 160 kB per 350 keystrokes in this document.
+
+The provider applies everything twice: to its copy of the log's content, and to the user's document. Building the copy later would save about 90 of the profile's 161 ms. But the copy is also the test that a snapshot applies, and Yjs cannot undo half an update. That was not built.
 
 ## Wrong snapshots
 
