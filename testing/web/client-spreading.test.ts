@@ -49,6 +49,23 @@ test("the clients of a failed server spread over all others", async () => {
   );
 });
 
+test("the idle clients of a failed server reconnect over a second, and one that appends at once", async () => {
+  await vi.advanceTimersByTimeAsync(31_000);
+  const [writer, ...viewers] = clients.filter(
+    (client) => client.getStatus().url === URLS[0],
+  );
+  const countConnected = () =>
+    viewers.filter((client) => client.getStatus().state === "connected").length;
+  servers[0].crash();
+  const onSave = vi.fn();
+  void writer.append("document", "edit").then(onSave);
+  await vi.advanceTimersByTimeAsync(10);
+  expect(onSave).toHaveBeenCalled();
+  expect(countConnected()).toBeLessThan(viewers.length / 2);
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(countConnected()).toBe(viewers.length);
+});
+
 test("clients return with their subscriptions once their server is ready, and stay connected meanwhile", async () => {
   const [home] = servers;
   const initialUrls = listUrls();

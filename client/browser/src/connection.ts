@@ -191,6 +191,10 @@ export class Connection implements MonitoredConnection {
     this.monitor.recordActivity();
   }
 
+  isActive(): boolean {
+    return this.monitor.isActive();
+  }
+
   private handleMessage(message: Message): void {
     this.inputCount++;
     this.monitor.recordInput();

@@ -15,6 +15,9 @@ const LOSS_WINDOW_MILLIS = 30_000;
 const TOLERATED_LOSS_COUNT = 2;
 const MAX_TIMEOUT_FACTOR = 16;
 const MIN_DIAL_INTERVAL_MILLIS = 25;
+/** The tabs of a crashed server would otherwise reconnect at once, and delay the others' saves. */
+const MAX_ACTIVE_DIAL_DELAY_MILLIS = 0;
+const MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
 
 /** Keeps one connection open, to whichever server of the original cluster works, until `lifetime` aborts. */
 export class Connector {
@@ -24,6 +27,8 @@ export class Connector {
   readonly standby: Standby;
   private connection?: Connection;
   private readonly waiters = new Set<(connection: Connection) => void>();
+  /** Aborting it ends the random delay after a loss. */
+  private dialDelay?: AbortController;
   private knownCluster: Hello = {};
   private lossTimesMillis: number[] = [];
 
@@ -40,15 +45,20 @@ export class Connector {
       (main) => this.dialStandby(main),
       lifetime.signal,
     );
-    lifetime.signal.addEventListener("abort", () =>
-      this.connection?.close("the client is closed"),
-    );
+    lifetime.signal.addEventListener("abort", () => {
+      this.connection?.close("the client is closed");
+      this.dialDelay?.abort();
+    });
     void this.maintainConnection();
   }
 
-  async getConnection(signal: AbortSignal): Promise<Connection> {
+  /** A caller that is not `urgent` lets the client delay its reconnection. */
+  async getConnection(signal: AbortSignal, urgent = true): Promise<Connection> {
     if (this.connection?.isOpen()) {
       return this.connection;
+    }
+    if (urgent) {
+      this.dialDelay?.abort();
     }
     let waiter: (connection: Connection) => void;
     const connected = new Promise<Connection>((resolve) =>
@@ -106,6 +116,7 @@ export class Connector {
       return connection.close("the client is closed");
     }
     this.connection = connection;
+    const dialDelay = (this.dialDelay = new AbortController());
     this.urls = rotateLeft(this.urls, this.urls.indexOf(connection.url) + 1);
     this.waiters.forEach((resolve) => resolve(connection));
     this.onStatus({ state: "connected", url: connection.url });
@@ -122,6 +133,10 @@ export class Connector {
       return this.useConnection(standby);
     }
     this.onStatus({ state: "connecting", error });
+    const maxDelayMillis = connection.isActive()
+      ? MAX_ACTIVE_DIAL_DELAY_MILLIS
+      : MAX_IDLE_DIAL_DELAY_MILLIS;
+    await sleep(Math.random() * maxDelayMillis, dialDelay.signal);
   }
 
   private async dialStandby(main: Connection): Promise<Connection> {

@@ -2,7 +2,8 @@ import { Connection } from "./connection.js";
 import { RejectedError } from "./errors.js";
 import { raceAbort, sleep } from "./timing.js";
 
-const STAGGER_MILLIS = 100;
+/** It doubles with each late attempt, so that slow handshakes do not multiply on overloaded servers. */
+const FIRST_STAGGER_MILLIS = 100;
 const POLL_INTERVAL_MILLIS = 1000;
 const POLL_TIMEOUT_MILLIS = 4000;
 /** A page's content security policy may permit only the WebSocket. */
@@ -92,7 +93,9 @@ export async function dialServers(
       const attempt = awaitHello(connection, timeoutMillis);
       connections.push(connection);
       attempts.push(attempt);
-      const progress = [Promise.any(attempts), attempt, sleep(STAGGER_MILLIS)];
+      const openCount = connections.filter((other) => other.isOpen()).length;
+      const staggerMillis = FIRST_STAGGER_MILLIS * 2 ** (openCount - 1);
+      const progress = [Promise.any(attempts), attempt, sleep(staggerMillis)];
       if (await Promise.race(progress).catch(() => undefined)) {
         break;
       }

@@ -81,6 +81,10 @@ export class HealthMonitor {
     this.resumeQuickTicks();
   }
 
+  isActive(): boolean {
+    return performance.now() < this.activeUntilMillis;
+  }
+
   /** Must follow the start of a request or a download. */
   resumeQuickTicks(): void {
     if (this.tickingSlowly && this.cancelTimer) {
@@ -98,8 +102,7 @@ export class HealthMonitor {
 
   private scheduleTick(): void {
     this.cancelTimer?.();
-    this.tickingSlowly =
-      !this.isWaiting() && performance.now() >= this.activeUntilMillis;
+    this.tickingSlowly = !this.isWaiting() && !this.isActive();
     this.cancelTimer = startTimer(
       () => this.handleTick(),
       this.tickingSlowly ? IDLE_TICK_MILLIS : TICK_MILLIS,

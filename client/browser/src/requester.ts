@@ -57,8 +57,12 @@ export class Requester {
     let refusalCount = 0;
     let slowUploadCount = 0;
     let tokenRefreshed = false;
-    for (;;) {
-      const connection = await this.connector.getConnection(call.signal);
+    // The repetition of a live read may wait, unless another request needs the connection.
+    for (let urgent = true; ; urgent = !call.onChunk) {
+      const connection = await this.connector.getConnection(
+        call.signal,
+        urgent,
+      );
       const token = this.tokens.getToken();
       const response = await this.sendHedgedAttempt(
         connection,

@@ -79,6 +79,10 @@ final class PingMonitor {
     resumeQuickTicks();
   }
 
+  boolean isActive() {
+    return getMillis() < activeUntilMillis;
+  }
+
   void resumeQuickTicks() {
     if (tickingSlowly && timerId != 0) {
       scheduleTick();
@@ -158,8 +162,7 @@ final class PingMonitor {
   /** The ticks of one millisecond share a wake-up of the loop. */
   private void scheduleTick() {
     int id = ++timerId;
-    tickingSlowly =
-        !awaitingPong && socket.findOldestUnansweredId() == 0 && getMillis() >= activeUntilMillis;
+    tickingSlowly = !awaitingPong && socket.findOldestUnansweredId() == 0 && !isActive();
     long dueMillis = getMillis() + (tickingSlowly ? IDLE_TICK_MILLIS : TICK_MILLIS);
     loop.schedule(
         MILLISECONDS.toNanos(dueMillis) - loop.getNanoTime(),

@@ -59,7 +59,9 @@ final class RetriedRequest {
   }
 
   void sendAttempt() {
-    connector.runWithSocket(socket -> attempt = new Attempt(socket));
+    connector.runWithSocket(
+        /* urgent= */ attempt == null || hedging != Hedging.NONE,
+        socket -> attempt = new Attempt(socket));
   }
 
   /** Sends a chunk on the current attempt, which must have had one from the server. */

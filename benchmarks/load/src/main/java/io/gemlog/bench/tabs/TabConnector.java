@@ -23,6 +23,8 @@ final class TabConnector {
   private static final long FIRST_DIAL_TIMEOUT_MILLIS = 1000;
   private static final int MAX_DIAL_TIMEOUT_DOUBLINGS = 3;
   private static final long MIN_DIAL_INTERVAL_MILLIS = 25;
+  private static final int MAX_ACTIVE_DIAL_DELAY_MILLIS = 0;
+  private static final int MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
   private static final long LOSS_WINDOW_NANOS = SECONDS.toNanos(30);
@@ -44,6 +46,8 @@ final class TabConnector {
   private @Nullable TabDial dial;
   private @Nullable TabDial standbyDial;
   private int failureCount;
+  private boolean dialDelayed;
+  private int totalLossCount;
   private boolean closed;
 
   TabConnector(TabContext context, NettyRuntime loop) {
@@ -55,11 +59,14 @@ final class TabConnector {
   }
 
   /** Passes an open socket to {@code action}, now or once there is one. */
-  void runWithSocket(Consumer<TabSocket> action) {
+  void runWithSocket(boolean urgent, Consumer<TabSocket> action) {
     if (socket != null) {
       action.accept(socket);
     } else if (!closed) {
       waiters.add(action);
+      if (urgent) {
+        endDialDelay();
+      }
     }
   }
 
@@ -116,6 +123,13 @@ final class TabConnector {
     return 1 << Math.clamp(lossTimesNanos.size() - TOLERATED_LOSS_COUNT, 0, MAX_TIMEOUT_DOUBLINGS);
   }
 
+  private void endDialDelay() {
+    if (dialDelayed) {
+      dialDelayed = false;
+      scheduleTask(Math.max(0, nextDialNanos - loop.getNanoTime()) / 1e6, this::dialServers);
+    }
+  }
+
   private void dialServers() {
     long timeoutMillis =
         FIRST_DIAL_TIMEOUT_MILLIS << Math.min(failureCount, MAX_DIAL_TIMEOUT_DOUBLINGS);
@@ -170,7 +184,16 @@ final class TabConnector {
     lossTimesNanos.add(loop.getNanoTime());
     TabSocket replacement = standby.takeSocket(lost);
     if (replacement == null) {
-      scheduleTask(Math.max(0, nextDialNanos - loop.getNanoTime()) / 1e6, this::dialServers);
+      dialDelayed = true;
+      int lossCount = ++totalLossCount;
+      int maxMillis = lost.isActive() ? MAX_ACTIVE_DIAL_DELAY_MILLIS : MAX_IDLE_DIAL_DELAY_MILLIS;
+      scheduleTask(
+          loop.getRandom().nextDouble() * maxMillis,
+          () -> {
+            if (lossCount == totalLossCount) {
+              endDialDelay();
+            }
+          });
     } else {
       useSocket(replacement);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * server starts when the one before has failed or is late. Owned by the loop.
  */
 final class TabDial {
-  private static final long STAGGER_MILLIS = 100;
+  private static final long FIRST_STAGGER_MILLIS = 100;
 
   private final TabConnector connector;
   private final List<Endpoints.Server> servers;
@@ -36,8 +36,9 @@ final class TabDial {
     TabSocket attempt =
         connector.createSocket(servers.get(attempts.size()), this::handleHello, this::handleLoss);
     attempts.add(attempt);
+    long openCount = attempts.stream().filter(other -> other.findLossReason() == null).count();
     connector.scheduleTask(
-        STAGGER_MILLIS,
+        FIRST_STAGGER_MILLIS * Math.pow(2, openCount - 1.0),
         () -> {
           if (mayContinueAfter(attempt)) {
             startAttempt();

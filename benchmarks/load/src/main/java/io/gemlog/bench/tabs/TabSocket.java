@@ -160,6 +160,10 @@ final class TabSocket {
     return monitor.getBytesInTransit();
   }
 
+  boolean isActive() {
+    return monitor.isActive();
+  }
+
   long getInputCount() {
     return inputCount;
   }

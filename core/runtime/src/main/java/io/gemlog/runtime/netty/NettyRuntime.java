@@ -149,6 +149,14 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return random;
   }
 
+  /**
+   * Runs {@code flush}, a write to a client's socket, at the end of this iteration. Its expected
+   * time counts against the quantum of the running fair task. Only the loop may call this.
+   */
+  public void requestClientFlush(Runnable flush) {
+    loop.requestFlush(flush, /* toClient= */ true);
+  }
+
   /** Returns whether the calling thread is the loop. */
   public boolean isLoopThread() {
     return loop.isCurrentThread();

@@ -443,18 +443,29 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
 
   /** Runs {@code task} once the loop has read the input that arrived with this request. */
   public void runAfterPendingInput(Runnable task) {
-    awaitPoll(task, 0, /* polled= */ false);
+    awaitPoll(task, 0);
   }
 
-  /** The first timer can fire before the next poll, and a queued connection misses the poll. */
-  private void awaitPoll(Runnable task, int pollCount, boolean polled) {
-    boolean queued = ReadScheduler.isQueued(channel);
-    if (pollCount == MAX_INPUT_POLL_COUNT || (polled && !queued)) {
-      task.run();
+  /**
+   * A timer that a task of the loop sets runs after the next poll, which a queued connection
+   * misses.
+   */
+  private void awaitPoll(Runnable task, int pollCount) {
+    worker.execute(
+        () -> {
+          boolean repeats = ReadScheduler.isQueued(channel) && pollCount < MAX_INPUT_POLL_COUNT;
+          var _ =
+              repeats
+                  ? schedule(INPUT_POLL_NANOS, () -> awaitPoll(task, pollCount + 1))
+                  : schedule(0, () -> runUnlessQueued(task, pollCount));
+        });
+  }
+
+  private void runUnlessQueued(Runnable task, int pollCount) {
+    if (ReadScheduler.isQueued(channel) && pollCount < MAX_INPUT_POLL_COUNT) {
+      awaitPoll(task, pollCount + 1);
     } else {
-      var _ =
-          schedule(
-              INPUT_POLL_NANOS, () -> awaitPoll(task, pollCount + 1, pollCount > 0 && !queued));
+      task.run();
     }
   }
 

@@ -3,7 +3,6 @@ package io.gemlog.http.transport;
 import static io.gemlog.http.transport.HttpConnection.NO_DEADLINE;
 
 import io.gemlog.http.transport.SocketMessage.Kind;
-import io.gemlog.runtime.DeferredTask;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -53,7 +52,7 @@ final class SocketOutput {
   private final SocketConnection connection;
   private final HttpWorker worker;
   private final Channel channel;
-  private final DeferredTask flushTask;
+  private final SocketFlusher.Handle flusher;
   private @Nullable Batch batch;
   private long unsentBytes;
   private int unsentMessageCount;
@@ -63,7 +62,7 @@ final class SocketOutput {
     this.connection = connection;
     this.worker = connection.worker;
     this.channel = connection.channel;
-    this.flushTask = worker.createDeferredTask(this::flush);
+    this.flusher = worker.socketFlusher.new Handle(this::flush);
   }
 
   long getDeadlineNanos() {
@@ -86,7 +85,7 @@ final class SocketOutput {
         || (!channel.isWritable() && !worker.budget.hasCapacity(MESSAGE_OVERHEAD_BYTES))) {
       return channel.close();
     }
-    flushTask.request();
+    flusher.requestFlush(/* mayWait= */ kind == Kind.CHUNK_END && head.length == 0);
     if (body.length <= MAX_UNANNOUNCED_BYTES) {
       return writeMessage(kind, requestId, head, body, 0, body.length);
     }
@@ -105,7 +104,7 @@ final class SocketOutput {
       Kind kind, int requestId, byte[] head, byte[] body, int offset, int length) {
     int frameBytes = SocketMessage.getMaxFrameBytes(head.length + length);
     if (batch != null && batch.frames.readableBytes() + frameBytes > MAX_BATCH_BYTES) {
-      writeBatch();
+      writeFullBatch();
     }
     Batch current = batch == null ? new Batch(frameBytes) : batch;
     batch = current;
@@ -119,9 +118,14 @@ final class SocketOutput {
     addUsage(frameBytes + MESSAGE_OVERHEAD_BYTES, 1);
     connection.liveness.recordOutput(frameBytes);
     if (frameBytes > MAX_BATCH_BYTES) {
-      writeBatch();
+      writeFullBatch();
     }
     return current.promise;
+  }
+
+  private void writeFullBatch() {
+    writeBatch();
+    flusher.requestFlush(/* mayWait= */ false);
   }
 
   /** Passes the collected messages to the channel. It must precede a close frame. */
