@@ -52,7 +52,6 @@ final class HttpWorker {
   final HeadBudget headBudget;
   final MemoryQueue memoryQueue;
   final Transfers transfers;
-  final SocketFlusher socketFlusher;
 
   /** The connections whose latest input ended within a request, least recent first. */
   final SequencedSet<Http1Connection> incompleteSenders = new LinkedHashSet<>();
@@ -113,8 +112,6 @@ final class HttpWorker {
     this.headBudget = limits.heads();
     this.memoryQueue = memoryQueue;
     this.transfers = new Transfers(runtime, budget);
-    this.socketFlusher =
-        new SocketFlusher(runtime, runtime::requestClientFlush, new DeliveryDelay());
     this.offsets = new Offsets(settings.get(NodeSettings.CLUSTER_ID));
     this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));
     this.transferTimeoutNanos = settings.get(HttpSettings.TRANSFER_TIMEOUT);
@@ -230,7 +227,6 @@ final class HttpWorker {
 
   private void enforceDeadlines() {
     long nowNanos = getNanoTime();
-    socketFlusher.adjustDelay();
     long shortageCount = budget.getShortageCount();
     resourcesShort = connectionsExhausted || shortageCount > seenShortageCount;
     long transferCutoffNanos = getCutoffNanos(transferTimeoutNanos, resourcesShort);
@@ -302,6 +298,10 @@ final class HttpWorker {
 
   void execute(Runnable task) {
     runtime.execute(task);
+  }
+
+  void requestClientFlush(Runnable flush) {
+    runtime.requestClientFlush(flush);
   }
 
   DeferredTask createDeferredTask(Runnable task) {

@@ -52,7 +52,8 @@ final class SocketOutput {
   private final SocketConnection connection;
   private final HttpWorker worker;
   private final Channel channel;
-  private final SocketFlusher.Handle flusher;
+  private final Runnable flushTask = this::flush;
+  private boolean flushRequested;
   private @Nullable Batch batch;
   private long unsentBytes;
   private int unsentMessageCount;
@@ -62,7 +63,6 @@ final class SocketOutput {
     this.connection = connection;
     this.worker = connection.worker;
     this.channel = connection.channel;
-    this.flusher = worker.socketFlusher.new Handle(this::flush);
   }
 
   long getDeadlineNanos() {
@@ -85,7 +85,10 @@ final class SocketOutput {
         || (!channel.isWritable() && !worker.budget.hasCapacity(MESSAGE_OVERHEAD_BYTES))) {
       return channel.close();
     }
-    flusher.requestFlush(/* mayWait= */ kind == Kind.CHUNK_END && head.length == 0);
+    if (!flushRequested) {
+      flushRequested = true;
+      worker.requestClientFlush(flushTask);
+    }
     if (body.length <= MAX_UNANNOUNCED_BYTES) {
       return writeMessage(kind, requestId, head, body, 0, body.length);
     }
@@ -104,7 +107,7 @@ final class SocketOutput {
       Kind kind, int requestId, byte[] head, byte[] body, int offset, int length) {
     int frameBytes = SocketMessage.getMaxFrameBytes(head.length + length);
     if (batch != null && batch.frames.readableBytes() + frameBytes > MAX_BATCH_BYTES) {
-      writeFullBatch();
+      writeBatch();
     }
     Batch current = batch == null ? new Batch(frameBytes) : batch;
     batch = current;
@@ -118,14 +121,9 @@ final class SocketOutput {
     addUsage(frameBytes + MESSAGE_OVERHEAD_BYTES, 1);
     connection.liveness.recordOutput(frameBytes);
     if (frameBytes > MAX_BATCH_BYTES) {
-      writeFullBatch();
+      writeBatch();
     }
     return current.promise;
-  }
-
-  private void writeFullBatch() {
-    writeBatch();
-    flusher.requestFlush(/* mayWait= */ false);
   }
 
   /** Passes the collected messages to the channel. It must precede a close frame. */
@@ -138,6 +136,7 @@ final class SocketOutput {
   }
 
   private void flush() {
+    flushRequested = false;
     writeBatch();
     channel.flush();
     if (unsentBytes > 0) {
