@@ -4,6 +4,8 @@ import { FakeServer } from "./fake-server.js";
 
 const URLS = ["http://first", "http://second", "http://third", "http://fourth"];
 const CLIENT_COUNT = 48;
+/** The random delay of an active viewer, and a few round trips. */
+const RECONNECTION_MILLIS = 310;
 
 let servers: FakeServer[];
 let clients: GemlogClient[];
@@ -42,7 +44,7 @@ test("the clients of a failed server spread over all others", async () => {
   );
 
   servers[0].crash();
-  await vi.advanceTimersByTimeAsync(100);
+  await vi.advanceTimersByTimeAsync(RECONNECTION_MILLIS);
 
   expect(new Set(movedClients.map((client) => client.getStatus().url))).toEqual(
     new Set(URLS.slice(1)),
@@ -71,7 +73,7 @@ test("clients return with their subscriptions once their server is ready, and st
   const initialUrls = listUrls();
   const initialCounts = servers.map((server) => server.countOpenSockets());
   home.crash();
-  await vi.advanceTimersByTimeAsync(100);
+  await vi.advanceTimersByTimeAsync(RECONNECTION_MILLIS);
   const states = new Set<string>();
   clients.forEach((client) =>
     client.addStatusListener(({ state }) => states.add(state)),

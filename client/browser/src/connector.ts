@@ -16,7 +16,7 @@ const TOLERATED_LOSS_COUNT = 2;
 const MAX_TIMEOUT_FACTOR = 16;
 const MIN_DIAL_INTERVAL_MILLIS = 25;
 /** The tabs of a crashed server would otherwise reconnect at once, and delay the others' saves. */
-const MAX_ACTIVE_DIAL_DELAY_MILLIS = 0;
+const MAX_ACTIVE_DIAL_DELAY_MILLIS = 300;
 const MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
 
 /** Keeps one connection open, to whichever server of the original cluster works, until `lifetime` aborts. */

@@ -23,7 +23,7 @@ final class TabConnector {
   private static final long FIRST_DIAL_TIMEOUT_MILLIS = 1000;
   private static final int MAX_DIAL_TIMEOUT_DOUBLINGS = 3;
   private static final long MIN_DIAL_INTERVAL_MILLIS = 25;
-  private static final int MAX_ACTIVE_DIAL_DELAY_MILLIS = 0;
+  private static final int MAX_ACTIVE_DIAL_DELAY_MILLIS = 300;
   private static final int MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
