@@ -49,6 +49,7 @@ Without the large room, the other rooms' p99 was 13 and 5.7 ms, the first while 
 - **Limiting rounds by their watchers** left the bytes unbounded: large values could occupy a loop. A round now also waits 20 ns per byte.
 - **Removals were trimmed after each round,** so a flood of joins and leaves was uncharged until then. A state that nobody has read now leaves no removal.
 - **The bridge's query parameter** gave one client two producers on one log, which fenced each other. A script that also appended to the awareness log found it.
+- **Dropping a superseded state at its gateway** failed when that gateway was cut off until after the tab had closed, as an independent tester (a model) found. The primary now remembers the last epochs of 16,384 removed states, and a receiver ignores a lower epoch in a new primary's listing.
 - **Chaining the awareness log's deletion** to the document's wrapped a conflict in a `CompletionException`, which turned a 404 into a 500.
 
 ## Not built

@@ -59,11 +59,17 @@ final class PresenceMirror {
   /** Returns whether a listener can tell {@code state} from the previous one. */
   private boolean applyState(PresenceState state) {
     long connectionId = state.connectionId();
+    PresenceState previous = statesById.get(connectionId);
+    if (previous != null
+        && state.epoch() < previous.epoch()
+        && unconfirmedIds.contains(connectionId)) {
+      return false; // The owner's former gateway has reached the new primary first.
+    }
     unconfirmedIds.remove(connectionId);
     if (state.value() == null) {
       return statesById.remove(connectionId) != null;
     }
-    PresenceState previous = statesById.put(connectionId, state);
+    statesById.put(connectionId, state);
     return previous == null
         || !Arrays.equals(previous.value(), state.value())
         || !previous.subject().equals(state.subject());

@@ -70,8 +70,12 @@ final class PresenceRoom {
     long connectionId = state.connectionId();
     PresenceState current = table.findState(connectionId);
     if (current == null
-        ? state.value() == null
+        ? rooms.predatesRemoval(name, state)
         : state.epoch() < current.epoch() || !state.subject().equals(current.subject())) {
+      return;
+    }
+    if (current == null && state.value() == null) {
+      rooms.recordRemoval(name, state);
       return;
     }
     String excess = findExcess(state, current == null);
@@ -122,6 +126,9 @@ final class PresenceRoom {
   }
 
   private void putState(PresenceState state) {
+    if (state.value() == null) {
+      rooms.recordRemoval(name, state);
+    }
     memory.addBytes(table.getGrowthBytes(state));
     broadcast.putState(state);
   }

@@ -1,6 +1,7 @@
 package io.gemlog.server;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.presence.PresenceState;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.server.PresenceRoom.StateKey;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -25,12 +27,19 @@ final class PresenceRooms {
   /** All tabs of a gateway return at once. */
   static final int LOST_WATCH_TICKS = 12;
 
+  /** Far more than the tabs that move and then leave while their former sockets time out. */
+  private static final int MAX_LAST_EPOCH_COUNT = 1 << 14;
+
   final EventLoop loop;
   final Quota quota;
   private final Int2ObjectHashMap<Map<LogName, PresenceRoom>> roomsByShard =
       new Int2ObjectHashMap<>();
   private final Set<SessionPresence> sessions = new LinkedHashSet<>();
   private final Map<StateKey, Long> removalTicks = new LinkedHashMap<>();
+
+  /** Of the removed states that had moved, oldest first. A former gateway may still resend them. */
+  private final SequencedMap<Long, Long> lastEpochsByHash = new LinkedHashMap<>();
+
   private long tickCount;
   private boolean ticking;
 
@@ -58,6 +67,20 @@ final class PresenceRooms {
     if (rooms != null) {
       rooms.values().forEach(PresenceRoom::redirectWatches);
     }
+  }
+
+  void recordRemoval(LogName name, PresenceState state) {
+    if (state.epoch() > 1) {
+      lastEpochsByHash.putLast(name.getHash() ^ state.connectionId(), state.epoch());
+      if (lastEpochsByHash.size() > MAX_LAST_EPOCH_COUNT) {
+        lastEpochsByHash.pollFirstEntry();
+      }
+    }
+  }
+
+  /** Returns whether the connection of {@code state} has left in a higher epoch. */
+  boolean predatesRemoval(LogName name, PresenceState state) {
+    return state.epoch() < lastEpochsByHash.getOrDefault(name.getHash() ^ state.connectionId(), 0L);
   }
 
   void addSession(SessionPresence session) {

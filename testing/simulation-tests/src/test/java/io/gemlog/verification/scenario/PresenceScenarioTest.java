@@ -191,6 +191,43 @@ final class PresenceScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void gatewayThatWasCutOffDuringTheMoveRevivesNothing() {
+    join(first).addDelegate("ada", SECRET, 1, "before");
+    runFor(ofSeconds(1));
+    network.partition(List.of(first.machine()));
+    cluster
+        .getServers()
+        .forEach(server -> network.resetConnections(first.machine(), server.getMachine()));
+    Presence.Delegate moved = join(second).addDelegate("ada", SECRET, 2, "after");
+    runFor(ofSeconds(1));
+    moved.setValue(null);
+    runFor(ofSeconds(3));
+    network.healAllLinks();
+    runFor(ofSeconds(20));
+
+    assertThat(watcher.events).containsExactly("before", "after", "-after");
+  }
+
+  @Test
+  void staleGatewayThatReachesTheNextPrimaryFirstShowsNoEarlierValue() {
+    join(first).addDelegate("ada", SECRET, 1, "before");
+    runFor(ofSeconds(1));
+    ClusterNode primary = findPrimary();
+    network.cutLink(primary.getMachine(), first.machine());
+    join(second).addDelegate("ada", SECRET, 2, "after");
+    runFor(ofMillis(100));
+    cluster
+        .getServers()
+        .forEach(
+            server -> network.setExtraDelay(second.machine(), server.getMachine(), ofMillis(300)));
+    network.resetConnections(primary.getMachine(), first.machine());
+    crash(primary);
+    runFor(ofSeconds(10));
+
+    assertThat(watcher.events).containsExactly("before", "after");
+  }
+
+  @Test
   void anotherSubjectCannotChangeAState() {
     join(first).addDelegate("ada", SECRET, 1, "ada");
     runFor(ofSeconds(1));
