@@ -46,6 +46,8 @@ One entry for each design decision, with the options, their measurements and the
 - [The reversible swap](reversible-swap.md)
 - [A failover, measured step by step](measured-failover.md)
 - [Failover at peak load](failover-at-peak-load.md)
+- [Repeating subscriptions behind the writes](paced-resubscription.md)
+- [A ramp for the primaries of a new process](handoff-ramp.md)
 - [Planned changes](planned-changes.md)
 - [Overload](overload.md)
 - [Credit and one fair scheduler](flow-control.md)
@@ -80,6 +82,7 @@ One entry for each design decision, with the options, their measurements and the
 - [The hot path: cache misses and collections](hot-path.md)
 - [JVM options, and the search for the tail](jvm-options.md)
 - [A young generation that grows with the load](growing-young-generation.md)
+- [An ahead-of-time cache, and less inlining](ahead-of-time-cache.md)
 - [Where the slow saves of `gemline` come from](tail-latency.md)
 - [The structure of a busy event loop](event-loop-structure.md)
 - [Network runtime](network-runtime.md)
