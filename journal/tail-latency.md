@@ -39,10 +39,13 @@ Restricting only the workers fails, [as it did before](hot-path.md#tried-and-dro
 |---|---|---|
 | `append-only` at 350,000/s on an idle 32-vCPU VM: p50; p90, ms | 8.5; 33 | 4.4; 15 |
 | The same: median of ten periods' p99 | 24 | 14 |
+| The same: p99 of all periods, of which the first two still had a backlog from the warm-up | 124 | 361 |
 | `gemline` at 75,000/s on a very busy machine: p50; p90 | 19.8; 45 | 10.9; 18 |
 | The same with [turns](event-loop-structure.md#turns-of-client-sockets) | 15.1; 25 | 14.2; 29 |
 
 At 62,000/s the loops then waited for a core less than 0.2% of the time. With 75,000/s and no separation it had been 4% to 5%. The cost is that the workers of a busy two-core server have one core at most, and that the log's thread waits for it more.
+
+The threshold matters. Under `tabs` on a saturated machine, with loops at 28% of a core, a forced separation raised the p50 from 10.5 to 23.6 ms: the log's thread then shared one core with the gateway and with other processes. A two-core server whose loop and gateway are both busy was not measured.
 
 ## Collections
 
@@ -53,7 +56,7 @@ With the loop undisturbed, at 62,000/s, the best seconds have a p99 of 8 to 10 m
 - `MaxTenuringThreshold=0` promoted the same 10 MB per collection, so nearly all survivors are long-lived. The mean pause was 9.8 against 12.1 ms, in one run each. It was not adopted, since small heaps and overloads, which have much in flight, were not measured.
 - `GCTimeRatio=999` did not make collections rarer in that run. The heap's size follows `MinHeapFreeRatio`.
 
-What remains is to allocate less than 250 MB/s per server, and to find those 10 MB.
+What remains is to allocate less than 250 MB/s per server, and to find those 10 MB. An allocation profile at a low rate had no dominant site: the encoded entries of reads and deliveries were 16%, and decoded batches 9%.
 
 ## The full rate
 
