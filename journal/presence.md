@@ -41,7 +41,7 @@ Runs of 20 to 25 s after a warm-up of 35 s, on 12 reserved cores of a busy machi
 | Other rooms' delivery p99, ms | 10 | 10, 15 | 10, 19 |
 | Servers, cores | 2.06 | 1.90, 1.60 | 1.75, 1.79 |
 
-Without the large room, the other rooms' p99 was 13 and 5.7 ms, the first while the generator was late. So the target of 1.25 times is missed against the quiet run. Giving the large room its own loops in the generator left it at 10.6 ms. By reading, the cause is the gateway's flushes: one quantum of a fan-out queues hundreds of sockets, which are then written in one piece.
+Without the large room, the other rooms' p99 was 13 and 5.7 ms, the first while the generator was late. So the target of 1.25 times is missed against the quiet run. Giving the large room its own loops in the generator left it at 10.6 ms. By reading, the cause was the gateway's flushes: one quantum of a fan-out queued hundreds of sockets, which were then written in one piece. The scheduler has since been made to count those flushes, which has not been measured here on a quiet machine.
 
 ## Wrong guesses
 
