@@ -16,6 +16,10 @@ import java.util.Iterator;
 final class ConfirmedQueries extends FairTask {
   private static final int PREFETCH_COUNT = 32;
 
+  // A step answers several small queries, since the loop reads the clock after each step.
+  private static final int MAX_STEP_QUERIES = 16;
+  private static final int MAX_STEP_BYTES = 32 << 10;
+
   private final Connection connection;
   private final Deque<Query<?>> queries = new ArrayDeque<>(0);
 
@@ -42,9 +46,9 @@ final class ConfirmedQueries extends FairTask {
 
   @Override
   protected boolean runStep() {
-    long limitBytes = connection.getQueuedBytes() + StepLimits.MAX_BYTES;
+    long limitBytes = connection.getQueuedBytes() + MAX_STEP_BYTES;
     for (int count = 0;
-        count < StepLimits.MAX_MESSAGES
+        count < MAX_STEP_QUERIES
             && !queries.isEmpty()
             && connection.getQueuedBytes() < limitBytes;
         count++) {

@@ -171,12 +171,8 @@ final class LogFeed extends FairTask {
     if (nextIndex == endIndex) {
       startRound();
     }
-    List<Entry> entries = recent.getEntries();
-    long maxCount = StepLimits.MAX_BYTES / (Entry.getCostBytes(entries) + 1) + 1;
-    for (long count = Math.min(maxCount, StepLimits.MAX_MESSAGES);
-        count > 0 && nextIndex < endIndex;
-        count--) {
-      nextIndex = offerEntries(entries, nextIndex, endIndex);
+    if (nextIndex < endIndex) {
+      nextIndex = offerEntries(nextIndex, endIndex);
     }
     if (nextIndex < endIndex) {
       return true;
@@ -206,9 +202,9 @@ final class LogFeed extends FairTask {
    * Serves the subscription at {@code index}, and those after it that can share its message.
    * Returns the index of the next one, which is at most {@code limitIndex}.
    */
-  private int offerEntries(List<Entry> recentEntries, int index, int limitIndex) {
+  private int offerEntries(int index, int limitIndex) {
     Subscription first = subscriptions.get(index);
-    List<Entry> entries = first == null ? List.of() : first.selectRecentEntries(recentEntries);
+    List<Entry> entries = first == null ? List.of() : first.selectRecentEntries(recent.getEntries());
     if (first == null || entries.isEmpty()) {
       return index + 1;
     }
