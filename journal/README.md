@@ -80,6 +80,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Tails of the other workloads](breadth-workloads.md)
 - [Workloads of editing sessions](session-workloads.md)
 - [The hot path: cache misses and collections](hot-path.md)
+- [What a read and a delivery cost the server](request-cost.md)
 - [JVM options, and the search for the tail](jvm-options.md)
 - [A young generation that grows with the load](growing-young-generation.md)
 - [An ahead-of-time cache, and less inlining](ahead-of-time-cache.md)

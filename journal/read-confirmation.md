@@ -37,3 +37,9 @@ Conflicts and answers to retries were to be confirmed like reads. That leaves a 
 ## Subscriptions
 
 Only the primary serves them. A backup learns of a commit one hop later, and only if the primary sends a message for it at once: two more messages per append at low load. With subscriptions at the primary, commit points ride on the next record or the next heartbeat interval. The cost is that one log's fan-out is limited to one server.
+
+## Fewer confirmations at low density
+
+At `fleet` density nothing batches, and confirmations are 42% of all sends. A prototype started a round at most every 4 ms. In one run each, a server needed 0.33 cores instead of 0.39, and the read p50 rose from 0.2 to 2.4 ms. It was dropped: the gain comes from the five peers of that benchmark, and among 400 servers two reads in 4 ms rarely share a peer.
+
+Two other designs were only calculated. Passing one request from backup to backup takes three messages instead of four, which is a tenth of the sends, and no longer shares a round among shards. Asking only one backup is unsafe, since the other may take over alone.

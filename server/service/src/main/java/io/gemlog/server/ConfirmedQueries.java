@@ -48,9 +48,7 @@ final class ConfirmedQueries extends FairTask {
   protected boolean runStep() {
     long limitBytes = connection.getQueuedBytes() + MAX_STEP_BYTES;
     for (int count = 0;
-        count < MAX_STEP_QUERIES
-            && !queries.isEmpty()
-            && connection.getQueuedBytes() < limitBytes;
+        count < MAX_STEP_QUERIES && !queries.isEmpty() && connection.getQueuedBytes() < limitBytes;
         count++) {
       if (prefetchedCount == 0) {
         prefetchNextQueries();

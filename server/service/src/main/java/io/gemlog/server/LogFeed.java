@@ -204,7 +204,8 @@ final class LogFeed extends FairTask {
    */
   private int offerEntries(int index, int limitIndex) {
     Subscription first = subscriptions.get(index);
-    List<Entry> entries = first == null ? List.of() : first.selectRecentEntries(recent.getEntries());
+    List<Entry> entries =
+        first == null ? List.of() : first.selectRecentEntries(recent.getEntries());
     if (first == null || entries.isEmpty()) {
       return index + 1;
     }
