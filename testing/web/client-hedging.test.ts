@@ -130,9 +130,9 @@ test("steadily slow servers get one hedge, and irregular ones at most one per tw
     own.delayMillis = 1;
     await appendWithin(10_000);
     own.delayMillis = 80;
-    await appendWithin(100);
+    await appendWithin(200);
   }
-  expect(other.writes.length).toBeGreaterThan(3);
+  expect(other.writes.length).toBeGreaterThan(5);
   expect(other.writes.length).toBeLessThanOrEqual(3 + 120 / 20);
 });
 
