@@ -100,6 +100,9 @@ One entry for each design decision, with the options, their measurements and the
 - [Many logs on one browser connection](browser-transport.md)
 - [Retries and failover in the browser client](browser-failover.md)
 - [The cost of a browser tab](browser-tabs.md)
+- [Hedged writes in the browser](hedged-writes.md)
+- [What an idle tab costs](idle-tabs.md)
+- [Tabs per core](tabs-per-core.md)
 - [A benchmark with one socket per tab](tabs-benchmark.md)
 - [Presence outside the logs](presence.md)
 - [A Yjs provider of our own](yjs-provider.md)

@@ -59,7 +59,9 @@ It has been measured only on a busy machine, where the generator was late by up 
 
 In one pair of profiles of the full room on saturated servers, the gateways' share of the CPU fell from 61% to 45%.
 
-## What remains, by expected gain
+## What remained, by expected gain
+
+[Tabs per core](tabs-per-core.md), [idle tabs](idle-tabs.md) and [hedged writes](hedged-writes.md) continue from here.
 
 1. **Presence outside the logs.** Awareness is 38% of the appends and half of the deliveries, and each update is three cluster operations: a read of the document's state, a creation, and the append. Every opening tab also replays 1,000 states. [Since built](presence.md).
 2. **The compilers on a server of one core.** With 1,000 tabs that open at once on new servers, the longest save was 2.6 to 5.5 s. `-XX:TieredStopAtLevel=1` gave 1.7 and 1.8 s, and halved the CPU of the first 35 s. Compilers at normal priority (7.9 and 4.9 s) and the default trap limits (3.4 and 3.6 s) did not help. The generator, equally cold on two cores, was up to 2 s late in those runs. An ahead-of-time cache with profiles is the next thing to try.
