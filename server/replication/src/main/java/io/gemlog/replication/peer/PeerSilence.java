@@ -4,8 +4,8 @@ import io.gemlog.replication.ReplicationSettings;
 import java.util.concurrent.TimeUnit;
 
 /**
- * For how long one peer has sent nothing since a request, and its <i>noise</i>: the longest such
- * silence that it has recently survived. Owned by the loop.
+ * For how long one peer has sent nothing since a request, and the <i>noise</i>: the silences that it
+ * has survived. Owned by the loop.
  */
 final class PeerSilence {
   private static final long NOT_WAITING = Long.MAX_VALUE;
@@ -13,18 +13,29 @@ final class PeerSilence {
   /** A process that has just started compiles its code and grows its heap. */
   private static final long INITIAL_NOISE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final long NOISE_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** A burst of noise raises the threshold at once, to this multiple of the silence. */
+  private static final int BURST_FACTOR = 2;
+
+  private static final long BURST_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Pauses that recur, such as the collector's, keep the threshold at this multiple. */
+  private static final double RECURRING_FACTOR = 1.3;
+
+  private static final long RECURRING_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** One silence may be a fault, so it raises the lasting threshold by at most this factor. */
+  private static final double MAX_RECURRING_STEP = 1.5;
 
   private final ReplicationSettings settings;
   private long waitStartNanos = NOT_WAITING;
   private long silenceNanos;
   private long receivedBytes;
-  private long noiseNanos = INITIAL_NOISE_NANOS;
-  private long noiseTimeNanos;
+  private final DecayingPeak burstThreshold = new DecayingPeak(BURST_HALF_LIFE_NANOS);
+  private final DecayingPeak recurringThreshold = new DecayingPeak(RECURRING_HALF_LIFE_NANOS);
 
   PeerSilence(ReplicationSettings settings, long nowNanos) {
     this.settings = settings;
-    this.noiseTimeNanos = nowNanos;
+    burstThreshold.raiseValue(BURST_FACTOR * INITIAL_NOISE_NANOS, nowNanos);
   }
 
   boolean isWaiting() {
@@ -58,8 +69,12 @@ final class PeerSilence {
   void stopWaiting() {
     if (silenceNanos > 0 && silenceNanos < settings.failureTimeoutNanos()) {
       long endNanos = waitStartNanos + silenceNanos;
-      noiseNanos = Math.max(getNoiseNanos(endNanos), silenceNanos);
-      noiseTimeNanos = endNanos;
+      burstThreshold.raiseValue(BURST_FACTOR * silenceNanos, endNanos);
+      long currentNanos =
+          Math.max(settings.minSuspensionTimeoutNanos(), recurringThreshold.getValue(endNanos));
+      recurringThreshold.raiseValue(
+          (long) Math.min(RECURRING_FACTOR * silenceNanos, MAX_RECURRING_STEP * currentNanos),
+          endNanos);
     }
     cancelWait();
   }
@@ -69,8 +84,11 @@ final class PeerSilence {
     silenceNanos = 0;
   }
 
-  long getNoiseNanos(long nowNanos) {
-    double halfLifeCount = (double) Math.max(0, nowNanos - noiseTimeNanos) / NOISE_HALF_LIFE_NANOS;
-    return (long) (noiseNanos * StrictMath.pow(0.5, halfLifeCount));
+  long getBurstThresholdNanos(long nowNanos) {
+    return burstThreshold.getValue(nowNanos);
+  }
+
+  long getRecurringThresholdNanos(long nowNanos) {
+    return recurringThreshold.getValue(nowNanos);
   }
 }

@@ -23,8 +23,11 @@ public final class SilenceMonitor {
   /** A longer time between two ticks was a pause of this server, and is no peer's silence. */
   private static final long MAX_TICK_NANOS = 3 * TICK_NANOS;
 
-  /** The threshold is this multiple of the noise. */
-  private static final int NOISE_FACTOR = 2;
+  /**
+   * The threshold is at least this multiple of the peers' mean delay. Near saturation, a needless
+   * suspension costs seconds.
+   */
+  private static final int MEAN_DELAY_FACTOR = 8;
 
   private final EventLoop loop;
   private final ReplicationSettings settings;
@@ -109,17 +112,23 @@ public final class SilenceMonitor {
   }
 
   /**
-   * The noise that half of the peers share is this server's or the network's, and counts for all.
+   * A burst that half of the peers share is this server's or the network's, and counts for all. So
+   * does any peer's recurring pause, since the servers run the same code under a similar load.
    */
   private long getThresholdNanos(Peer measured, long nowNanos) {
-    long[] noises = new long[peers.getWatchedPeers().size()];
+    long thresholdNanos =
+        Math.max(settings.minSuspensionTimeoutNanos(), measured.silence.getBurstThresholdNanos(nowNanos));
+    long[] sharedThresholds = new long[peers.getWatchedPeers().size()];
     int index = 0;
     for (Peer peer : peers.getWatchedPeers()) {
-      noises[index++] = peer.silence.getNoiseNanos(nowNanos);
+      thresholdNanos = Math.max(thresholdNanos, peer.silence.getRecurringThresholdNanos(nowNanos));
+      sharedThresholds[index++] =
+          Math.max(
+              peer.silence.getBurstThresholdNanos(nowNanos),
+              MEAN_DELAY_FACTOR * peer.getLatency().getMeanNanos());
     }
-    Arrays.sort(noises);
-    long noiseNanos = Math.max(noises[noises.length / 2], measured.silence.getNoiseNanos(nowNanos));
-    return Math.max(settings.minSuspensionTimeoutNanos(), NOISE_FACTOR * noiseNanos);
+    Arrays.sort(sharedThresholds);
+    return Math.max(thresholdNanos, sharedThresholds[sharedThresholds.length / 2]);
   }
 
   /**
