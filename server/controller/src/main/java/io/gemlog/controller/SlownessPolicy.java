@@ -27,7 +27,10 @@ final class SlownessPolicy {
   /** A verdict needs this multiple of the time for which the other links are overdue. */
   private static final int VERDICT_FACTOR = 4;
 
-  /** It ends below this multiple. */
+  /** Of the other links. It is the highest that ignores one bad path among three servers. */
+  private static final int REFERENCE_PERCENTILE = 66;
+
+  /** A verdict ends below this multiple. */
   private static final int RELEASE_FACTOR = 2;
 
   /** One of so many servers may be slow before that has lasted, so overload cannot spread. */
@@ -118,8 +121,7 @@ final class SlownessPolicy {
     Map<Member, List<Link>> suspects = new LinkedHashMap<>();
     linksByServer.forEach(
         (server, links) -> {
-          if (hasLateness(
-              links, slowCauses.containsKey(server) ? Lateness.BRIEF : Lateness.REPEATED)) {
+          if (isMajority(links, delay -> delay.lateness() != Lateness.NONE) && (slowCauses.containsKey(server) || countLinks(links, Lateness.REPEATED) >= 2)) {
             suspects.put(server, links);
           }
         });
@@ -131,29 +133,31 @@ final class SlownessPolicy {
         server -> running.contains(server) && !suspects.containsKey(server);
     // If half of the servers are late, the cause is common, and the others would not do better.
     boolean isCommonCause = running.stream().filter(isReference).count() <= suspects.size();
-    int referencePermille =
-        getMedianPermille(
-            linksByServer.values().stream()
-                .flatMap(List::stream)
-                .filter(
-                    link ->
-                        isReference.test(link.observer())
-                            && isReference.test(link.delay().server()))
-                .toList());
+    List<Link> referenceLinks =
+        linksByServer.values().stream()
+            .flatMap(List::stream)
+            .filter(link -> isReference.test(link.observer()) && isReference.test(link.delay().server()))
+            .toList();
+    int referencePermille = getPermille(referenceLinks, REFERENCE_PERCENTILE);
+    boolean areOthersPunctual = countLinks(referenceLinks, Lateness.BRIEF) == 0;
     long earlyCount =
         slowCauses.keySet().stream()
             .filter(
-                server -> !hasLateness(suspects.getOrDefault(server, List.of()), Lateness.LASTING))
+                server -> countLinks(suspects.getOrDefault(server, List.of()), Lateness.LASTING) == 0)
             .count();
     long maxEarlyCount = Math.max(1, running.size() / SERVERS_PER_EARLY_VERDICT);
     for (Map.Entry<Member, List<Link>> suspect : suspects.entrySet()) {
       List<Link> links = suspect.getValue();
-      int permille = getMedianPermille(links);
+      int permille = getPermille(links, /* percentile= */ 50);
+      // Packet loss delays the links in turn. Among noisy links, that needs more evidence.
+      boolean isCorroborated =
+          areOthersPunctual
+              || isMajority(links, delay -> delay.lateness().isAtLeast(Lateness.REPEATED));
       if (slowCauses.containsKey(suspect.getKey())
           ? permille >= RELEASE_FACTOR * referencePermille
-          : !isCommonCause
+          : !isCommonCause && isCorroborated
               && permille >= VERDICT_FACTOR * referencePermille
-              && (hasLateness(links, Lateness.LASTING)
+              && (countLinks(links, Lateness.LASTING) > 0
                   || (mayDecideEarly.test(suspect.getKey()) && earlyCount++ < maxEarlyCount))) {
         verdicts.put(suspect.getKey(), findMostCommonCause(links));
       }
@@ -161,8 +165,8 @@ final class SlownessPolicy {
     return verdicts;
   }
 
-  private static boolean hasLateness(List<Link> links, Lateness lateness) {
-    return isMajority(links, delay -> delay.lateness().isAtLeast(lateness));
+  private static long countLinks(List<Link> links, Lateness minLateness) {
+ return links.stream().filter(link -> link.delay().lateness().isAtLeast(minLateness)).count();
   }
 
   /** One observer may itself be at fault, or its path. */
@@ -174,10 +178,10 @@ final class SlownessPolicy {
     return count >= 2 && 2 * count > links.size();
   }
 
-  private static int getMedianPermille(List<Link> links) {
+  private static int getPermille(List<Link> links, int percentile) {
     int[] sorted =
         links.stream().mapToInt(link -> link.delay().overduePermille()).sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    return sorted.length == 0 ? 0 : sorted[sorted.length * percentile / 100];
   }
 
   private static Cause findMostCommonCause(List<Link> links) {

@@ -28,6 +28,7 @@ class SlownessPolicyTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "most peers suffice,            .... r... r... ....,                 true,  0",
+    "two suffice among clean links, ..... r.... r.... b.... .....,       true,  0",
     "a brief delay does not,        .... b... b... b...,                 true,  ''",
     "one bad path does not,         .L.. L... .... ....,                 true,  ''",
     "half of the peers do not,      ..... r.... r.... ..... .....,       true,  ''",

@@ -37,7 +37,7 @@ public final class Peer {
    * A server may keep up only as a backup, so it gets no primary for this long after it was slow,
    * or suspended twice within {@link #RELAPSE_NANOS}.
    */
-  private static final long SLOW_HANDOFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long SLOW_HANDOFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private static final long RELAPSE_NANOS = TimeUnit.MINUTES.toNanos(1);
 

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.simulation.SimulatedMachine;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +95,22 @@ class NoisyClusterScenarioTest {
         scenario -> scheduleEveryTwoSeconds(scenario, () -> stallStreamsOfFirstServer(scenario)));
   }
 
+  /** Each of these stalls is a silence, for which a suspension is right. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspensionsBehindADatagramRateLimitCostNoCopyAndAreUndone(boolean pausing) {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
+    SimulatedMachine first = scenario.cluster.getServer(1).getMachine();
+    scheduleEveryTwoSeconds(
+        scenario,
+        pausing ? () -> first.stallCpu(ofMillis(150)) : () -> stallStreamsOfFirstServer(scenario));
+    limitDatagramRate(scenario, /* datagramsPerSecond= */ 200);
+
+    assertThat(scenario.measureAppends(ofSeconds(15)).getMinCopyCount()).isEqualTo(3);
+    assertThat(scenario.removedServerIds).isSubsetOf(1);
+    assertThat(scenario.cluster.getUnconvergedShards()).isEmpty();
+  }
+
   private static void stallStreamsOfFirstServer(TimedLoadScenario scenario) {
     scenario.forEachLink(
         scenario.cluster.getServer(1).getMachine(),
@@ -114,6 +131,14 @@ class NoisyClusterScenarioTest {
     TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
     scenario.disableSuspensions();
     startOtherFault.accept(scenario);
+    limitDatagramRate(scenario, datagramsPerSecond);
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  private static void limitDatagramRate(TimedLoadScenario scenario, int datagramsPerSecond) {
     var inbound = scenario.messages.select(Heartbeat.class).to(scenario.cluster.getServer(1));
     long intervalNanos = ofSeconds(1).toNanos() / datagramsPerSecond;
     AtomicLong nextTokenNanos = new AtomicLong();
@@ -129,10 +154,6 @@ class NoisyClusterScenarioTest {
     inbound.drop();
     scenario.runFor(ofMillis(200));
     inbound.stopDropping();
-
-    scenario.runFor(ofSeconds(15));
-
-    assertThat(scenario.removedServerIds).isEmpty();
   }
 
   @Test

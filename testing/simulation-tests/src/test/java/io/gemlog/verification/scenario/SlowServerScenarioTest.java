@@ -172,6 +172,18 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     assertThat(removedServerIds).isEmpty();
   }
 
+  @Test
+  void suspensionsUnderLossOnAllLinksCostNoCopyAndAreUndone() {
+    setPacketLossOfAllServers(0.005);
+    network.setDatagramFaults(/* newLossProbability= */ 0.05, /* newDuplicationProbability= */ 0);
+
+    assertThat(measureAppends(ofSeconds(20)).getMinCopyCount()).isEqualTo(3);
+    assertThat(wasLogged("The slow servers are now")).isFalse();
+    network.healAllLinks();
+    runFor(ofSeconds(2));
+    assertThat(cluster.getUnconvergedShards()).isEmpty();
+  }
+
   /** TCP repairs most losses at once, so only a tenth cost a retransmission timeout. */
   private void losePacketsWithFastRetransmit(double probability) {
     forEachLink(
