@@ -27,6 +27,9 @@ final class SlownessPolicy {
   /** A verdict needs this multiple of the time for which the other links are overdue. */
   private static final int VERDICT_FACTOR = 4;
 
+  /** Added while over a fifth of the other links are late. It is about a second of overdue time. */
+  private static final int NOISE_MARGIN_PERMILLE = 100;
+
   /** Of the other links. It is the highest that ignores one bad path among three servers. */
   private static final int REFERENCE_PERCENTILE = 66;
 
@@ -121,7 +124,8 @@ final class SlownessPolicy {
     Map<Member, List<Link>> suspects = new LinkedHashMap<>();
     linksByServer.forEach(
         (server, links) -> {
-          if (isMajority(links, delay -> delay.lateness() != Lateness.NONE) && (slowCauses.containsKey(server) || countLinks(links, Lateness.REPEATED) >= 2)) {
+          if (isMajority(links, delay -> delay.lateness() != Lateness.NONE)
+              && (slowCauses.containsKey(server) || countLinks(links, Lateness.REPEATED) >= 2)) {
             suspects.put(server, links);
           }
         });
@@ -136,14 +140,18 @@ final class SlownessPolicy {
     List<Link> referenceLinks =
         linksByServer.values().stream()
             .flatMap(List::stream)
-            .filter(link -> isReference.test(link.observer()) && isReference.test(link.delay().server()))
+            .filter(
+                link ->
+                    isReference.test(link.observer()) && isReference.test(link.delay().server()))
             .toList();
     int referencePermille = getPermille(referenceLinks, REFERENCE_PERCENTILE);
-    boolean areOthersPunctual = countLinks(referenceLinks, Lateness.BRIEF) == 0;
+    long lateLinkCount = countLinks(referenceLinks, Lateness.BRIEF);
+    int marginPermille = 5 * lateLinkCount > referenceLinks.size() ? NOISE_MARGIN_PERMILLE : 0;
     long earlyCount =
         slowCauses.keySet().stream()
             .filter(
-                server -> countLinks(suspects.getOrDefault(server, List.of()), Lateness.LASTING) == 0)
+                server ->
+                    countLinks(suspects.getOrDefault(server, List.of()), Lateness.LASTING) == 0)
             .count();
     long maxEarlyCount = Math.max(1, running.size() / SERVERS_PER_EARLY_VERDICT);
     for (Map.Entry<Member, List<Link>> suspect : suspects.entrySet()) {
@@ -151,12 +159,13 @@ final class SlownessPolicy {
       int permille = getPermille(links, /* percentile= */ 50);
       // Packet loss delays the links in turn. Among noisy links, that needs more evidence.
       boolean isCorroborated =
-          areOthersPunctual
+          lateLinkCount == 0
               || isMajority(links, delay -> delay.lateness().isAtLeast(Lateness.REPEATED));
       if (slowCauses.containsKey(suspect.getKey())
           ? permille >= RELEASE_FACTOR * referencePermille
-          : !isCommonCause && isCorroborated
-              && permille >= VERDICT_FACTOR * referencePermille
+          : !isCommonCause
+              && isCorroborated
+              && permille >= VERDICT_FACTOR * referencePermille + marginPermille
               && (countLinks(links, Lateness.LASTING) > 0
                   || (mayDecideEarly.test(suspect.getKey()) && earlyCount++ < maxEarlyCount))) {
         verdicts.put(suspect.getKey(), findMostCommonCause(links));
@@ -166,7 +175,7 @@ final class SlownessPolicy {
   }
 
   private static long countLinks(List<Link> links, Lateness minLateness) {
- return links.stream().filter(link -> link.delay().lateness().isAtLeast(minLateness)).count();
+    return links.stream().filter(link -> link.delay().lateness().isAtLeast(minLateness)).count();
   }
 
   /** One observer may itself be at fault, or its path. */

@@ -88,7 +88,8 @@ final class DiskMonitor {
         anyPeerAdvances
             ? Math.min(stalledWhileAnyAdvancesNanos + elapsedNanos, storage.getStallNanos())
             : 0;
-    slowNanos = 2 * comparableCount < responsiveCount ? slowNanos + elapsedNanos : 0;
+    boolean isSlow = 2 * comparableCount < responsiveCount && !isNeededAsCopy(peers);
+    slowNanos = isSlow ? slowNanos + elapsedNanos : 0;
     fullAloneNanos =
         shouldLeaveForSpace(ampleCount, notFullCount, responsiveCount)
             ? fullAloneNanos + elapsedNanos

@@ -41,6 +41,9 @@ public final class Peer {
 
   private static final long RELAPSE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** One suspension can reach the shards in several decisions. */
+  private static final long SAME_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final LatencyMonitor.ProbingState probing = new LatencyMonitor.ProbingState();
   final PeerSilence silence;
   final TransferProgress transferProgress = new TransferProgress();
@@ -67,7 +70,7 @@ public final class Peer {
   private PeerStatus heartbeatStatus = PeerStatus.HEALTHY;
 
   private long handoffAllowedNanos = Long.MIN_VALUE;
-  private long relapseEndNanos = Long.MIN_VALUE;
+  private long suspensionNanos;
 
   /** The first probe whose reply ends a suspension, or 0 if the peer is not suspended. */
   private long resumingProbeId;
@@ -107,6 +110,7 @@ public final class Peer {
     this.latency = new PeerLatency(settings);
     this.silence = new PeerSilence(settings, peers.getNanoTime());
     this.backoff = backoff;
+    this.suspensionNanos = peers.getNanoTime() - RELAPSE_NANOS;
   }
 
   public Member getMember() {
@@ -209,12 +213,11 @@ public final class Peer {
    */
   public void markSuspended() {
     long nowNanos = peers.getNanoTime();
-    if (resumingProbeId == 0) {
-      if (nowNanos < relapseEndNanos) {
-        handoffAllowedNanos = nowNanos + SLOW_HANDOFF_DELAY_NANOS;
-      }
-      relapseEndNanos = nowNanos + RELAPSE_NANOS;
+    long gapNanos = nowNanos - suspensionNanos;
+    if (gapNanos > SAME_SUSPENSION_NANOS && gapNanos < RELAPSE_NANOS) {
+      handoffAllowedNanos = nowNanos + SLOW_HANDOFF_DELAY_NANOS;
     }
+    suspensionNanos = nowNanos;
     resumingProbeId = latency.getNextProbeId();
     if (status == PeerStatus.HEALTHY) {
       status = PeerStatus.LATE;

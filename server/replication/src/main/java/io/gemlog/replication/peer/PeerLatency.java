@@ -145,7 +145,7 @@ final class PeerLatency {
 
   /**
    * Counts {@code elapsedNanos} as overdue if the current delay reaches {@code limitNanos}. Returns
-   * whether it did, or the lateness has changed.
+   * whether it did, or the lateness has just ended.
    */
   boolean evaluateDelay(long nowNanos, long elapsedNanos, long limitNanos) {
     long waitNanos = getWaitNanos(nowNanos) - distanceNanos;
@@ -169,7 +169,7 @@ final class PeerLatency {
     }
     Lateness previous = lateness;
     lateness = classifyOverdueTime();
-    return overdue || lateness != previous;
+    return overdue || (lateness == Lateness.NONE && previous != Lateness.NONE);
   }
 
   private Lateness classifyOverdueTime() {

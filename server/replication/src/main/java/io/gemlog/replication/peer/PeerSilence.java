@@ -4,8 +4,8 @@ import io.gemlog.replication.ReplicationSettings;
 import java.util.concurrent.TimeUnit;
 
 /**
- * For how long one peer has sent nothing since a request, and the <i>noise</i>: the silences that it
- * has survived. Owned by the loop.
+ * For how long one peer has sent nothing since a request, and the <i>noise</i>: the silences that
+ * it has survived. Owned by the loop.
  */
 final class PeerSilence {
   private static final long NOT_WAITING = Long.MAX_VALUE;

@@ -117,7 +117,9 @@ public final class SilenceMonitor {
    */
   private long getThresholdNanos(Peer measured, long nowNanos) {
     long thresholdNanos =
-        Math.max(settings.minSuspensionTimeoutNanos(), measured.silence.getBurstThresholdNanos(nowNanos));
+        Math.max(
+            settings.minSuspensionTimeoutNanos(),
+            measured.silence.getBurstThresholdNanos(nowNanos));
     long[] sharedThresholds = new long[peers.getWatchedPeers().size()];
     int index = 0;
     for (Peer peer : peers.getWatchedPeers()) {

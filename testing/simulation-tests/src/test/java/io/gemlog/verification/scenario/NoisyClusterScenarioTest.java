@@ -1,6 +1,5 @@
 package io.gemlog.verification.scenario;
 
-import io.gemlog.simulation.SimulatedMachine;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.NoisyHost;
+import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
 import java.util.List;
@@ -362,6 +362,17 @@ class NoisyClusterScenarioTest {
     scenario.runFor(ofSeconds(1));
 
     assertThat(scenario.removedServerIds).containsExactly(1);
+  }
+
+  @Test
+  void slowDiskHoldsTheThirdCopyWhenNoOtherServerCan() {
+    TimedLoadScenario scenario = new TimedLoadScenario(4, 8, Settings.DEFAULTS);
+    scenario.cluster.getServer(1).getDisk().setLatency(Delay.ofMillis(80, 81));
+    scenario.runFor(ofSeconds(6));
+    scenario.powerOff(scenario.cluster.getServer(4));
+    scenario.runFor(ofSeconds(2));
+
+    assertThat(scenario.measureAppends(ofSeconds(6)).getMinCopyCount()).isEqualTo(3);
   }
 
   private static void assertDelayedServerIsRemoved(TimedLoadScenario scenario) {
