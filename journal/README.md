@@ -45,6 +45,8 @@ One entry for each design decision, with the options, their measurements and the
 - [The timeline of a failover](failover-timeline.md)
 - [The reversible swap](reversible-swap.md)
 - [A failover, measured step by step](measured-failover.md)
+- [Suspension on silence](suspension-on-silence.md)
+- [Slowness is judged at the leader](slowness-at-the-leader.md)
 - [Failover at peak load](failover-at-peak-load.md)
 - [Repeating subscriptions behind the writes](paced-resubscription.md)
 - [A ramp for the primaries of a new process](handoff-ramp.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A paused server costs a save over 500 ms, and the target is 50. [Eager removal](eager-removal.md) reached about 100 ms and was undone: a wrong verdict could cost a copy, and failovers caused further failovers. The proposal was to make the act harmless first: replacements named in advance, hedged records and writes, one decision per server, and a lazy return. None of that had been checked. [The model](../testing/model/swap.md) now checks it with a suspension, right or wrong, after every step. **The product does not implement it yet.**
+A paused server costs a save over 500 ms, and the target is 50. [Eager removal](eager-removal.md) reached about 100 ms and was undone: a wrong verdict could cost a copy, and failovers caused further failovers. The proposal was to make the act harmless first: replacements named in advance, hedged records and writes, one decision per server, and a lazy return. None of that had been checked. [The model](../testing/model/swap.md) now checks it with a suspension, right or wrong, after every step. [The product](suspension-on-silence.md) implements it without the hedges.
 
 ## What the model found
 
