@@ -37,8 +37,11 @@ Floors are in no view. With an old floor, a removed member passed for complete a
 
 The first version awaited only members and witnesses, and the model excused the consequence: a former member replaces a dead sole member at its floor, commits, and is away when the rolled-back controllers hear from the old one. Awaiting the former holders looked too expensive, since those of a sole member are usually down. But the wait needs several rebooted controllers too, and none of the 144 scenarios about reboots, sole members and controller outages ran into it. So such a shard now awaits all holders (`AWAITED_HOLDERS`), and the model has no excuse left. A sole member that kept running must not raise its floor meanwhile, which made a refused floor temporary for the first time: the server now repeats it.
 
+That fix first awaited all holders of any shard that was fenced or had one copy. Restarted members fence their shard *after* the reboot, so a cluster with one dead server stayed blocked after a power cut or an upgrade. An independent tester (a model) found that on real processes. The wait now applies only while the floor is the one from before the reboot.
+
 ## What remains
 
+- A shard with several copies was fenced before the reboot, a former holder reopened it, and no member stored that. The model has no fence, and does not cover this.
 - Several disks are rolled back across a reboot, and no current copy is intact. Blocking there would block after every power cut.
 - The controllers lose a decision that no server had stored, because a server writes its view in the background. The primary must lose power within that write. Holding commits until it ends would close the gap, but about every second write of a failover replaces the file, with two syncs and a rename, and a full disk would then stop commits. That was not built.
 - A paused leader can commit one entry that it had prepared before two other controllers were rolled back.

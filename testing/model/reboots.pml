@@ -55,7 +55,8 @@ hidden byte i, found, p2_holds;
 #define EQUALS(a, b) (a.version == b.version && a.timeline == b.timeline)
 /* Every server is a holder. */
 #define DECIDING_SERVERS \
-  (HAS(AWAITED_HOLDERS) && IS_SINGLE(log.current.members) -> ALL_SERVERS : log.current.members)
+  (HAS(AWAITED_HOLDERS) && log.is_floor_outdated && IS_SINGLE(log.current.members) \
+    -> ALL_SERVERS : log.current.members)
 #define IS_FROZEN ((DECIDING_SERVERS & log.awaited_servers) != 0)
 #define CAN_DECIDE (!IS_FROZEN && log.current.version < VERSIONS)
 

@@ -24,20 +24,25 @@ public final class RebootRules {
   }
 
   /**
-   * Returns the servers of which one has seen any later configuration of {@code shard}. A former
-   * holder can reopen a fenced shard, or replace a sole member at its floor, without telling a
-   * member.
+   * Returns the servers of which one has seen any later configuration of {@code shard}. Before the
+   * reboot, a former holder could have replaced a sole member at its floor without telling it.
    */
-  public static Collection<Integer> getDecidingServerIds(ShardConfiguration shard) {
-    return shard.isFenced() || shard.getCopyCount() == 1
+  public static Collection<Integer> getDecidingServerIds(
+      ShardConfiguration shard, boolean floorOutdated) {
+    return floorOutdated && shard.getCopyCount() == 1
         ? shard.getHolders()
         : shard.getCopySet().stream().map(Member::serverId).toList();
+  }
+
+  /** Returns whether several controllers have rebooted since the last floor of {@code shard}. */
+  public static boolean isFloorOutdated(ClusterState state, int shard) {
+    return state.getShardDetails(shard).floorOutdated;
   }
 
   /** Returns whether {@code shard} has been frozen since {@code viewIndex} or earlier. */
   private static boolean isFrozenSince(
       ClusterState state, ShardConfiguration shard, long viewIndex) {
-    for (int serverId : getDecidingServerIds(shard)) {
+    for (int serverId : getDecidingServerIds(shard, shard.getCopyCount() == 1 && isFloorOutdated(state, shard.shard()))) {
       long awaitedViewIndex = state.getAwaitedViewIndex(serverId);
       if (awaitedViewIndex > 0 && awaitedViewIndex <= viewIndex) {
         return true;
@@ -100,6 +105,7 @@ public final class RebootRules {
             + " has stored";
     LOG.warn("Adopting version={} of shard={}: {}", shown.version(), shown.shard(), reason);
     state.getShardDetails(shown.shard()).floorExact = false;
+    state.getShardDetails(shown.shard()).floorOutdated = true;
     state.publishChange(shown, reason);
   }
 }

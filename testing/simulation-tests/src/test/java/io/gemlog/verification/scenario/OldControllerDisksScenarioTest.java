@@ -172,6 +172,20 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
+  void shardThatIsFencedAfterTheRebootDoesNotWaitForAFormerMember() {
+    powerOff(backup2);
+    waitForMembers(primary, backup1);
+    runFor(ofSeconds(1));
+    crash(primary, backup1);
+    restartOnDisks(controllers, copyControllerDisks());
+    startNodes(List.of(primary, backup1));
+
+    assertEntries("a");
+    powerOff(backup1);
+    assertEntryNumber(client.append(LOG, encode("b")), 2);
+  }
+
+  @Test
   void rebootsOfOneControllerAtATimeAwaitNoServer() {
     for (ClusterNode controller : controllers) {
       powerOff(controller);
