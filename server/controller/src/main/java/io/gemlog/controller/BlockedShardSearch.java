@@ -67,7 +67,9 @@ final class BlockedShardSearch {
     BlockedShard frozen =
         describeWait(
             shard,
-            RebootRules.getDecidingServerIds(shard, outdatedFloorShards.contains(shard.shard())).stream().filter(awaitedViewIds::contains));
+            RebootRules.getDecidingServerIds(shard, outdatedFloorShards.contains(shard.shard()))
+                .stream()
+                .filter(awaitedViewIds::contains));
     return frozen != null || degraded.runningMemberCount() > 0
         ? frozen
         : findBlockedRecovery(shard);

@@ -42,7 +42,9 @@ public final class RebootRules {
   /** Returns whether {@code shard} has been frozen since {@code viewIndex} or earlier. */
   private static boolean isFrozenSince(
       ClusterState state, ShardConfiguration shard, long viewIndex) {
-    for (int serverId : getDecidingServerIds(shard, shard.getCopyCount() == 1 && isFloorOutdated(state, shard.shard()))) {
+    for (int serverId :
+        getDecidingServerIds(
+            shard, shard.getCopyCount() == 1 && isFloorOutdated(state, shard.shard()))) {
       long awaitedViewIndex = state.getAwaitedViewIndex(serverId);
       if (awaitedViewIndex > 0 && awaitedViewIndex <= viewIndex) {
         return true;
