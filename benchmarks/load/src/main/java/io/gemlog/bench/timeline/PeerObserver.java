@@ -11,12 +11,14 @@ import io.gemlog.protocol.message.PeerMessage.Replicate;
  * after a request, and the delay of its acknowledgment of one record at a time. Owned by the loop.
  */
 final class PeerObserver {
+  final int peerId;
   private final OverdueTimer silence;
   private final OverdueTimer acknowledgmentDelay;
   private int timedShard;
   private long timedSequence;
 
   PeerObserver(TraceFile trace, int peerId) {
+    this.peerId = peerId;
     silence = new OverdueTimer(trace, EventType.SILENCE, peerId);
     acknowledgmentDelay = new OverdueTimer(trace, EventType.ACKNOWLEDGMENT_DELAY, peerId);
   }

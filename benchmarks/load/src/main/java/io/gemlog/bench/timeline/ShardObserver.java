@@ -82,7 +82,12 @@ final class ShardObserver {
     }
   }
 
+  /** A suspended server gets a stream too, for which no commit waits. */
   private void recordBacklog(PeerObserver peer, int shard, long sequence) {
+    ShardConfiguration configuration = configurations.get(shard);
+    if (configuration == null || !configuration.hasCopyOn(peer.peerId)) {
+      return;
+    }
     if (!backlogs.containsKey(shard)) {
       backlogs.put(shard, new IdentityHashMap<>(4));
     }
