@@ -1,0 +1,189 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.WriterFence;
+import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Write;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.producer.OrderVerdict;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.Receipt;
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
+import io.gemlog.replication.Primary;
+import io.gemlog.server.producer.OrderRules;
+import io.gemlog.storage.ClientSessions;
+import io.gemlog.storage.ClientSessions.Outcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns the next write of a client into a record: it tests the fence, the condition and the order
+ * against the {@link PendingTail}. A conflict is a record too, so no response depends on state that
+ * could still disappear. Owned by the loop.
+ */
+final class WriteApplier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteApplier.class);
+
+  private final ShardServices services;
+  private final Primary primary;
+  private final SealedLogs sealedLogs;
+  private final ClientSessions pendingSessions;
+  private final PendingTail tail;
+  private final WriteLimits limits;
+  private final PendingResponses responses;
+  private final HeldWrites heldWrites;
+
+  WriteApplier(
+      ShardServices services,
+      Primary primary,
+      SealedLogs sealedLogs,
+      ClientSessions pendingSessions,
+      PendingTail tail,
+      WriteLimits limits,
+      PendingResponses responses,
+      HeldWrites heldWrites) {
+    this.services = services;
+    this.primary = primary;
+    this.sealedLogs = sealedLogs;
+    this.pendingSessions = pendingSessions;
+    this.tail = tail;
+    this.limits = limits;
+    this.responses = responses;
+    this.heldWrites = heldWrites;
+  }
+
+  /**
+   * Refuses {@code write}, holds it if {@code mayHold}, or appends its record and queues its
+   * response. Returns whether it was applied.
+   */
+  boolean applyWrite(ClientSession session, Write write, boolean mayHold) {
+    long clientId = session.getClientId();
+    LogName name = write.name();
+    boolean sealed = tail.isSealed(name);
+    LogState state = tail.prepareState(write);
+    boolean fenced = !sealed && write.isFencedBy(state);
+    boolean applied =
+        !fenced
+            && write.condition().isSatisfiedBy(state)
+            && write
+                .condition()
+                .identity()
+                .matchesBranch(primary.getConfiguration().recoveries().lineage().branchId())
+            && write.operation().isApplicableTo(state)
+            && hasPredecessorApplied(clientId, write);
+    WriteOperation operation = applied ? write.operation() : null;
+    OrderVerdict verdict = null;
+    if (!write.order().isEmpty() && write.operation() instanceof WriteOperation.Append append) {
+      OrderRules rules = new OrderRules(write.order(), state);
+      verdict = rules.findVerdict(write.condition(), applied);
+      fenced &= verdict != null && verdict.cause() != OrderVerdict.Cause.DUPLICATE;
+      if (verdict != null
+          && !fenced
+          && verdict.isEarly()
+          && mayHold
+          && heldWrites.tryHoldWrite(session, write)) {
+        LOGGER.debug("Holding an append for an earlier sequence");
+        return false;
+      }
+      applied = verdict == null;
+      if (!fenced) {
+        operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
+      }
+    }
+    List<LogChange> slotChanges = List.of();
+    SnapshotRules.Decision decision = applied ? decideSnapshot(write, state) : null;
+    String violation = decision != null ? decision.excess() : findForbiddenUpdate(write, state);
+    if (violation != null) {
+      session.refuseWrite(write, RefusalCode.INVALID, violation);
+      return false;
+    }
+    if (decision != null) {
+      applied = decision.applied();
+      operation = decision.operation();
+      slotChanges = decision.slotChanges();
+    } else if (operation instanceof WriteOperation.Delete) {
+      slotChanges = tail.createSlotDeletes(name, state);
+    }
+    Change change =
+        operation == null
+            ? Change.NONE
+            : operation.toChange(name, state, tail.getTimestampMillis(name, state));
+    boolean resetTtl =
+        applied || (verdict != null && verdict.cause() == OrderVerdict.Cause.DUPLICATE);
+    if (sealed && applied) {
+      change = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
+    } else if (change instanceof LogChange.Reset reset) {
+      change = LogChange.Trim.shortenReset(reset, state);
+    }
+    if (change instanceof LogChange logChange) {
+      LogState previous = state;
+      state = logChange.applyTo(previous);
+      Refusal refusal = limits.findChangeRefusal(write, logChange, slotChanges, previous, state);
+      if (refusal != null) {
+        session.send(refusal);
+        return false;
+      }
+      tail.recordChange(name, previous, state, resetTtl);
+    } else {
+      tail.recordWriteWithoutChange(name, state, resetTtl);
+    }
+    Receipt receipt =
+        new Receipt(
+            clientId,
+            write.requestId(),
+            write.oldestRetainedId(),
+            write.createdMillis(),
+            applied,
+            state.lastEntryNumber());
+    ShardRecord record = tail.appendRecord(receipt, change, slotChanges);
+    pendingSessions.applyRecord(record);
+    services.metrics.add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
+    responses.addResponse(
+        session,
+        write,
+        applied,
+        state.lastEntryNumber(),
+        state.createdAfter() == state.lastEntryNumber(),
+        state.firstEntryNumber(),
+        verdict,
+        fenced ? state.getWriterEpoch() : null,
+        /* retry= */ false);
+    return applied;
+  }
+
+  /** Returns null unless {@code write} stores or discards a snapshot. */
+  private SnapshotRules.@Nullable Decision decideSnapshot(Write write, LogState state) {
+    if (write.operation() instanceof WriteOperation.PutSnapshot put) {
+      return new SnapshotRules(tail.getSlots(), write.name(), state)
+          .decidePut(put, services.clock.getMillis());
+    }
+    return write.operation() instanceof WriteOperation.DiscardSnapshot discard
+        ? new SnapshotRules(tail.getSlots(), write.name(), state).decideDiscard(discard.id())
+        : null;
+  }
+
+  private static @Nullable String findForbiddenUpdate(Write write, LogState state) {
+    if (!(write.operation() instanceof WriteOperation.Append append)
+        || append.propertyUpdates().isEmpty()) {
+      return null;
+    }
+    return WriterFence.isUpdatedBy(append.propertyUpdates())
+        ? "only a fence changes property=" + WriterFence.KEY
+        : new SnapshotCatalog(state.properties()).findForbiddenUpdate(append.propertyUpdates());
+  }
+
+  private boolean hasPredecessorApplied(long clientId, Write write) {
+    if (write.predecessorId() == 0) {
+      return true;
+    }
+    Outcome outcome = pendingSessions.findOutcome(clientId, write.predecessorId());
+    return outcome != null && outcome.applied();
+  }
+}
