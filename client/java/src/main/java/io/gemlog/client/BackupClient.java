@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** A client with the additional operations that export and restore a whole cluster. */
 public interface BackupClient extends GemlogClient {
   /**
-   * Lists the next names of one shard, those of deleted logs included. Linearizable.
+   * Lists the next names in the range that a shard had at bootstrap, which no split changes, those
+   * of deleted logs included. Linearizable.
    *
-   * @param shard 0, or below the shard count of an earlier page
+   * @param initialShard 0, or below the initial count of an earlier page's map
    * @param afterName the last name of the previous page, or null for the first page
    */
-  CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName);
+  CompletableFuture<NamePage> listNames(int initialShard, @Nullable LogName afterName);
 
   /** Reads like {@link #readWithProperties}, but does not restart the log's TTL. */
   CompletableFuture<LogSlice> peekEntries(

@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.VerifyCursor;
@@ -19,8 +20,8 @@ final class CursorQuery extends FutureQuery<LogCursor> {
   }
 
   @Override
-  int getShard(int shardCount) {
-    return name.getShard(shardCount);
+  int getShard(ShardMap map) {
+    return map.getShard(name);
   }
 
   @Override

@@ -409,8 +409,8 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
-  public CompletableFuture<NamePage> listNames(int shard, @Nullable LogName afterName) {
-    NamePageQuery query = new NamePageQuery(engine, computeDeadline(), shard, afterName);
+  public CompletableFuture<NamePage> listNames(int initialShard, @Nullable LogName afterName) {
+    NamePageQuery query = new NamePageQuery(engine, computeDeadline(), initialShard, afterName);
     submitRequest(query);
     return query.future;
   }

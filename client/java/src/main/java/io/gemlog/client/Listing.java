@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.ListResult;
@@ -132,7 +133,7 @@ final class Listing<T> {
     }
 
     @Override
-    int getShard(int shardCount) {
+    int getShard(ShardMap map) {
       return shard;
     }
 

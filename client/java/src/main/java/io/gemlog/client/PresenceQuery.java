@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.Message;
@@ -125,8 +126,8 @@ final class PresenceQuery extends Query implements Presence {
   }
 
   @Override
-  int getShard(int shardCount) {
-    return name.getShard(shardCount);
+  int getShard(ShardMap map) {
+    return map.getShard(name);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
@@ -69,8 +70,8 @@ final class ReadQuery extends FutureQuery<LogSlice> {
   }
 
   @Override
-  int getShard(int shardCount) {
-    return name.getShard(shardCount);
+  int getShard(ShardMap map) {
+    return map.getShard(name);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.cluster.ShardMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ abstract sealed class Request permits WriteRequest, Query {
     this.deadlineNanos = deadlineNanos;
   }
 
-  abstract int getShard(int shardCount);
+  abstract int getShard(ShardMap map);
 
   /** Returns what the request counts against {@link ClientBuilder#maxPendingBytes}. */
   long getSizeBytes() {

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,6 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps every incomplete request in the queue of its shard, as the view changes. */
 final class Router {
+  /** Pairs the routes with their map, so that any thread reads both at once. */
+  private static final class RouteTable {
+    final ShardMap map;
+    final @Nullable ShardRoute[] routesByShard;
+
+    RouteTable(ShardMap map) {
+      this.map = map;
+      this.routesByShard = new ShardRoute[map.getShardCount()];
+    }
+  }
+
   private final ConnectionPool pool;
   private final ClusterView view;
   private final RequestTable table;
@@ -22,7 +34,7 @@ final class Router {
   private final RequestList<Request> unrouted = new RequestList<>();
 
   /** The routes of the shards that the client has used, by shard and as a list. */
-  private volatile @Nullable ShardRoute[] routesByShard = new ShardRoute[0];
+  private volatile RouteTable routeTable = new RouteTable(ShardMap.EMPTY);
 
   private final List<ShardRoute> routes = new ArrayList<>();
 
@@ -44,7 +56,11 @@ final class Router {
   }
 
   int getShardCount() {
-    return routesByShard.length;
+    return getShardMap().getShardCount();
+  }
+
+  ShardMap getShardMap() {
+    return routeTable.map;
   }
 
   /**
@@ -56,10 +72,11 @@ final class Router {
     if (bufferExcess == null && pool.sheddingCount.get() == 0) {
       return null;
     }
-    @Nullable ShardRoute[] known = routesByShard;
+    RouteTable known = routeTable;
     ShardRoute route =
-        known.length > 0 && (request instanceof WriteRequest || request instanceof ReadQuery)
-            ? known[request.getShard(known.length)]
+        known.map.getShardCount() > 0
+                && (request instanceof WriteRequest || request instanceof ReadQuery)
+            ? known.routesByShard[request.getShard(known.map)]
             : null;
     return route == null ? bufferExcess : route.getTimedQueue(request).findRejection(bufferExcess);
   }
@@ -75,12 +92,12 @@ final class Router {
           "the client sets no clusterId, and " + ClusterMetadata.CURSOR_RESET_ADVICE);
       return;
     }
-    int shard = request.getShard(getShardCount());
-    ShardRoute route = routesByShard[shard];
+    int shard = request.getShard(getShardMap());
+    ShardRoute route = routeTable.routesByShard[shard];
     if (route == null) {
       ShardConfiguration configuration = view.getShard(shard);
       route = new ShardRoute(pool, table, getPrimary(configuration), configuration.epoch());
-      routesByShard[shard] = route;
+      routeTable.routesByShard[shard] = route;
       routes.add(route);
     }
     route.addRequest(request);
@@ -96,7 +113,7 @@ final class Router {
     bootstrapId = view.getMetadata().bootstrapId();
 
     if (getShardCount() == 0 && view.getShardCount() > 0) {
-      routesByShard = new ShardRoute[view.getShardCount()];
+      routeTable = new RouteTable(view.getShardMap());
       unrouted.forEach(
           request -> {
             unrouted.remove(request);
@@ -104,7 +121,7 @@ final class Router {
           });
     }
     for (ShardConfiguration configuration : delta.shards()) {
-      ShardRoute route = routesByShard[configuration.shard()];
+      ShardRoute route = routeTable.routesByShard[configuration.shard()];
       // Most shards of a failed server only lose a backup, and the requests of the others are
       // waiting.
       if (route != null

@@ -50,7 +50,7 @@ final class ShardRoute {
     Member backup =
         subscription.source == Subscribe.Source.ANY
             ? pool.view
-                .getShard(subscription.getShard(pool.view.getShardCount()))
+                .getShard(subscription.getShard(pool.view.getShardMap()))
                 .findMember((int) refusal.value())
             : null;
     if (backup == null) {

@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.ReadSnapshot;
@@ -20,8 +21,8 @@ final class SnapshotQuery extends FutureQuery<LogSlice> {
   }
 
   @Override
-  int getShard(int shardCount) {
-    return name.getShard(shardCount);
+  int getShard(ShardMap map) {
+    return map.getShard(name);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
@@ -148,8 +149,8 @@ final class Subscription extends Query implements Flow.Subscription {
   }
 
   @Override
-  int getShard(int shardCount) {
-    return name.getShard(shardCount);
+  int getShard(ShardMap map) {
+    return map.getShard(name);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
@@ -125,8 +126,8 @@ final class WriteRequest extends Request {
   }
 
   @Override
-  int getShard(int shardCount) {
-    return name.getShard(shardCount);
+  int getShard(ShardMap map) {
+    return map.getShard(name);
   }
 
   @Override

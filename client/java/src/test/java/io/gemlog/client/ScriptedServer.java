@@ -166,7 +166,7 @@ final class ScriptedServer {
     }
 
     private Message serveIfPrimary(long requestId, LogName name, Supplier<Message> answer) {
-      return view.getShard(name.getShard(view.getShardCount())).getPrimary().serverId() == id
+      return view.getShard(name).getPrimary().serverId() == id
           ? answer.get()
           : new Refusal(requestId, RefusalCode.NOT_PRIMARY, view.getIndex(), "not the primary");
     }

@@ -60,7 +60,7 @@ final class ScriptedStore {
     long id = write.requestId();
     var receipts =
         sessions.computeIfAbsent(
-            new SessionKey(clientId, write.name().getShard(shardCount)), _ -> new TreeMap<>());
+            new SessionKey(clientId, write.name().getRangeIndex(shardCount)), _ -> new TreeMap<>());
     long lastId = receipts.isEmpty() ? 0 : receipts.lastKey();
     if (id <= lastId) {
       WriteResult receipt = receipts.get(id);
@@ -123,7 +123,8 @@ final class ScriptedStore {
     byte[] after = requireNonNull(list.sortedAfter()).getBytes(UTF_8);
     List<LogName> names =
         states.keySet().stream()
-            .filter(name -> name.getShard(shardCount) == list.shard() && getState(name).exists())
+            .filter(
+                name -> name.getRangeIndex(shardCount) == list.shard() && getState(name).exists())
             .filter(name -> name.toString().startsWith(list.prefix()))
             .filter(name -> Arrays.compareUnsigned(name.getBytes(), after) > 0)
             .sorted(Comparator.comparing(LogName::getBytes, Arrays::compareUnsigned))

@@ -106,19 +106,41 @@ public final class LogName implements Comparable<LogName> {
     return Arrays.copyOfRange(bytes, SLOT_PREFIX_BYTES, bytes.length);
   }
 
-  /** Returns the shard that holds this log in a cluster of {@code shardCount} shards. */
-  public int getShard(int shardCount) {
-    return (int) (((hash >>> 32) * shardCount) >>> 32);
+  /** Returns the upper 32 bits of the hash, which select the shard. */
+  public long getRoutingHash() {
+    return hash >>> Integer.SIZE;
+  }
+
+  /**
+   * Returns which of {@code rangeCount} equal ranges of the routing hash has this name. That is its
+   * shard only until a split.
+   */
+  public int getRangeIndex(int rangeCount) {
+    return HashRange.computeIndex(getRoutingHash(), rangeCount);
   }
 
   /** This function is part of the wire and disk formats: it decides the shard and the key order. */
   private static long computeHash(byte[] bytes) {
-    long hash = bytes.length * 0x9e3779b97f4a7c15L;
-    int offset = 0;
-    for (; offset + Long.BYTES <= bytes.length; offset += Long.BYTES) {
+    return finishHash(bytes, 0, beginHash(bytes, 0));
+  }
+
+  /** Returns the state of the hash after {@code prefixBytes}, which is a multiple of 8. */
+  static long beginHash(byte[] bytes, int prefixBytes) {
+    return mixWords(bytes.length * 0x9e3779b97f4a7c15L, bytes, 0, prefixBytes);
+  }
+
+  private static long mixWords(long state, byte[] bytes, int startOffset, int endOffset) {
+    long hash = state;
+    for (int offset = startOffset; offset + Long.BYTES <= endOffset; offset += Long.BYTES) {
       hash = mixBits(hash ^ (long) LONGS.get(bytes, offset));
     }
-    int remainderBits = Byte.SIZE * (bytes.length - offset);
+    return hash;
+  }
+
+  /** Returns the hash of {@code bytes}, given the result of {@link #beginHash}. */
+  static long finishHash(byte[] bytes, int prefixBytes, long state) {
+    long hash = mixWords(state, bytes, prefixBytes, bytes.length);
+    int remainderBits = Byte.SIZE * (bytes.length % Long.BYTES);
     return mixBits(
         hash ^ Long.rotateLeft(Long.reverseBytes(readTrailingBytes(bytes)), remainderBits));
   }

@@ -8,8 +8,8 @@ import java.util.HexFormat;
 /**
  * Names the logs in which a salvage stores the entries that it can neither prove nor refute. Such a
  * name is a <i>stem</i>, {@link #INFIX} and 16 hexadecimal digits. The stem is the name of the
- * original log, truncated if necessary. The digits place the name in that log's shard. This
- * function is part of the disk format. See journal/unconfirmed-records.md.
+ * original log, truncated if necessary. The digits place the name in that log's shard, whatever is
+ * split later. This function is part of the disk format. See journal/unconfirmed-records.md.
  */
 public final class UnconfirmedLogNames {
   public static final String INFIX = ".unconfirmed-";
@@ -21,13 +21,15 @@ public final class UnconfirmedLogNames {
   private UnconfirmedLogNames() {}
 
   /**
-   * Returns the name of one run of consecutive entries. It takes {@code shardCount} hashes on
+   * Returns the name of one run of consecutive entries. It takes {@code maxShardCount} hashes on
    * average.
    *
    * @param salvageIndex the number of the shard's earlier salvages
    * @param partIndex the number of runs that this salvage has stored for {@code log} before
+   * @param maxShardCount the cluster's {@link io.gemlog.protocol.cluster.ShardMap#getMaxShardCount}
    */
-  public static LogName createName(LogName log, int salvageIndex, int partIndex, int shardCount) {
+  public static LogName createName(
+      LogName log, int salvageIndex, int partIndex, int maxShardCount) {
     byte[] source = log.getBytes();
     int stemBytes = Math.min(getStemBytes(log), Limits.MAX_NAME_BYTES - SUFFIX_BYTES);
     while (stemBytes < source.length && isContinuationByte(source[stemBytes])) {
@@ -37,13 +39,23 @@ public final class UnconfirmedLogNames {
     System.arraycopy(INFIX_BYTES, 0, bytes, stemBytes, INFIX_BYTES.length);
     // The hash distinguishes logs with one truncated stem. No search reaches the next part's range.
     long number = log.getHash() + ((long) salvageIndex << 48) + ((long) partIndex << 24);
-    while (true) {
-      byte[] digits = HexFormat.of().toHexDigits(number++).getBytes(US_ASCII);
-      System.arraycopy(digits, 0, bytes, bytes.length - DIGIT_COUNT, DIGIT_COUNT);
-      LogName name = LogName.wrap(bytes);
-      if (name.getShard(shardCount) == log.getShard(shardCount)) {
-        return name;
-      }
+    int prefixBytes = (bytes.length - DIGIT_COUNT) / Long.BYTES * Long.BYTES;
+    long prefixState = LogName.beginHash(bytes, prefixBytes);
+    HashRange range = HashRange.ofIndex(log.getRangeIndex(maxShardCount), maxShardCount);
+    writeDigits(bytes, number, /* changedBits= */ -1);
+    while (!range.containsHash(
+        LogName.finishHash(bytes, prefixBytes, prefixState) >>> Integer.SIZE)) {
+      writeDigits(bytes, number + 1, number ^ (number + 1));
+      number++;
+    }
+    return LogName.wrap(bytes);
+  }
+
+  /** Ends {@code bytes} with {@code number}, of which only {@code changedBits} are new. */
+  private static void writeDigits(byte[] bytes, long number, long changedBits) {
+    for (int index = 0; index < DIGIT_COUNT && changedBits >>> (4 * index) != 0; index++) {
+      bytes[bytes.length - 1 - index] =
+          (byte) Character.forDigit((int) (number >>> (4 * index)) & 0xf, 16);
     }
   }
 

@@ -19,7 +19,7 @@ final class LogNameTest {
   })
   void hashAndShardArePartOfTheFormat(String text, String expectedHash, int expectedShard) {
     assertThat(LogName.of(text).getHash()).isEqualTo(Long.parseUnsignedLong(expectedHash, 16));
-    assertThat(LogName.of(text).getShard(1000)).isEqualTo(expectedShard);
+    assertThat(LogName.of(text).getRangeIndex(1000)).isEqualTo(expectedShard);
   }
 
   @Test
@@ -28,7 +28,7 @@ final class LogNameTest {
         IntStream.range(0, 12_000)
             .mapToObj(index -> LogName.of("doc/" + index))
             .sorted()
-            .mapToInt(name -> name.getShard(12))
+            .mapToInt(name -> name.getRangeIndex(12))
             .toArray();
     assertThat(shards).isSorted();
     int[] logCounts = new int[12];

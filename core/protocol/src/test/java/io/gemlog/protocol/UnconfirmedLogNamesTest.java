@@ -17,7 +17,7 @@ class UnconfirmedLogNamesTest {
       LogName name = UnconfirmedLogNames.createName(log, 0, 0, shardCount);
 
       name.validate();
-      assertThat(name.getShard(shardCount)).isEqualTo(log.getShard(shardCount));
+      assertThat(name.getRangeIndex(shardCount)).isEqualTo(log.getRangeIndex(shardCount));
       assertThat(text).startsWith(name.toString().split("\\.unconfirmed-", -1)[0]);
       assertThat(UnconfirmedLogNames.isUnconfirmedLog(name)).isTrue();
     }

@@ -91,7 +91,8 @@ final class ViewPublisher {
             delta.shardCount(),
             selectControllers(view),
             delta.servers(),
-            delta.shards()));
+            delta.shards(),
+            delta.splitParents()));
   }
 
   void removeFollower(Connection connection) {

@@ -343,7 +343,10 @@ final class Recovering implements ReplicaRole {
       sequence = Math.max(sequence, source.range().tail().sequence());
     }
     return Seal.createAfter(
-        sequence, configuration, context.self().serverId(), context.view().getShardCount());
+        sequence,
+        configuration,
+        context.self().serverId(),
+        context.view().getShardMap().getMaxShardCount());
   }
 
   private void mergeSegments(

@@ -292,7 +292,7 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private int getShard(LogName name) {
-    return name.getShard(view.getShardCount());
+    return view.getShardMap().getShard(name);
   }
 
   /** Returns the service of {@code shard} if this server is its primary, or refuses the request. */

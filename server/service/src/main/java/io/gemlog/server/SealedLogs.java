@@ -32,14 +32,14 @@ public final class SealedLogs {
   private final boolean lossAccepted;
   private final UnconfirmedLogs unconfirmedLogs;
 
-  SealedLogs(EventLoop loop, ShardStorage storage, RecoveryHistory recoveries, int shardCount) {
+  SealedLogs(EventLoop loop, ShardStorage storage, RecoveryHistory recoveries, int maxShardCount) {
     this.loop = loop;
     this.storage = storage;
     this.recoveries = recoveries;
     this.salvageCount = recoveries.getSalvages().size();
     this.sealSequence = recoveries.getSeal().sequence();
     this.lossAccepted = !recoveries.isSealed();
-    this.unconfirmedLogs = new UnconfirmedLogs(storage, salvageCount, shardCount);
+    this.unconfirmedLogs = new UnconfirmedLogs(storage, salvageCount, maxShardCount);
   }
 
   public boolean isSealed(LogName name) {

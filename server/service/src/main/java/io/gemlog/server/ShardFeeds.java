@@ -34,7 +34,10 @@ final class ShardFeeds implements CommitListener {
     this.storage = storage;
     this.sealedLogs =
         new SealedLogs(
-            services.loop, storage, configuration.recoveries(), services.view.getShardCount());
+            services.loop,
+            storage,
+            configuration.recoveries(),
+            services.view.getShardMap().getMaxShardCount());
     this.historyMark = historyMark;
   }
 

@@ -15,18 +15,18 @@ import java.util.stream.Collectors;
 final class UnconfirmedLogs {
   private static final int MAX_LISTED_NAMES = 8;
 
-  /** Each name takes about as many hashes as the cluster has shards. */
+  /** Each name takes up to 65,536 hashes on average. */
   private static final int MAX_CACHED_LOGS = 256;
 
   private final ShardStorage storage;
   private final int salvageCount;
-  private final int shardCount;
+  private final int maxShardCount;
   private final SequencedMap<LogName, List<LogName>> namesByLog = new LinkedHashMap<>();
 
-  UnconfirmedLogs(ShardStorage storage, int salvageCount, int shardCount) {
+  UnconfirmedLogs(ShardStorage storage, int salvageCount, int maxShardCount) {
     this.storage = storage;
     this.salvageCount = salvageCount;
-    this.shardCount = shardCount;
+    this.maxShardCount = maxShardCount;
   }
 
   /** Returns the end of the error message of the sealed {@code log}, which may be empty. */
@@ -54,7 +54,7 @@ final class UnconfirmedLogs {
     List<LogName> names = new ArrayList<>();
     for (int salvageIndex = 0; salvageIndex < salvageCount; salvageIndex++) {
       for (int partIndex = 0; names.size() < MAX_LISTED_NAMES; partIndex++) {
-        LogName name = UnconfirmedLogNames.createName(log, salvageIndex, partIndex, shardCount);
+        LogName name = UnconfirmedLogNames.createName(log, salvageIndex, partIndex, maxShardCount);
         if (storage.getLogSequence(name) == 0) {
           break;
         }

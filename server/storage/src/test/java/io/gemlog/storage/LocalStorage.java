@@ -69,7 +69,7 @@ final class LocalStorage implements Closeable {
 
   /** Looks up the log, as a primary does, and commits an append. Runs on the loop. */
   void commitAppend(LogName name, EntryBatch entries, long requestId) {
-    ShardStorage shard = storage.openShard(name.getShard(SHARD_COUNT));
+    ShardStorage shard = storage.openShard(name.getRangeIndex(SHARD_COUNT));
     long number = shard.getLogState(name).lastEntryNumber() + 1;
     Receipt receipt = new Receipt(1, requestId, requestId - 1, 0, true, number);
     Change change = new LogChange.Append(name, number, 0, entries, LogProperties.EMPTY);
@@ -79,7 +79,7 @@ final class LocalStorage implements Closeable {
 
   /** Reads the first {@code entryCount} entries of a log. Runs on the loop. */
   void readLog(LogName name, int entryCount, Runnable onRead) {
-    ShardStorage shard = storage.openShard(name.getShard(SHARD_COUNT));
+    ShardStorage shard = storage.openShard(name.getRangeIndex(SHARD_COUNT));
     StorageFixture.<List<Entry>>startQuery(
             callback -> shard.readEntries(name, 1, entryCount, Integer.MAX_VALUE, callback))
         .whenComplete(

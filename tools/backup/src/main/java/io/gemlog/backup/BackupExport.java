@@ -14,25 +14,27 @@ import org.jspecify.annotations.Nullable;
 public record BackupExport(BackupClient client, BackupDirectory directory, Progress progress) {
   public Snapshot exportCluster() throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
+    // The files keep the ranges of bootstrap, whatever is split before or during an export.
+    int shardCount = cluster.shardMap().getInitialCount();
     try (Closeable _ = directory.lockForExport()) {
       Snapshot previous = directory.findLatestSnapshot();
       if (previous != null
           && !(previous.clusterId().equals(cluster.clusterId())
-              && previous.shards().size() == cluster.shardCount())) {
+              && previous.shards().size() == shardCount)) {
         throw new IOException(
-            "directory=%s holds a backup of clusterId=%s with %d shards, not of clusterId=%s with %d"
+            "directory=%s holds a backup of clusterId=%s with %d initial shards, not of clusterId=%s with %d"
                 .formatted(
                     directory.root(),
                     previous.clusterId(),
                     previous.shards().size(),
                     cluster.clusterId(),
-                    cluster.shardCount()));
+                    shardCount));
       }
-      directory.discardPendingExport(previous, cluster.shardCount());
-      Snapshot.Shard[] shards = new Snapshot.Shard[cluster.shardCount()];
+      directory.discardPendingExport(previous, shardCount);
+      Snapshot.Shard[] shards = new Snapshot.Shard[shardCount];
       progress.runShards(shards.length, shard -> shards[shard] = exportShard(shard, previous));
       // After the logs, so that it covers a salvage during the export.
-      long[] unusedNumbers = UnusedNames.readLastEntryNumbers(client, shards.length);
+      long[] unusedNumbers = UnusedNames.readByInitialShard(client);
       Arrays.setAll(
           shards,
           shard ->

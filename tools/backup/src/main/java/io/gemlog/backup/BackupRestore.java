@@ -40,7 +40,7 @@ public record BackupRestore(
           "the backup is of clusterId=%s; restore it to a cluster with a new cluster-id, which old clients refuse"
               .formatted(snapshot.clusterId()));
     }
-    if (NameScanner.countNames(client, cluster.shardCount(), 1) > 0) {
+    if (NameScanner.countNames(client, cluster.shardMap(), 1) > 0) {
       throw new IOException(
           "clusterId=%s is not empty; restore to a cluster that has never been written"
               .formatted(cluster.clusterId()));
@@ -52,12 +52,12 @@ public record BackupRestore(
     ByteBudget budget = new ByteBudget();
     progress.runShards(
         snapshot.shards().size(), shard -> restoreShard(snapshot, shard, reservedGapCount, budget));
-    importLosses(snapshot, cluster.shardCount());
+    importLosses(snapshot);
   }
 
   /** Follows the logs, which need unused names, and repeats until each primary has the change. */
-  private void importLosses(Snapshot snapshot, int shardCount) throws IOException {
-    Map<Integer, Long> missing = UnusedNames.findMissingLosses(client, snapshot, shardCount);
+  private void importLosses(Snapshot snapshot) throws IOException {
+    Map<Integer, Long> missing = UnusedNames.findMissingLosses(client, snapshot);
     for (int attempt = 0; !missing.isEmpty(); attempt++) {
       if (attempt == MAX_IMPORT_ATTEMPTS) {
         throw new IOException(
@@ -66,7 +66,7 @@ public record BackupRestore(
       try (AdminClient admin = adminConnector.connectAdmin()) {
         missing.forEach((shard, number) -> admin.importLoss(shard, number).join());
       }
-      missing = UnusedNames.findMissingLosses(client, snapshot, shardCount);
+      missing = UnusedNames.findMissingLosses(client, snapshot);
     }
   }
 

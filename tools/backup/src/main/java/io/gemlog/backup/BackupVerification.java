@@ -43,11 +43,10 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     boolean exact = !cluster.clusterId().equals(snapshot.clusterId());
     progress.runShards(snapshot.shards().size(), shard -> compareShard(client, shard, exact));
     long logCount = snapshot.countLogs() + progress.getPartNames().size();
-    if (exact && NameScanner.countNames(client, cluster.shardCount(), logCount + 1) > logCount) {
+    if (exact && NameScanner.countNames(client, cluster.shardMap(), logCount + 1) > logCount) {
       throw new IOException("the cluster has more logs than the backup's logCount=" + logCount);
     }
-    Map<Integer, Long> missing =
-        exact ? UnusedNames.findMissingLosses(client, snapshot, cluster.shardCount()) : Map.of();
+    Map<Integer, Long> missing = exact ? UnusedNames.findMissingLosses(client, snapshot) : Map.of();
     if (!missing.isEmpty()) {
       throw new IOException(
           "the unused names of shards="

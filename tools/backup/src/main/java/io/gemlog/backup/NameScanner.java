@@ -3,11 +3,15 @@ package io.gemlog.backup;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.NamePage;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ShardMap;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Pages through the names of one shard of a cluster, deleted logs included. Not thread-safe. */
+/**
+ * Pages through the names of one initial shard of a cluster, deleted logs included. Not
+ * thread-safe.
+ */
 final class NameScanner {
   private final BackupClient client;
   private final int shard;
@@ -21,11 +25,11 @@ final class NameScanner {
   }
 
   /** Returns the number of names in a cluster, or at least {@code limit} if it has that many. */
-  static long countNames(BackupClient client, int shardCount, long limit)
+  static long countNames(BackupClient client, ShardMap map, long limit)
       throws IOException, InterruptedException {
     LongAdder count = new LongAdder();
     ShardTasks.runAll(
-        shardCount,
+        map.getInitialCount(),
         shard -> {
           NameScanner names = new NameScanner(client, shard);
           while (count.sum() < limit && names.readName() != null) {

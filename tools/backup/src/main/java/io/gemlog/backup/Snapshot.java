@@ -10,7 +10,7 @@ import java.util.List;
  * The manifest of one completed export.
  *
  * @param number counts the exports to a directory, from 1
- * @param shards by shard number in the exported cluster
+ * @param shards by the number of each initial shard in the exported cluster, with its descendants
  */
 public record Snapshot(int number, String clusterId, List<Shard> shards) {
   /** Version 2 added {@link Shard#unusedLastEntryNumber}, and 3 {@link LogState#createdAfter}. */
@@ -37,7 +37,7 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
    * deleted name, which may also be that of a lost log.
    */
   LogImage applyLoss(LogImage log) {
-    long number = shards.get(log.name().getShard(shards.size())).unusedLastEntryNumber();
+    long number = shards.get(log.name().getRangeIndex(shards.size())).unusedLastEntryNumber();
     return log.state().exists() || log.state().lastEntryNumber() >= number
         ? log
         : new LogImage(log.name(), log.state().toDeletedAfterLoss(number), List.of());

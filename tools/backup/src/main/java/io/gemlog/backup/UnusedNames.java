@@ -3,7 +3,9 @@ package io.gemlog.backup;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.IncompleteLogException;
 import io.gemlog.client.NamePage;
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ShardMap;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.SortedMap;
@@ -23,20 +25,38 @@ final class UnusedNames {
 
   private UnusedNames() {}
 
+  /** Returns the highest such number among the descendants of each initial shard. */
+  static long[] readByInitialShard(BackupClient client) {
+    ShardMap map = fetchShardMap(client);
+    long[] numbers = readLastEntryNumbers(client, map);
+    long[] highest = new long[map.getInitialCount()];
+    for (int shard = 0; shard < numbers.length; shard++) {
+      int initialShard = map.getInitialShard(shard);
+      highest[initialShard] = Math.max(highest[initialShard], numbers[shard]);
+    }
+    return highest;
+  }
+
+  private static ShardMap fetchShardMap(BackupClient client) {
+
+    return client.listNames(0, null).join().shardMap();
+  }
+
   /** Returns that number for each shard, by reading a random name of it. */
-  static long[] readLastEntryNumbers(BackupClient client, int shardCount) {
+  private static long[] readLastEntryNumbers(BackupClient client, ShardMap map) {
+    int shardCount = map.getShardCount();
     long[] numbers = new long[shardCount];
     BitSet probedShards = new BitSet(shardCount);
     RequestWindow window = new RequestWindow();
     String prefix = UUID.randomUUID() + "-";
     for (int suffix = 0, probeCount = 0; probeCount < shardCount; suffix++) {
       String name = prefix + suffix;
-      int shard = LogName.of(name).getShard(shardCount);
+      int shard = map.getShard(LogName.of(name));
       if (!probedShards.get(shard)) {
         probedShards.set(shard);
         probeCount++;
         window.addRequest(
-            probeName(client, name, shard, MAX_PROBE_ATTEMPTS)
+            probeName(client, name, map.getInitialShard(shard), MAX_PROBE_ATTEMPTS)
                 .thenAccept(number -> numbers[shard] = number),
             0);
       }
@@ -47,10 +67,11 @@ final class UnusedNames {
 
   /** A sealed shard has the number only in its configuration, which the client may still lack. */
   private static CompletableFuture<Long> probeName(
-      BackupClient client, String name, int shard, int remainingAttempts) {
+      BackupClient client, String name, int initialShard, int remainingAttempts) {
     if (remainingAttempts == 0) {
       return CompletableFuture.failedFuture(
-          new IOException("no server supplies the configuration of the sealed shard=" + shard));
+          new IOException(
+              "no server supplies the configuration of the sealed shard of log=" + name));
     }
     AtomicBoolean sealed = new AtomicBoolean();
     return IncompleteLogException.acceptSurviving(
@@ -58,14 +79,16 @@ final class UnusedNames {
         .thenCompose(
             slice ->
                 sealed.get()
-                    ? client.listNames(shard, null).thenApply(NamePage::lostEntryNumberBound)
+                    ? client
+                        .listNames(initialShard, LogName.of(name))
+                        .thenApply(NamePage::lostEntryNumberBound)
                     : CompletableFuture.completedFuture(slice.state().lastEntryNumber()))
         .thenCompose(
             number -> {
               CompletableFuture<Long> result = CompletableFuture.completedFuture(number);
               return sealed.get() && number == 0
                   ? result.thenComposeAsync(
-                      _ -> probeName(client, name, shard, remainingAttempts - 1),
+                      _ -> probeName(client, name, initialShard, remainingAttempts - 1),
                       CompletableFuture.delayedExecutor(
                           PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS))
                   : result;
@@ -73,24 +96,24 @@ final class UnusedNames {
   }
 
   /**
-   * Returns the number that {@code snapshot} requires, for each of the cluster's {@code shardCount}
-   * shards that has a lower one.
+   * Returns the number that {@code snapshot} requires, for each of the cluster's shards that has a
+   * lower one.
    */
-  static SortedMap<Integer, Long> findMissingLosses(
-      BackupClient client, Snapshot snapshot, int shardCount) {
+  static SortedMap<Integer, Long> findMissingLosses(BackupClient client, Snapshot snapshot) {
+    ShardMap map = fetchShardMap(client);
     SortedMap<Integer, Long> numbersByShard = new TreeMap<>();
     int exportedCount = snapshot.shards().size();
     for (int exported = 0; exported < exportedCount; exported++) {
       long number = snapshot.shards().get(exported).unusedLastEntryNumber();
-      // Shards are equal ranges of the hash, so these are the ones that overlap the exported one.
-      int first = (int) ((long) exported * shardCount / exportedCount);
-      long end = Math.ceilDiv((exported + 1L) * shardCount, exportedCount);
-      for (int shard = first; number > 0 && shard < end; shard++) {
+      HashRange range = HashRange.ofIndex(exported, exportedCount);
+      for (long hash = range.start(); number > 0 && hash < range.end(); ) {
+        int shard = map.getShardOfHash(hash);
         numbersByShard.merge(shard, number, Math::max);
+        hash = map.getRange(shard).end();
       }
     }
     if (!numbersByShard.isEmpty()) {
-      long[] actual = readLastEntryNumbers(client, shardCount);
+      long[] actual = readLastEntryNumbers(client, map);
       numbersByShard.entrySet().removeIf(entry -> actual[entry.getKey()] >= entry.getValue());
     }
     return numbersByShard;

@@ -20,7 +20,7 @@ final class AdminDescribeCommand extends LogCommand {
     if (view.getShardCount() == 0) {
       throw new IOException("the cluster has no shards yet; see: gemlog admin status");
     }
-    return view.getShard(log.getShard(view.getShardCount()));
+    return view.getShard(log);
   }
 
   @Override

@@ -166,7 +166,7 @@ class BackupCommandTest {
     client.fence("absent").join();
     runBackup(source, "export").assertSuccess();
     runBackup(source, "verify", "--compare").assertSuccess();
-    Path dataFile = backup.resolve("data/shard-" + LogName.of("doc").getShard(2));
+    Path dataFile = backup.resolve("data/shard-" + LogName.of("doc").getRangeIndex(2));
     assertThat(Files.size(dataFile)).isBetween(1L << 20, 2L << 20);
 
     LocalCluster target = startCluster(1, 7);

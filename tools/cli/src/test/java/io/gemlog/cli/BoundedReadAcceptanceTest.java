@@ -245,6 +245,6 @@ final class BoundedReadAcceptanceTest {
   }
 
   private static int getShard(String name, int shardCount) {
-    return LogName.of(name).getShard(shardCount);
+    return LogName.of(name).getRangeIndex(shardCount);
   }
 }

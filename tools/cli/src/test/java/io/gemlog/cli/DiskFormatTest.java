@@ -119,7 +119,7 @@ class DiskFormatTest {
     CommandResult result =
         CommandResult.runCommand(
             "dump",
-            String.valueOf(LogName.of(log).getShard(cluster.getLayout().shardCount())),
+            String.valueOf(LogName.of(log).getRangeIndex(cluster.getLayout().shardCount())),
             "--data-directory=" + server.getDataDirectory(),
             "--cluster-id=" + cluster.getClusterId(),
             "--id=1",

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The operator's commands of last resort, on real processes. */
 @Timeout(180)
 final class SalvageAcceptanceTest {
-  private static final int SHARD = LogName.of("doc").getShard(120);
+  private static final int SHARD = LogName.of("doc").getRangeIndex(120);
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 

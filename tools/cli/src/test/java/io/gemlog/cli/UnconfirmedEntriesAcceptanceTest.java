@@ -27,7 +27,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A salvage that cannot tell whether an append was acknowledged or replaced, on real processes. */
 @Timeout(240)
 final class UnconfirmedEntriesAcceptanceTest {
-  private static final int SHARD = LogName.of("doc").getShard(120);
+  private static final int SHARD = LogName.of("doc").getRangeIndex(120);
 
   @RegisterExtension
   static final ClusterExtension CLUSTER =

@@ -126,7 +126,7 @@ final class ClusterHealth {
     BitSet coveredShards = new BitSet();
     for (int suffix = 0; logs.size() < shardCount; suffix++) {
       String log = "health-check/" + suffix;
-      int shard = LogName.of(log).getShard(shardCount);
+      int shard = LogName.of(log).getRangeIndex(shardCount);
       if (!coveredShards.get(shard)) {
         coveredShards.set(shard);
         logs.add(log);

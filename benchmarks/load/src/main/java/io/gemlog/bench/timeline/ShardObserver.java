@@ -3,6 +3,7 @@ package io.gemlog.bench.timeline;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.ControlMessage.Propose;
@@ -39,7 +40,7 @@ final class ShardObserver {
 
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
   private final List<ShardConfiguration> installingShards = new ArrayList<>();
-  private int shardCount;
+  private ShardMap shardMap = ShardMap.EMPTY;
 
   ShardObserver(TraceFile trace, int serverId) {
     this.trace = trace;
@@ -48,7 +49,9 @@ final class ShardObserver {
 
   /** Passes each shard that has a new version to {@code onReconfigured}. */
   void beginInstallation(ClusterDelta delta, IntConsumer onReconfigured) {
-    shardCount = Math.max(shardCount, delta.shardCount());
+    if (delta.shardCount() > shardMap.getShardCount()) {
+      shardMap = delta.applyTo(shardMap);
+    }
     for (ShardConfiguration next : delta.shards()) {
       ShardConfiguration previous = configurations.get(next.shard());
       if (previous == null || next.version() > previous.version()) {
@@ -137,7 +140,7 @@ final class ShardObserver {
 
   /** Inline, the first {@link PendingWrite} would discard the server's compiled input path. */
   private void recordWrite(Connection connection, Write write) {
-    int shard = write.name().getShard(shardCount);
+    int shard = shardMap.getShard(write.name());
     if (unwrittenShards.remove(shard)) {
       trace.addEvent(EventType.WRITE_RECEIVED, shard, 0);
       pendingWrites.add(new PendingWrite(connection, write.requestId(), shard));

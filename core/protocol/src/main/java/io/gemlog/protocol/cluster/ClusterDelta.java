@@ -10,6 +10,8 @@ import java.util.List;
  * index}.
  *
  * @param shardCount 0 until the cluster is bootstrapped
+ * @param splitParents the parents of the last shards, which include all that were created in the
+ *     interval
  */
 public record ClusterDelta(
     long afterIndex,
@@ -18,12 +20,33 @@ public record ClusterDelta(
     int shardCount,
     List<Address> controllers,
     List<ServerInfo> servers,
-    List<ShardConfiguration> shards) {
+    List<ShardConfiguration> shards,
+    List<Integer> splitParents) {
+
+  /** Creates a delta in whose interval no shard was split. */
+  public ClusterDelta(
+      long afterIndex,
+      long index,
+      ClusterMetadata metadata,
+      int shardCount,
+      List<Address> controllers,
+      List<ServerInfo> servers,
+      List<ShardConfiguration> shards) {
+    this(afterIndex, index, metadata, shardCount, controllers, servers, shards, List.of());
+  }
+
+  /** Returns the map at {@link #index}, given one from {@link #afterIndex} or later. */
+  public ShardMap applyTo(ShardMap earlier) {
+    return earlier.replaceSplits(shardCount - splitParents.size(), splitParents);
+  }
 
   public void writeTo(ByteWriter writer) {
     metadata.writeTo(writer.writeVarLong(afterIndex).writeVarLong(index));
     writer.writeVarLong(shardCount).writeList(controllers, Address::writeTo);
     EncodedShards.of(shards).writeTo(writer.writeList(servers, ServerInfo::writeTo));
+    if (writer.getVersion() >= 3) {
+      writer.writeList(splitParents, (parent, output) -> output.writeVarLong(parent));
+    }
   }
 
   public static ClusterDelta readFrom(ByteReader reader) {
@@ -34,6 +57,7 @@ public record ClusterDelta(
         reader.readVarInt(),
         reader.readList(Address::readFrom),
         reader.readList(ServerInfo::readFrom),
-        EncodedShards.readFrom(reader));
+        EncodedShards.readFrom(reader),
+        reader.getVersion() >= 3 ? reader.readList(ByteReader::readVarInt) : List.of());
   }
 }

@@ -3,7 +3,9 @@ package io.gemlog.protocol.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.LogName;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,6 +32,13 @@ public final class ClusterView {
 
   /** The highest of each block of {@link #shardIndexes}, so that a delta skips unchanged blocks. */
   private long[] blockIndexes = new long[0];
+
+  private ShardMap shardMap = ShardMap.EMPTY;
+
+  /**
+   * By shard, the index of the latest delta that listed its parent. It never falls along the array.
+   */
+  private long[] splitIndexes = new long[0];
 
   private long lastServerChangeIndex;
   private List<Address> controllers = List.of();
@@ -61,6 +70,15 @@ public final class ClusterView {
   /** Decodes a configuration, so a caller on a hot path should keep the result. */
   public ShardConfiguration getShard(int shard) {
     return EncodedShards.decodeConfiguration(shards[shard]);
+  }
+
+  /** Decodes the configuration of the shard that holds {@code name}. */
+  public ShardConfiguration getShard(LogName name) {
+    return getShard(shardMap.getShard(name));
+  }
+
+  public ShardMap getShardMap() {
+    return shardMap;
   }
 
   public List<Address> getControllers() {
@@ -107,6 +125,8 @@ public final class ClusterView {
     copy.shards = shards.clone();
     copy.shardIndexes = shardIndexes.clone();
     copy.blockIndexes = blockIndexes.clone();
+    copy.shardMap = shardMap;
+    copy.splitIndexes = splitIndexes;
     copy.lastServerChangeIndex = lastServerChangeIndex;
     copy.controllers = controllers;
     copy.metadata = metadata;
@@ -133,10 +153,8 @@ public final class ClusterView {
     if (delta.metadata().hasBootstrapId() || !metadata.hasBootstrapId()) {
       metadata = delta.metadata();
     }
-    if (shards.length != delta.shardCount()) {
-      shards = new byte[delta.shardCount()][];
-      shardIndexes = new long[delta.shardCount()];
-      blockIndexes = new long[(delta.shardCount() + SHARDS_PER_BLOCK - 1) / SHARDS_PER_BLOCK];
+    if (shards.length != delta.shardCount() || !delta.splitParents().isEmpty()) {
+      applySplits(delta);
     }
     for (ServerInfo server : delta.servers()) {
       servers.put(server.id(), new Versioned<>(server, index));
@@ -151,6 +169,16 @@ public final class ClusterView {
     return true;
   }
 
+  private void applySplits(ClusterDelta delta) {
+    int count = delta.shardCount();
+    shardMap = delta.applyTo(shardMap);
+    shards = Arrays.copyOf(shards, count);
+    shardIndexes = Arrays.copyOf(shardIndexes, count);
+    blockIndexes = Arrays.copyOf(blockIndexes, (count + SHARDS_PER_BLOCK - 1) / SHARDS_PER_BLOCK);
+    splitIndexes = Arrays.copyOf(splitIndexes, count);
+    Arrays.fill(splitIndexes, count - delta.splitParents().size(), count, index);
+  }
+
   /** Returns a delta that brings a view at {@code afterIndex} or later up to this one. */
   public ClusterDelta getDeltaAfter(long afterIndex) {
     return new ClusterDelta(
@@ -160,7 +188,8 @@ public final class ClusterView {
         shards.length,
         controllers,
         getServersAfter(afterIndex),
-        getShardsAfter(afterIndex));
+        getShardsAfter(afterIndex),
+        getSplitParentsAfter(afterIndex));
   }
 
   /**
@@ -171,6 +200,14 @@ public final class ClusterView {
     return index > 0
         ? getDeltaAfter(afterIndex)
         : new ClusterDelta(afterIndex, 0, metadata, 0, configuredControllers, List.of(), List.of());
+  }
+
+  private List<Integer> getSplitParentsAfter(long afterIndex) {
+    int firstChild = shards.length;
+    while (firstChild > 0 && splitIndexes[firstChild - 1] > afterIndex) {
+      firstChild--;
+    }
+    return firstChild == shards.length ? List.of() : shardMap.listParents(firstChild);
   }
 
   private List<ServerInfo> getServersAfter(long afterIndex) {

@@ -68,4 +68,37 @@ final class ClusterViewTest {
       assertThat(receiver.getDeltaAfter(0)).isEqualTo(snapshots[(int) receiver.getIndex()]);
     }
   }
+
+  @Test
+  void splitsReachAViewThroughAnyOther() {
+    Random random = new Random(1);
+    ClusterView source = createBootstrappedView();
+    ClusterDelta[] snapshots = new ClusterDelta[200];
+    snapshots[0] = new ClusterView().getDeltaAfter(0);
+    snapshots[1] = source.getDeltaAfter(0);
+    List<ClusterView> views =
+        Stream.concat(Stream.of(source), Stream.generate(ClusterView::new).limit(4)).toList();
+    for (int index = 2; index < snapshots.length; index++) {
+      int child = source.getShardCount();
+      int parent = random.nextInt(child);
+      ClusterDelta change = createDelta(index, IntStream.of(parent, child));
+      source.applyDelta(
+          new ClusterDelta(
+              index - 1,
+              index,
+              change.metadata(),
+              child + 1,
+              change.controllers(),
+              change.servers(),
+              change.shards(),
+              List.of(parent)));
+      snapshots[index] = source.getDeltaAfter(0);
+      ClusterView receiver = views.get(random.nextInt(views.size()));
+      ClusterView sender = views.get(random.nextInt(views.size()));
+      receiver.applyDelta(sender.getDeltaAfter(random.nextLong(receiver.getIndex() + 1)));
+
+      assertThat(receiver.getDeltaAfter(0)).isEqualTo(snapshots[(int) receiver.getIndex()]);
+      assertThat(source.getDeltaAfter(index - 1).splitParents()).containsExactly(parent);
+    }
+  }
 }

@@ -247,7 +247,8 @@ public final class ClusterState {
             adopted.shardCount(),
             controllers,
             adopted.servers(),
-            adopted.shards()));
+            adopted.shards(),
+            adopted.splitParents()));
     next.history.addAll(history);
     next.archive.copyFrom(archive);
     archiveRecoveries(next.archive, adopted.shards());

@@ -142,7 +142,7 @@ public final class OperationsApi {
     if (view.getShardCount() == 0) {
       throw createUnavailable("the cluster has no shards yet");
     }
-    return ShardReport.of(view.getShard(log.getShard(view.getShardCount())));
+    return ShardReport.of(view.getShard(log));
   }
 
   /** The location is relative, so that it is valid behind a proxy with a path prefix. */

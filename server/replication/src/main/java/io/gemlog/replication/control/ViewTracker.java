@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -62,7 +63,7 @@ public final class ViewTracker {
   /** Applies only the changed shards of {@code whole}, so that followers receive no others. */
   void applyWholeView(ClusterDelta whole) {
     applyDelta(
-        whole.shardCount() != view.getShardCount()
+        !whole.applyTo(ShardMap.EMPTY).equals(view.getShardMap())
             ? whole
             : new ClusterDelta(
                 view.getIndex(),

@@ -85,7 +85,7 @@ final class UnconfirmedLogWriter {
     while (true) {
       LogName name =
           UnconfirmedLogNames.createName(
-              log, seal.salvageIndex(), nextPartIndex++, seal.shardCount());
+              log, seal.salvageIndex(), nextPartIndex++, seal.maxShardCount());
       if (replica.getLogSequence(name) == 0) {
         return name;
       }

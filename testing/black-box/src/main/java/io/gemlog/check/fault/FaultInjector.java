@@ -242,7 +242,7 @@ public final class FaultInjector implements AutoCloseable {
   }
 
   private static List<NodeId> getMembers(ClusterView view, String log) {
-    return getMembers(view.getShard(LogName.of(log).getShard(view.getShardCount())));
+    return getMembers(view.getShard(LogName.of(log)));
   }
 
   private static List<NodeId> getMembers(ShardConfiguration shard) {

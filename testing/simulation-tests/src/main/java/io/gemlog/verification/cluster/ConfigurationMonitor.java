@@ -47,7 +47,7 @@ public final class ConfigurationMonitor implements SimulatedNetwork.MessageObser
   }
 
   public ShardConfiguration getShardOf(String logName) {
-    return view.getShard(LogName.of(logName).getShard(view.getShardCount()));
+    return view.getShard(LogName.of(logName));
   }
 
   /** Returns the last configuration with every target as a member, and then all later ones. */

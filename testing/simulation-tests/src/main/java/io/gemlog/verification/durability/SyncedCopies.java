@@ -88,7 +88,7 @@ final class SyncedCopies {
   private void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (message instanceof Write write
         && write.operation() instanceof WriteOperation.Append operation) {
-      int shard = write.name().getShard(view.getShardCount());
+      int shard = view.getShardMap().getShard(write.name());
       for (long tag : Append.findTags(operation.entries().encoded())) {
         appendsByRequest.put(
             new Request(source, write.requestId()),

@@ -167,7 +167,7 @@ final class BusyLogScenarioTest extends ClusterScenario {
   }
 
   private static int getShard(String log) {
-    return LogName.of(log).getShard(SHARD_COUNT);
+    return LogName.of(log).getRangeIndex(SHARD_COUNT);
   }
 
   private ClusterNode findPrimary(String log) {

@@ -111,7 +111,7 @@ final class Sweep implements AutoCloseable {
   String createLogName(int length, int primaryId) {
     while (true) {
       String name = UUID.randomUUID().toString().repeat(length / 36 + 1).substring(0, length);
-      int shard = LogName.of(name).getShard(view.getShardCount());
+      int shard = view.getShardMap().getShard(LogName.of(name));
       if (view.getShard(shard).getPrimary().serverId() == primaryId) {
         return name;
       }
