@@ -31,12 +31,12 @@ final class ClientEngine implements ServerConnection.Listener {
   final ClientOptions options;
   final Inbox inbox;
   final Router router;
+  final RequestTimer timer;
 
   private final ClusterView view = new ClusterView();
   private final RequestTable table = new RequestTable();
   private final ConnectionPool pool;
   private final ViewFollower follower;
-  private final RequestTimer timer;
   private final Coalescer coalescer;
   private final Alarm tickAlarm;
   private long tickCount;
@@ -71,6 +71,8 @@ final class ClientEngine implements ServerConnection.Listener {
     router.routeRequest(request);
     if (request instanceof Subscription subscription) {
       subscription.start();
+    } else if (request instanceof FeedSubscription feed) {
+      feed.start();
     } else if (request.hasDeadline()) {
       timer.watchDeadline(request.deadlineNanos);
       coalescer.onRequestStarted(request);

@@ -5,6 +5,8 @@ import static io.gemlog.protocol.Checks.checkWellFormed;
 import static io.gemlog.protocol.Limits.checkMinimum;
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.protocol.feed.FeedPage;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
@@ -281,8 +283,7 @@ final class DefaultClient implements BackupClient {
                   condition,
                   requireNonNull(subscriber)));
     } catch (IllegalArgumentException invalid) {
-      var failure = new RejectedException(Reason.INVALID, String.valueOf(invalid.getMessage()));
-      return subscriber -> Subscription.rejectSubscriber(requireNonNull(subscriber), failure);
+      return createRejectingPublisher(invalid);
     }
   }
 
@@ -384,6 +385,39 @@ final class DefaultClient implements BackupClient {
   private <T> CompletableFuture<T> submitListing(Listing<T> listing) {
     submitRequest(listing.firstQuery);
     return listing.future;
+  }
+
+  @Override
+  public int getShardCount() {
+    return engine.router.getShardCount();
+  }
+
+  @Override
+  public CompletableFuture<FeedPage> readChanges(FeedRequest request) {
+    return rejectIfInvalid(
+        () -> {
+          request.validate();
+          var poll = new FeedPoll(engine, request, computeDeadline());
+          submitRequest(poll);
+          return poll.future;
+        });
+  }
+
+  @Override
+  public Flow.Publisher<FeedPage> subscribeToChanges(FeedRequest request) {
+    try {
+      request.validate();
+      return subscriber ->
+          submitRequest(
+              new FeedSubscription(engine, request, timeoutNanos, requireNonNull(subscriber)));
+    } catch (IllegalArgumentException invalid) {
+      return createRejectingPublisher(invalid);
+    }
+  }
+
+  private static <T> Flow.Publisher<T> createRejectingPublisher(IllegalArgumentException invalid) {
+    var failure = new RejectedException(Reason.INVALID, String.valueOf(invalid.getMessage()));
+    return subscriber -> Subscription.rejectSubscriber(requireNonNull(subscriber), failure);
   }
 
   private static String checkNameOrEmpty(String text) {

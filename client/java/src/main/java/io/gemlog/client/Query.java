@@ -7,7 +7,7 @@ import io.gemlog.protocol.message.Message;
 
 /** A request that changes nothing, and so may be repeated freely, each time under a new id. */
 abstract sealed class Query extends Request
-    permits FutureQuery, Listing.ShardQuery, PresenceQuery, Subscription {
+    permits FeedQuery, FutureQuery, Listing.ShardQuery, PresenceQuery, Subscription {
 
   Query(long deadlineNanos) {
     super(deadlineNanos);

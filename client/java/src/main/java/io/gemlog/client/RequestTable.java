@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.message.ClientMessage.FeedResult;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
@@ -104,6 +105,8 @@ final class RequestTable {
       return result.requestId();
     } else if (answer instanceof SubscribedLog log) {
       return log.requestId();
+    } else if (answer instanceof FeedResult result) {
+      return result.requestId();
     } else if (answer instanceof ListResult result) {
       return result.requestId();
     }

@@ -33,6 +33,9 @@ final class Router {
   /** The requests that wait for the first view. */
   private final RequestList<Request> unrouted = new RequestList<>();
 
+  /** Each of these routes queries of its own. */
+  private final RequestList<FeedReader> feedReaders = new RequestList<>();
+
   /** The routes of the shards that the client has used, by shard and as a list. */
   private volatile RouteTable routeTable = new RouteTable(ShardMap.EMPTY);
 
@@ -90,6 +93,11 @@ final class Router {
       request.abort(
           Reason.HISTORY_CHANGED,
           "the client sets no clusterId, and " + ClusterMetadata.CURSOR_RESET_ADVICE);
+      return;
+    }
+    if (request instanceof FeedReader reader) {
+      feedReaders.addLast(reader);
+      reader.startReading();
       return;
     }
     int shard = request.getShard(getShardMap());
@@ -186,6 +194,7 @@ final class Router {
   void abortRequests(Reason reason, String message) {
     Consumer<Request> abort = request -> request.abort(reason, message);
     unrouted.forEach(abort);
+    feedReaders.forEach(abort);
     routes.forEach(route -> route.forEachRequest(abort));
   }
 }

@@ -111,7 +111,7 @@ final class Subscription extends Query implements Flow.Subscription {
         });
   }
 
-  private static void runCallback(Runnable callback) {
+  static void runCallback(Runnable callback) {
     try {
       callback.run();
     } catch (Throwable thrown) {

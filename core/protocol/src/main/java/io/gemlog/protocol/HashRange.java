@@ -17,7 +17,7 @@ public record HashRange(long start, long end) {
 
   /** Returns the index of the one of {@code rangeCount} equal ranges with {@code routingHash}. */
   public static int computeIndex(long routingHash, int rangeCount) {
-    return (int) (routingHash * rangeCount >>> Integer.SIZE);
+    return (int) ((routingHash * rangeCount) >>> Integer.SIZE);
   }
 
   private static long computeStart(long index, int rangeCount) {

@@ -71,6 +71,11 @@ public final class LogName implements Comparable<LogName> {
     return bytes;
   }
 
+  public boolean startsWith(byte[] prefix) {
+    return prefix.length <= bytes.length
+        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
   public long getHash() {
     return hash;
   }

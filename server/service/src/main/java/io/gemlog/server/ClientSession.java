@@ -2,6 +2,8 @@ package io.gemlog.server;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 
+import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
@@ -53,6 +55,7 @@ final class ClientSession implements ConnectionHandler {
 
   private final SessionSubscriptions subscriptions;
   private final SessionPresence presence;
+  private final SessionChangeWatches changeWatches;
 
   private long pendingWriteBytes;
 
@@ -67,6 +70,7 @@ final class ClientSession implements ConnectionHandler {
 
     this.subscriptions = new SessionSubscriptions(server.shards(), this);
     this.presence = new SessionPresence(server.shards().presence, this, connection);
+    this.changeWatches = new SessionChangeWatches(server.shards().subscriptionQuota, this);
     this.queries =
         new QueryScheduler(server.loop(), connection, server.readQuota(), server.runningReads());
   }
@@ -92,10 +96,12 @@ final class ClientSession implements ConnectionHandler {
       case Unsubscribe unsubscribe -> {
         subscriptions.removeSubscription(unsubscribe.requestId());
         presence.removeWatch(unsubscribe.requestId());
+        changeWatches.removeWatch(unsubscribe.requestId());
       }
       case WatchPresence watch -> onWatchPresence(watch);
       case SetPresence set -> presence.applyChanges(set);
       case ListLogs list -> onListLogs(list);
+      case ReadFeed read -> onReadFeed(read);
       case RequireHistory requirement -> historyRequirement = requirement;
 
       case EraseData erase -> connection.send(server.erasures().advanceRequest(erase));
@@ -237,6 +243,24 @@ final class ClientSession implements ConnectionHandler {
     }
   }
 
+  private void onReadFeed(ReadFeed read) {
+    long requestId = read.requestId();
+    try {
+      FeedRequest.ofPrefix(read.prefix()).validate();
+      read.position().validate();
+    } catch (IllegalArgumentException e) {
+      refuseRequest(requestId, RefusalCode.INVALID, String.valueOf(e.getMessage()));
+      return;
+    }
+    int shardId = view.getShardMap().getShardOfHash(read.position().startHash());
+    ShardService shard = findShard(requestId, shardId);
+    if (shard != null
+        && (read.mode() != ReadFeed.Mode.WATCH || changeWatches.tryAddWatch(requestId))) {
+      long endHash = view.getShardMap().getRange(shardId).end();
+      new ChangeQuery(this, shard, endHash, server.listings(), read).submitQuery();
+    }
+  }
+
   private void onSubscribe(Subscribe request) {
     long requestId = request.requestId();
     subscriptions.removeSubscription(requestId);
@@ -358,6 +382,10 @@ final class ClientSession implements ConnectionHandler {
     return subscriptions;
   }
 
+  SessionChangeWatches getChangeWatches() {
+    return changeWatches;
+  }
+
   QueryScheduler getQueries() {
     return queries;
   }
@@ -378,5 +406,6 @@ final class ClientSession implements ConnectionHandler {
     server.views().removeFollower(connection);
     subscriptions.close();
     presence.close();
+    changeWatches.close();
   }
 }

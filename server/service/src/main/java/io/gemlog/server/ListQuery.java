@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists one page of a shard's logs: it is confirmed, and then waits in the {@link ListingQueue}.
  */
-final class ListQuery implements ReadCallback {
+final class ListQuery implements ReadCallback, ListingQueue.Listing {
   static final int MAX_PAGE_NAMES = QueryScheduler.MAX_RESPONSE_BYTES / Limits.MAX_NAME_BYTES;
 
   /** A query, and its request with three names. */
@@ -77,8 +77,8 @@ final class ListQuery implements ReadCallback {
     session.getQueries().releaseQuery(CHARGED_BYTES);
   }
 
-  /** Ends the query and returns true, unless it needs {@link #scanStorage}. */
-  boolean tryFinishWithoutScan() {
+  @Override
+  public boolean tryFinishWithoutScan() {
     if (!shard.isReadable()) {
       onAborted();
       return true;
@@ -100,7 +100,8 @@ final class ListQuery implements ReadCallback {
     return page != null;
   }
 
-  void scanStorage(Runnable onFinished) {
+  @Override
+  public void scanStorage(Runnable onFinished) {
     ShardStorage storage = shard.getStorage();
     var callback =
         new ShardStorage.Callback<NameRange.Page>() {
@@ -196,7 +197,8 @@ final class ListQuery implements ReadCallback {
     return firstDelay;
   }
 
-  void refuseQuery(RefusalCode code, String message) {
+  @Override
+  public void refuseQuery(RefusalCode code, String message) {
     session.refuseRequest(request.requestId(), code, message);
     session.getQueries().releaseQuery(CHARGED_BYTES);
   }

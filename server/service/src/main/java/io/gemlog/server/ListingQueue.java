@@ -15,8 +15,18 @@ final class ListingQueue extends FairTask {
   private static final int MAX_QUERIES = 4096;
   private static final int MAX_RETAINED_NAMES = 8 * ListQuery.MAX_PAGE_NAMES;
 
-  private final Deque<ListQuery> newQueries = new ArrayDeque<>();
-  private final Deque<ListQuery> waitingScans = new ArrayDeque<>();
+  /** A confirmed query for names: a page of a listing or of the change feed. */
+  interface Listing {
+    /** Ends the query and returns true, unless it needs {@link #scanStorage}. */
+    boolean tryFinishWithoutScan();
+
+    void scanStorage(Runnable onFinished);
+
+    void refuseQuery(RefusalCode code, String message);
+  }
+
+  private final Deque<Listing> newQueries = new ArrayDeque<>();
+  private final Deque<Listing> waitingScans = new ArrayDeque<>();
   private boolean scanning;
   private int retainedNameCount;
 
@@ -24,7 +34,7 @@ final class ListingQueue extends FairTask {
     super(loop);
   }
 
-  void addQuery(ListQuery query) {
+  void addQuery(Listing query) {
     if (newQueries.size() + waitingScans.size() == MAX_QUERIES) {
       query.refuseQuery(
           RefusalCode.OVERLOADED,
@@ -57,7 +67,7 @@ final class ListingQueue extends FairTask {
   @Override
   protected boolean runStep() {
     if (hasDueQuery()) {
-      ListQuery query = (isScanDue() ? waitingScans : newQueries).removeFirst();
+      Listing query = (isScanDue() ? waitingScans : newQueries).removeFirst();
       if (!query.tryFinishWithoutScan()) {
         submitScan(query);
       }
@@ -65,7 +75,7 @@ final class ListingQueue extends FairTask {
     return hasDueQuery();
   }
 
-  private void submitScan(ListQuery query) {
+  private void submitScan(Listing query) {
     if (scanning) {
       waitingScans.add(query);
       return;

@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -49,6 +50,11 @@ public final class SealedLogs {
   /** Returns whether a listing may lack logs whose loss no operator has accepted. */
   boolean hasUnacceptedLoss() {
     return !lossAccepted;
+  }
+
+  /** Returns whether a salvage may have dropped or added changes at or before {@code mark}. */
+  boolean isSalvagedAfter(HistoryMark mark) {
+    return recoveries.getSeal().isAfter(mark.getPosition());
   }
 
   /** Returns the committed state that clients see. */

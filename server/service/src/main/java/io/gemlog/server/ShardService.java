@@ -56,6 +56,9 @@ final class ShardService implements PrimaryListener {
   /** Null unless the primary is {@link Primary.State#SERVING}. */
   private @Nullable WriteExecutor executor;
 
+  /** Null until a consumer of the change feed waits here. */
+  private @Nullable ChangeWatches changeWatches;
+
   private int tickCount;
   private boolean backupsServe;
 
@@ -94,6 +97,17 @@ final class ShardService implements PrimaryListener {
 
   HistoryMark getHistoryMark() {
     return primary.getHistoryMark();
+  }
+
+  int getShard() {
+    return primary.getConfiguration().shard();
+  }
+
+  ChangeWatches getChangeWatches() {
+    if (changeWatches == null) {
+      changeWatches = new ChangeWatches(services.loop, primary::getHistoryMark);
+    }
+    return changeWatches;
   }
 
   SealedLogs getSealedLogs() {
@@ -290,11 +304,17 @@ final class ShardService implements PrimaryListener {
     failCommitWaiters();
     writes.redirectWrites();
     feeds.onStopped();
+    if (changeWatches != null) {
+      changeWatches.onStopped();
+    }
   }
 
   @Override
   public void onCommit(LogChange change) {
     feeds.onCommit(change);
+    if (changeWatches != null) {
+      changeWatches.onCommit(change.name());
+    }
   }
 
   @Override

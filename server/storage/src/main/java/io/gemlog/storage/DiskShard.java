@@ -204,6 +204,16 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public ChangeSearch.@Nullable Page findChangedLogsInMemory(ChangeSearch search) {
+    return getAppliedState().searchTail(search);
+  }
+
+  @Override
+  public void scanChangedLogs(ChangeSearch search, Callback<ChangeSearch.Page> callback) {
+    queries.submitListing(getAppliedState().logs, search::scanView, callback);
+  }
+
+  @Override
   public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
     pageReader.readPage(getAppliedState().logs, range, maxBytes, callback);
   }
@@ -291,7 +301,7 @@ final class DiskShard implements ShardStorage {
 
   @Override
   public void restoreChanges(List<StoredChange> changes) {
-    changes.forEach(getAppliedState().logs::restoreChange);
+    getAppliedState().restoreChanges(changes);
     groupCommit.checkMemtableSize();
   }
 

@@ -41,6 +41,9 @@ final class ShardLogs {
   /** Continues the numbers of the changes once no buffer is left. */
   private long nextChangeNumber = 1;
 
+  /** The highest sequence in a buffer that has left memory since the start. */
+  private long maxEvictedSequence;
+
   private long chargedIndexBytes;
   private @Nullable ExistenceListener existenceListener;
   private boolean dropped;
@@ -245,6 +248,10 @@ final class ShardLogs {
     return collector.getEntries();
   }
 
+  ChangeSearch.@Nullable Page searchTail(ChangeSearch search) {
+    return search.searchTail(newestBuffer, maxEvictedSequence);
+  }
+
   /** Returns the changes in memory, newest first. */
   List<ChangeBuffer.Snapshot> snapshotBuffers() {
     List<ChangeBuffer.Snapshot> snapshots = new ArrayList<>();
@@ -290,6 +297,8 @@ final class ShardLogs {
         buffer = buffer.older) {
       newer = buffer;
     }
+    ChangeBuffer oldest = newer == null ? newestBuffer : requireNonNull(newer.older);
+    maxEvictedSequence = Math.max(maxEvictedSequence, oldest.takeSnapshot().maxSequence());
     if (newer == null) {
       nextChangeNumber = newestBuffer.getNextNumber();
       newestBuffer = null;

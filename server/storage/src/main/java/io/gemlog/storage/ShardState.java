@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import static io.gemlog.protocol.Checks.checkState;
 
+import java.util.List;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
@@ -32,6 +33,9 @@ final class ShardState {
 
   private ShardStorage.@Nullable Transfer transfer;
 
+  /** The changes above this sequence were added to {@link #logs} last, and in commit order. */
+  private long orderedAfterSequence;
+
   ShardState(ShardImage image, ShardLogs logs, Memtables memtables) {
     this.shard = image.shard();
     this.logs = logs;
@@ -42,6 +46,8 @@ final class ShardState {
     commitSequence = image.committed().position().sequence();
     sessions = ClientSessions.decode(image.committed().sessions());
     transfer = image.transfer();
+    orderedAfterSequence =
+        transfer == null ? commitSequence : transfer.snapshot().position().sequence();
     image.suffix().forEach(suffix::addLast);
     chargeSessions();
   }
@@ -57,6 +63,21 @@ final class ShardState {
     ShardLogs previous = logs;
     logs = other.logs;
     other.logs = previous;
+    orderedAfterSequence = commitSequence;
+    other.orderedAfterSequence = other.commitSequence;
+  }
+
+  void restoreChanges(List<StoredChange> changes) {
+    changes.forEach(logs::restoreChange);
+    orderedAfterSequence = Math.max(orderedAfterSequence, commitSequence);
+  }
+
+  /** Implements {@link ShardStorage#findChangedLogsInMemory}. */
+  ChangeSearch.@Nullable Page searchTail(ChangeSearch search) {
+    if (search.afterSequence() >= commitSequence) {
+      return search.createLastPage(List.of());
+    }
+    return search.afterSequence() >= orderedAfterSequence ? logs.searchTail(search) : null;
   }
 
   private void chargeSessions() {
@@ -156,6 +177,7 @@ final class ShardState {
     for (StoredChange stored : page.changes()) {
       logs.applyChange(stored.sequence(), stored.change());
     }
+    orderedAfterSequence = Math.max(orderedAfterSequence, transfer.snapshot().position().sequence());
     if (page.last()) {
       return installSnapshot(transfer.snapshot());
     }

@@ -127,6 +127,12 @@ public interface ShardStorage extends RecordLog {
   void listNames(
       String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);
 
+  /** Returns all names of {@code search} if a short search of memory finds them, or null. */
+  ChangeSearch.@Nullable Page findChangedLogsInMemory(ChangeSearch search);
+
+  /** Reads the first names of {@code search}, among the changes that are committed now. */
+  void scanChangedLogs(ChangeSearch search, Callback<ChangeSearch.Page> callback);
+
   /**
    * Reads the first changes of {@code range}, which ends at or below the commit sequence, until
    * they reach {@code maxBytes}. Changes that a committed reset has made obsolete may be missing.

@@ -70,6 +70,19 @@ record ShardView(
         Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runs.size())));
   }
 
+  /**
+   * Returns a cursor that yields at least the changes after {@code afterSequence} whose routing
+   * hash is in {@code [startHash, endHash)}.
+   */
+  ChangeCursor openChangeCursor(long startHash, long endHash, long afterSequence) {
+    return mergeSources(
+        new SequenceRange(afterSequence, Long.MAX_VALUE),
+        hash -> hash >>> Integer.SIZE >= startHash && hash >>> Integer.SIZE < endHash,
+        /* throughKey= */ null,
+        new BlockBuffers(),
+        NO_SCAN);
+  }
+
   ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
     ChangeKey afterKey = range.afterKey();
     ChangeKey throughKey = range.throughKey();

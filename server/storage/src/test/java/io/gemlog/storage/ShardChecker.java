@@ -2,6 +2,10 @@ package io.gemlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.gemlog.protocol.feed.ScanPoint;
+import java.util.function.Consumer;
+import java.util.Optional;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.EntryRange;
@@ -62,7 +66,7 @@ final class ShardChecker {
   }
 
   void runRandomOperation() {
-    switch (random.nextInt(22)) {
+    switch (random.nextInt(24)) {
       case 0 -> truncateSuffix();
       case 1, 2 -> continueTransfer();
       case 3, 4 -> startEntryRead();
@@ -70,6 +74,7 @@ final class ShardChecker {
       case 6 -> repairDamage();
       case 7, 8, 9, 10, 11 -> commitRecords();
       case 20, 21 -> startPropertyLoad();
+      case 22, 23 -> startChangeSearch();
       default -> appendRecords();
     }
   }
@@ -273,6 +278,41 @@ final class ShardChecker {
                     .isEqualTo(model.getState(name, shard.getCommitSequence()).properties());
               }
             });
+  }
+
+  private void startChangeSearch() {
+    ShardStorage shard = getShard();
+    long commit = shard.getCommitSequence();
+    if (commit < transferSequence) {
+      return;
+    }
+    long after = Math.max(0, commit - random.nextInt(1 << random.nextInt(8)));
+    byte[] prefix = (random.nextBoolean() ? "" : "doc/").getBytes(UTF_8);
+    LogName afterName = ShardModel.NAMES.get(random.nextInt(ShardModel.NAMES.size()));
+    ScanPoint start =
+        random.nextBoolean()
+            ? ScanPoint.ofHash(0)
+            : new ScanPoint(afterName.getRoutingHash(), afterName);
+    long endHash = Math.min(start.hash() + 1 + random.nextLong(1L << 33), 1L << 32);
+    var search = new ChangeSearch(prefix, start, endHash, after, 1 << random.nextInt(5));
+    List<LogName> changed =
+        model.getChanges(new ChangeRange(after, commit, null, null)).stream()
+            .map(stored -> stored.change().name())
+            .filter(name -> name.startsWith(prefix) && !start.followsName(name))
+            .distinct()
+            .toList();
+    Consumer<ChangeSearch.Page> verifier =
+        page -> {
+          assertThat(page.next()).isNotEqualTo(start);
+          assertThat(page.names())
+              .hasSizeLessThanOrEqualTo(search.maxNames())
+              .isEqualTo(changed.stream().filter(page.next()::followsName).toList());
+        };
+    Optional.ofNullable(shard.findChangedLogsInMemory(search)).ifPresent(verifier);
+    expectSuccessOrDamage(
+        StorageFixture.<ChangeSearch.Page>startQuery(
+                callback -> shard.scanChangedLogs(search, callback))
+            .thenAccept(verifier));
   }
 
   private void startChangeRead() {

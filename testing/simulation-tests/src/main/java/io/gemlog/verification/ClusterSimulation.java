@@ -179,6 +179,7 @@ public final class ClusterSimulation {
       Position seal = shard.recoveries().getSeal();
       Position previousSeal = sealsByShard.put(shard.shard(), seal);
       if (previousSeal != null && !seal.equals(previousSeal)) {
+        workload.recordSalvage();
         workload.getLogs().stream()
             .filter(log -> cluster.getMonitor().getShardOf(log.getName()).shard() == shard.shard())
             .forEach(log -> ledger.recordSalvage(log, shard, budget::isLost));

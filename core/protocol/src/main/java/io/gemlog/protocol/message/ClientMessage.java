@@ -1,5 +1,7 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.feed.FeedPosition;
+import io.gemlog.protocol.feed.ChangedLog;
 import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
@@ -441,6 +443,67 @@ public sealed interface ClientMessage extends Message {
           reader.readBoolean(),
           reader.readBoolean(),
           reader.getVersion() >= 3 && reader.readBoolean());
+    }
+  }
+
+  /**
+   * A linearizable read of the change feed, at the shard of the position's first hash. For a
+   * position that has not started, it only assigns the sequence. It needs version 3.
+   */
+  record ReadFeed(
+      long requestId, String prefix, FeedPosition position, Mode mode, int maxChanges)
+      implements ClientMessage {
+    public static final int MAX_CHANGES = 1024;
+
+    /** What the primary does to answer. */
+    public enum Mode {
+      /** Returns all changes if memory has them and they are few enough, and otherwise none. */
+      PROBE,
+      /** Returns the first changes, from the disk if necessary. */
+      SCAN,
+      /**
+       * Returns no change, but waits until there may be one. {@link Unsubscribe} ends the request.
+       */
+      WATCH
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      position.writeTo(writer.writeVarLong(requestId).writeString(prefix));
+      writer.writeEnum(mode).writeVarLong(maxChanges);
+    }
+
+    static ReadFeed readFrom(ByteReader reader) {
+      return new ReadFeed(
+          reader.readVarLong(),
+          reader.readString(),
+          FeedPosition.readFrom(reader),
+          reader.readEnum(Mode.values()),
+          reader.readVarInt());
+    }
+  }
+
+  /**
+   * Answers a {@link ReadFeed}.
+   *
+   * @param position follows the changes. Its range ends with that of the shard at the latest
+   * @param needsScan whether the range may have further changes from before the request
+   */
+  record FeedResult(
+      long requestId, List<ChangedLog> changes, FeedPosition position, boolean needsScan)
+      implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      position.writeTo(writer.writeVarLong(requestId).writeList(changes, ChangedLog::writeTo));
+      writer.writeBoolean(needsScan);
+    }
+
+    static FeedResult readFrom(ByteReader reader) {
+      return new FeedResult(
+          reader.readVarLong(),
+          reader.readList(ChangedLog::readFrom),
+          FeedPosition.readFrom(reader),
+          reader.readBoolean());
     }
   }
 

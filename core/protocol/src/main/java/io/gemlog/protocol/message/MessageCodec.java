@@ -50,6 +50,8 @@ public final class MessageCodec {
     registerType(200, ClientMessage.VerifyCursor.class, ClientMessage.VerifyCursor::readFrom);
     registerType(201, ClientMessage.SubscribedLog.class, ClientMessage.SubscribedLog::readFrom);
     registerType(220, ClientMessage.ReadSnapshot.class, ClientMessage.ReadSnapshot::readFrom);
+    registerType(230, ClientMessage.ReadFeed.class, ClientMessage.ReadFeed::readFrom);
+    registerType(231, ClientMessage.FeedResult.class, ClientMessage.FeedResult::readFrom);
     registerType(210, PresenceMessage.WatchPresence.class, PresenceMessage.WatchPresence::readFrom);
     registerType(211, PresenceMessage.SetPresence.class, PresenceMessage.SetPresence::readFrom);
     registerType(

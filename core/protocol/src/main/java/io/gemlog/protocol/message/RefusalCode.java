@@ -44,6 +44,9 @@ public enum RefusalCode {
    * Final.
    */
   DELETED,
-  /** The shard cannot prove that it has the entry before a cursor of another branch. Final. */
+  /**
+   * The shard cannot prove that it has the entry before a cursor of another branch, or every change
+   * after a position of the change feed. Final.
+   */
   HISTORY_CHANGED
 }

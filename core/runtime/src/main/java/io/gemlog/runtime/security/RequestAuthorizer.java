@@ -2,6 +2,7 @@ package io.gemlog.runtime.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.AdminMessage;
@@ -99,9 +100,9 @@ public final class RequestAuthorizer implements ConnectionHandler {
     } else if (message instanceof WatchPresence watch) {
       return findLogDenial(watch.requestId(), Operation.READ, watch.name());
     } else if (message instanceof ListLogs list) {
-      return token.permitsPrefix(Operation.READ, list.prefix())
-          ? null
-          : createRefusal(list.requestId(), Operation.READ, "prefix=\"" + list.prefix() + "\"");
+      return findPrefixDenial(list.requestId(), list.prefix());
+    } else if (message instanceof ReadFeed read) {
+      return findPrefixDenial(read.requestId(), read.prefix());
 
     } else if (message instanceof EraseData erase) {
       return findAdministrationDenial(erase.requestId());
@@ -160,6 +161,12 @@ public final class RequestAuthorizer implements ConnectionHandler {
     return token.permits(operation, name)
         ? null
         : createRefusal(requestId, operation, "log=" + name);
+  }
+
+  private @Nullable Refusal findPrefixDenial(long requestId, String prefix) {
+    return token.permitsPrefix(Operation.READ, prefix)
+        ? null
+        : createRefusal(requestId, Operation.READ, "prefix=\"" + prefix + "\"");
   }
 
   private @Nullable Refusal findAdministrationDenial(long requestId) {

@@ -2,6 +2,8 @@ package io.gemlog.http.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.runtime.EventLoop;
 import io.gemlog.http.transport.Content;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
@@ -154,15 +156,24 @@ final class EventStream extends LiveReader {
       return;
     }
     contentType = firstPage.contentType;
-    ResponseHeaders headers = exchange.createHeaders();
-    headers.add(HttpHeaderNames.CONTENT_TYPE, MEDIA_TYPE);
-    headers.add(HttpHeaderNames.CACHE_CONTROL, "no-cache, no-store, no-transform");
-    headers.add(PROXY_BUFFERING, "no");
+    ResponseHeaders headers = createEventHeaders(exchange);
     if (encoding == EventEncoding.BASE64) {
       headers.add(StreamHeaders.SSE_DATA_ENCODING, "base64");
     }
     exchange.startStreaming(headers);
     sendPage(firstPage);
+  }
+
+  static ResponseHeaders createEventHeaders(Exchange exchange) {
+    ResponseHeaders headers = exchange.createHeaders();
+    headers.add(HttpHeaderNames.CONTENT_TYPE, MEDIA_TYPE);
+    headers.add(HttpHeaderNames.CACHE_CONTROL, "no-cache, no-store, no-transform");
+    return headers.add(PROXY_BUFFERING, "no");
+  }
+
+  /** The jitter spreads the reconnections of clients that connected together. */
+  static long drawLifetimeNanos(EventLoop loop, long maxNanos) {
+    return maxNanos - loop.getRandom().nextLong(maxNanos / 4 + 1);
   }
 
   private void continueAfterPage(boolean closed, boolean followsTail) {

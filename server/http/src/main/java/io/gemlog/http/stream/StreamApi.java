@@ -57,6 +57,7 @@ public final class StreamApi {
   private final LiveReaders liveReaders;
   private final YjsRequests yjsRequests;
   private final PresenceApi presence;
+  private final FeedApi feed;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
   private final GemlogClient bulkClient;
@@ -88,6 +89,7 @@ public final class StreamApi {
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
     this.presence = new PresenceApi(client, loop, settings, presenceMemory);
+    this.feed = new FeedApi(bulkClient, loop, settings, readerLimit, memory);
     this.yjsRequests = new YjsRequests(settings.get(HttpSettings.YJS_PREFIXES), presence);
     this.listedPages = new PageFetcher(operationTimeoutNanos);
     this.readPacer = new ReadPacer(loop::getNanoTime, operationTimeoutNanos, memory);
@@ -111,6 +113,8 @@ public final class StreamApi {
         this::handleSnapshot,
         PRESENCE_PREFIX,
         this::joinPresence,
+        FeedApi.PATH,
+        feed::handleRequest,
         LIST_PATH,
         this::listLogs,
         SOCKET_PATH,
@@ -251,11 +255,8 @@ public final class StreamApi {
     switch (live) {
       case null -> new CompleteRead(cursor).start();
       case "long-poll" -> new LongPoll(liveReaders, cursor, longPollTimeoutNanos).start();
-      case "sse" -> {
-        // The jitter spreads the reconnections of clients that connected together.
-        long lifetimeNanos = sseLifetimeNanos - loop.getRandom().nextLong(sseLifetimeNanos / 4 + 1);
-        new EventStream(liveReaders, cursor, lifetimeNanos).start();
-      }
+      case "sse" ->
+          new EventStream(liveReaders, cursor, EventStream.drawLifetimeNanos(loop, sseLifetimeNanos)).start();
       default -> throw HttpError.ofInvalid("live=\"" + live + "\" is neither long-poll nor sse");
     }
   }

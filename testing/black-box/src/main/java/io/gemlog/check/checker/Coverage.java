@@ -54,6 +54,7 @@ public record Coverage(Map<Promise, String> gaps) {
               read -> read.outcome() instanceof Outcome.Property,
               "no read of properties succeeded");
       case SNAPSHOTS -> require(!history.snapshotChecks().isEmpty(), "no snapshot was compared");
+      case CHANGE_FEED -> require(!history.feedChecks().isEmpty(), "no change was compared");
       case COPY_COUNT ->
           requireOperation(
               history,

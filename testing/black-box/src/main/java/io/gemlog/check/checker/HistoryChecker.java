@@ -53,6 +53,9 @@ public final class HistoryChecker {
     history.snapshotChecks().stream()
         .filter(check -> check.violation() != null)
         .forEach(check -> violations.addViolation(Promise.SNAPSHOTS, check.log(), "%s", check));
+    history.feedChecks().stream()
+        .filter(check -> check.violation() != null)
+        .forEach(check -> violations.addViolation(Promise.CHANGE_FEED, check.log(), "%s", check));
     history.faults().forEach(fault -> checkFault(fault, history.operations(), violations));
     history
         .operations()

@@ -12,5 +12,6 @@ public record History(
     List<Operation> operations,
     List<SubscriptionTrace> subscriptions,
     List<SnapshotCheck> snapshotChecks,
+    List<FeedCheck> feedChecks,
     List<FaultWindow> faults,
     long finalReadNanos) {}

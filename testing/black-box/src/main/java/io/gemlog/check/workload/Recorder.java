@@ -1,5 +1,6 @@
 package io.gemlog.check.workload;
 
+import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Operation;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 /** Collects a history from any number of threads. */
 public final class Recorder {
   /** A request without an outcome after this time has exceeded every timeout of the workload. */
-  private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(60);
 
   private final long originNanos = System.nanoTime();
   private final AtomicLong nextValue = new AtomicLong();
@@ -27,6 +28,7 @@ public final class Recorder {
   private final Queue<CompletableFuture<Operation>> operations = new ConcurrentLinkedQueue<>();
   private final Queue<RecordingSubscriber> subscribers = new ConcurrentLinkedQueue<>();
   private final Queue<SnapshotCheck> snapshotChecks = new ConcurrentLinkedQueue<>();
+  private final Queue<FeedCheck> feedChecks = new ConcurrentLinkedQueue<>();
 
   /** Returns the time since the start of the history. */
   public long getTimeNanos() {
@@ -70,6 +72,10 @@ public final class Recorder {
     snapshotChecks.add(check);
   }
 
+  void recordFeedCheck(FeedCheck check) {
+    feedChecks.add(check);
+  }
+
   List<RecordingSubscriber> getSubscribers() {
     return List.copyOf(subscribers);
   }
@@ -84,6 +90,7 @@ public final class Recorder {
         awaitOperations(),
         subscribers.stream().map(RecordingSubscriber::getTrace).toList(),
         List.copyOf(snapshotChecks),
+        List.copyOf(feedChecks),
         faults,
         finalReadNanos);
   }

@@ -9,6 +9,11 @@ import static io.gemlog.check.workload.Profile.READER;
 import static io.gemlog.check.workload.Profile.SOLE_WRITER;
 import static io.gemlog.check.workload.Profile.TRIMMER;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import io.gemlog.protocol.feed.ChangedLog;
+import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.FaultWindow;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Outcome;
@@ -145,6 +150,37 @@ public final class Workload implements AutoCloseable {
               seeds.split(),
               recorder::recordSnapshotCheck);
       startLoop(SHORT_LOG_PAUSE, _ -> snapshotUser.performStep().join());
+    }
+    startFeedUser(FeedRequest.ofPrefix(prefix), shortLogCount);
+    startFeedUser(FeedRequest.ofPrefix(prefix + "short/").withPartition(1, 2), shortLogCount);
+  }
+
+  private void startFeedUser(FeedRequest request, AtomicInteger shortLogCount) {
+    RandomGenerator random = seeds.split();
+    List<String> longLogs = getLogs();
+    Supplier<String> logSampler =
+        () ->
+            random.nextBoolean()
+                ? longLogs.get(random.nextInt(longLogs.size()))
+                : prefix + "short/" + random.nextInt(shortLogCount.get() + 1);
+    var user =
+        new FeedUser(
+            clients.get(CLIENT_COUNT - 1).client(),
+            request,
+            logSampler,
+            _ -> false,
+            random,
+            recorder::recordFeedCheck);
+    startLoop(SHORT_LOG_PAUSE, _ -> awaitFeedStep(user));
+  }
+
+  private void awaitFeedStep(FeedUser user) {
+    user.performStep()
+        .thenRun(() -> {})
+        .completeOnTimeout(null, Recorder.OUTCOME_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+    for (ChangedLog state : user.listAwaitedStates()) {
+      recorder.recordFeedCheck(new FeedCheck(state.log(), "a subscription lacks " + state));
     }
   }
 

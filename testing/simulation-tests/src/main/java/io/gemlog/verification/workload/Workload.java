@@ -2,6 +2,10 @@ package io.gemlog.verification.workload;
 
 import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.check.workload.FeedUser;
 import io.gemlog.check.history.SnapshotCheck;
 import io.gemlog.check.workload.SnapshotUser;
 import io.gemlog.client.GemlogClient;
@@ -45,10 +49,12 @@ public final class Workload {
   private final List<CheckedSubscriber> subscribers = new ArrayList<>();
   private final List<BiConsumer<CheckedClient, LogHistory>> operations = new ArrayList<>();
   private final List<CheckedProducer> producers = new ArrayList<>();
+  private final List<FeedUser> feedUsers = new ArrayList<>();
   private final int maxFillerBytes;
   private final int maxIntervalMillis;
   private int createdClientCount;
   private boolean stopped;
+  private boolean anyShardSalvaged;
 
   public Workload(
       Simulation simulation, Choices choices, CopyLedger ledger, List<Address> bootstrapAddresses) {
@@ -103,31 +109,60 @@ public final class Workload {
       runOperations(index);
     }
     startSnapshotUser(choices.drawElement(machines).getProcess());
+    for (int remaining = choices.drawInt(0, 2); remaining > 0; remaining--) {
+      startFeedUser(choices.drawElement(machines).getProcess());
+    }
+  }
+
+  private GemlogClient createPlainClient(SimulatedProcess process) {
+    return GemlogClient.builder(bootstrapAddresses)
+        .timeout(choices.drawMillis(300, 15_000))
+        .build(process, process.getNetwork());
+  }
+
+  private void startFeedUser(SimulatedProcess process) {
+    int partitionCount = choices.drawBoolean(0.7) ? 1 : choices.drawInt(2, 3);
+    FeedRequest request =
+        FeedRequest.ofPrefix(choices.drawBoolean(0.6) ? "" : choices.drawElement(PREFIXES))
+            .withPartition(choices.drawInt(0, partitionCount - 1), partitionCount);
+    FeedUser user =
+        new FeedUser(
+            createPlainClient(process),
+            request,
+            () -> choices.drawSkewedElement(logs).getName(),
+            _ -> anyShardSalvaged,
+            choices.random(),
+            check ->
+                Callbacks.runChecks(
+                    simulation,
+                    () -> Invariant.CHANGE_FEED.check(check.violation() == null, "%s", check)));
+    feedUsers.add(user);
+    runSteps(process, user::performStep);
+  }
+
+  /** Permits the change feed to be sealed, and to refuse its cursors. */
+  public void recordSalvage() {
+    anyShardSalvaged = true;
   }
 
   private void startSnapshotUser(SimulatedProcess process) {
-    GemlogClient client =
-        GemlogClient.builder(bootstrapAddresses)
-            .timeout(choices.drawMillis(300, 15_000))
-            .build(process, process.getNetwork());
+    GemlogClient client = createPlainClient(process);
     Consumer<SnapshotCheck> checker =
         check ->
             Callbacks.runChecks(
                 simulation,
                 () -> Invariant.SNAPSHOTS.check(check.violation() == null, "%s", check));
-    runSnapshotSteps(
-        process, new SnapshotUser(client, "snapshots", maxFillerBytes, choices.random(), checker));
+    var user = new SnapshotUser(client, "snapshots", maxFillerBytes, choices.random(), checker);
+    runSteps(process, user::performStep);
   }
 
-  private void runSnapshotSteps(SimulatedProcess process, SnapshotUser user) {
+  private void runSteps(SimulatedProcess process, Supplier<CompletableFuture<?>> step) {
     Runnable nextStep =
-        () ->
-            simulation.schedule(
-                choices.drawMillis(1, maxIntervalMillis), () -> runSnapshotSteps(process, user));
+        () -> simulation.schedule(choices.drawMillis(1, maxIntervalMillis), () -> runSteps(process, step));
     if (!stopped) {
       process.runNow(
           () -> {
-            var _ = user.performStep().thenRun(nextStep);
+            var _ = step.get().thenRun(nextStep);
           });
     }
   }
@@ -167,6 +202,9 @@ public final class Workload {
       if (subscriber.isLagging()) {
         descriptions.add("a subscription lags: " + subscriber);
       }
+    }
+    for (FeedUser user : feedUsers) {
+      user.listAwaitedStates().forEach(state -> descriptions.add("a change feed lacks " + state));
     }
     return descriptions;
   }
