@@ -71,6 +71,12 @@ public final class Backup implements ReplicaRole {
     }
   }
 
+  @Override
+  public boolean hasTickWork() {
+    return waitStartNanos != NOT_WAITING
+        || context.peers().getStatus(getConfiguration().getPrimary()).isAtLeast(PeerStatus.SLOW);
+  }
+
   /**
    * Gives the preferred successor time to propose first. Otherwise the server that notices a
    * failure first would take over all of the failed server's shards, and with them its whole load.

@@ -106,6 +106,15 @@ final class DamageRepair {
     }
   }
 
+  /** Damage that was found without a tick before has not lasted since the last one. */
+  void onActivated() {
+    progressNanos = context.loop().getNanoTime();
+  }
+
+  boolean hasTickWork() {
+    return search != null || searchFailed || !replica.getStorage().getDamagedRanges().isEmpty();
+  }
+
   /** Returns whether damage has remained for a long time without any repair. */
   boolean isStalled() {
     return context.loop().getNanoTime() - progressNanos >= STALL_TIMEOUT_NANOS

@@ -174,6 +174,13 @@ final class OutboundStream {
     }
   }
 
+  boolean hasTickWork() {
+    return getStatus().isAtLeast(PeerStatus.SLOW)
+        || sentCommitSequence < storage.getCommitSequence()
+        || acknowledgedSequence < storage.getLastSequence()
+        || stalledNanos > 0;
+  }
+
   /**
    * Sends a commit point that no record has carried, and restarts a stream that seems to have lost
    * a message.

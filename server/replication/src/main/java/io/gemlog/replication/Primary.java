@@ -80,7 +80,6 @@ public final class Primary implements ReplicaRole {
   private long sliceRecords;
   private long backlogEndSequence;
   private long reportedSequence;
-  private long tickCommitSequence;
 
   /** The ticks in which records have waited, since the last commit. */
   private long stalledTickCount;
@@ -96,7 +95,6 @@ public final class Primary implements ReplicaRole {
     this.epochStartSequence = beginEpoch();
     this.inheritedTail = storage.getPosition(epochStartSequence - 1);
     this.reportedSequence = epochStartSequence;
-    this.tickCommitSequence = storage.getCommitSequence();
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
@@ -199,7 +197,13 @@ public final class Primary implements ReplicaRole {
 
   /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
   public void confirmRead(ReadCallback read) {
+    replica.activate();
     reads.addRead(read);
+  }
+
+  /** Starts the listener's ticks, if they have stopped. */
+  public void activate() {
+    replica.activate();
   }
 
   /** Tells the backups the commit point now, instead of with the next record or tick. */
@@ -212,13 +216,6 @@ public final class Primary implements ReplicaRole {
     policy.handOffToBackup();
   }
 
-  /** Returns the number of records committed since the last call. */
-  long takeRecordCount() {
-    long count = Math.max(0, storage.getCommitSequence() - reportedSequence);
-    reportedSequence += count;
-    return count;
-  }
-
   /** Stores and replicates the next record, while {@link State#SERVING}. */
   public ShardRecord appendRecord(@Nullable Receipt receipt, Change change) {
     return appendRecord(receipt, change, List.of());
@@ -226,6 +223,7 @@ public final class Primary implements ReplicaRole {
 
   public ShardRecord appendRecord(
       @Nullable Receipt receipt, Change change, List<LogChange> slotChanges) {
+    replica.activate();
     ShardRecord record =
         new ShardRecord(epoch, storage.getLastSequence() + 1, receipt, change, slotChanges);
     storage.appendRecord(record);
@@ -315,14 +313,29 @@ public final class Primary implements ReplicaRole {
   @Override
   public void onTick(long nowNanos) {
     stalledTickCount += storage.getCommitSequence() < storage.getLastSequence() ? 1 : 0;
-    context
-        .throttle()
-        .getHandoffRamp()
-        .recordCommits(storage.getCommitSequence() - tickCommitSequence);
-    tickCommitSequence = storage.getCommitSequence();
+    long recordCount = storage.getCommitSequence() - reportedSequence;
+    if (recordCount > 0) {
+      reportedSequence += recordCount;
+      context.throttle().getHandoffRamp().recordCommits(recordCount);
+      context.loads().addRecords(replica.getShard(), recordCount);
+    }
     replicaSet.onTick();
     reads.onTick(context.settings().soleStallTimeoutNanos());
     listener.onTick(nowNanos);
+  }
+
+  @Override
+  public boolean hasTickWork() {
+    return state != State.SERVING
+        || storage.getCommitSequence() < storage.getLastSequence()
+        || !reads.isEmpty()
+        || replicaSet.hasTickWork()
+        || listener.hasTickWork();
+  }
+
+  @Override
+  public void onActivated() {
+    listener.onActivated();
   }
 
   @Override

@@ -21,6 +21,15 @@ public interface PrimaryListener {
   /** The commit sequence of a serving primary may have risen. */
   void onCommitsFinished();
 
-  /** Runs every {@link ReplicationSettings#TICK_NANOS}. */
+  /**
+   * Runs every {@link ReplicationSettings#TICK_NANOS} after a record, a read or {@link
+   * Primary#activate}, for as long as {@link #hasTickWork}. Otherwise it runs every few seconds.
+   */
   void onTick(long nowNanos);
+
+  /** Returns whether something waits for the next tick. */
+  boolean hasTickWork();
+
+  /** Ticks resume after an interval without them, which was no stall. */
+  void onActivated();
 }

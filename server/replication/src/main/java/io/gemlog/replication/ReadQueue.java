@@ -27,6 +27,10 @@ final class ReadQueue {
     confirmer.requestProgress();
   }
 
+  boolean isEmpty() {
+    return reads.isEmpty();
+  }
+
   void requestProgress() {
     confirmer.requestProgress();
   }

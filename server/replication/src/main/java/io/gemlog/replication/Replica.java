@@ -63,6 +63,8 @@ final class Replica {
 
   private long installedNanos;
   private long nextFenceNanos;
+  private boolean active;
+  private boolean closed;
 
   /** The replica has no role until {@link #installConfiguration} is called. */
   Replica(ReplicationContext context, int shard, ShardStorage storage) {
@@ -273,6 +275,7 @@ final class Replica {
         "%s does not follow %s",
         next,
         previous);
+    activate();
     if (next.hasFenceState(Fence.State.SALVAGING) && isAwaited(next, previous.version() > 0)) {
       context.salvages().recordSalvage(getShard(), next.epoch(), context.self());
     }
@@ -363,7 +366,16 @@ final class Replica {
           case RECOVERING -> new Recovering(context, this);
           case RETIRED -> new Retired();
         };
+    countRole(-1);
     roleType = type;
+    countRole(1);
+  }
+
+  private void countRole(int change) {
+    if (isRunningMember()) {
+      boolean primary = roleType == ReplicaRole.Type.PRIMARY;
+      context.metrics().add(primary ? Metric.PRIMARY_SHARDS : Metric.BACKUP_SHARDS, change);
+    }
   }
 
   /** Proposes {@code members} as a running member. */
@@ -436,6 +448,7 @@ final class Replica {
           witnesses,
           getShard(),
           reason);
+      activate();
       undecidedProposal = proposal;
       if (alone) {
         proposedFloor = proposal.durablePosition();
@@ -498,16 +511,70 @@ final class Replica {
     }
   }
 
-  void onTick(long nowNanos) {
+  /** Makes the {@link ReplicaTicker} tick this replica, at least once. */
+  void activate() {
+    if (!active) {
+      active = true;
+      context.ticker().addReplica(this);
+      role.onActivated();
+      damageRepair.onActivated();
+    }
+  }
+
+  /** Reacts to a change in the state of some peer. */
+  void onPeersChanged() {
+    evaluateMembership();
+    if (role.hasTickWork()) {
+      activate();
+    }
+  }
+
+  /**
+   * Returns whether this replica adds nothing to the server's reports and gauges but its role, and
+   * has no change of members, repair or deletion ahead. Any other is active.
+   */
+  boolean isSettled() {
+    return closed
+        || (isRunningMember()
+            && (roleType == ReplicaRole.Type.BACKUP || isAtTargets())
+            && undecidedProposal == null
+            && !isFetchingHistory()
+            && !damageRepair.hasTickWork()
+            && !context.segments().getShards().contains(getShard())
+            && new Retention(context, this).findLostCommit() == null);
+  }
+
+  private boolean isAtTargets() {
+    List<Integer> targets = configuration.targets();
+    for (Member member : configuration.members()) {
+      if (!targets.contains(member.serverId())) {
+        return false;
+      }
+    }
+    return configuration.members().size() == targets.size()
+        && targets.getFirst() == context.self().serverId()
+        && configuration.witnesses().isEmpty()
+        && configuration.formerCopySets().isEmpty()
+        && !configuration.isSealed();
+  }
+
+  /** Does the periodic work, and returns whether the replica is still active. */
+  boolean runTick(long nowNanos) {
+    if (closed) {
+      return false;
+    }
     if (isFetchingHistory()) {
       adoptWholeHistory();
     }
     role.onTick(nowNanos);
     evaluateMembership();
     damageRepair.onTick(nowNanos);
+    active = role.hasTickWork() || !isSettled();
+    return active;
   }
 
   void close() {
+    closed = true;
     transitionToRole(ReplicaRole.Type.RETIRED);
   }
 }

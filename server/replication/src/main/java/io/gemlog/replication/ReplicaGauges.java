@@ -6,7 +6,7 @@ import io.gemlog.storage.ShardStorage;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Derives a server's gauges from its replicas, including the time that catch-up still needs. */
+/** Derives a server's gauges from its unsettled replicas, including the time that catch-up still needs. */
 final class ReplicaGauges {
   private final ReplicationContext context;
 
@@ -20,8 +20,6 @@ final class ReplicaGauges {
   }
 
   void updateGauges(List<Replica> replicas, long nowNanos) {
-    setCount(Metric.PRIMARY_SHARDS, replicas, replica -> replica.getRole() instanceof Primary);
-    setCount(Metric.BACKUP_SHARDS, replicas, replica -> replica.getRole() instanceof Backup);
     setCount(Metric.WITNESS_SHARDS, replicas, replica -> replica.getWitnessDuty().isAppointed());
     setCount(
         Metric.UNDER_REPLICATED_SHARDS,

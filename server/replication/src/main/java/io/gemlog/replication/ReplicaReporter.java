@@ -42,8 +42,9 @@ final class ReplicaReporter {
     return nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS;
   }
 
+  /** {@code replicas} may omit those that are settled. */
   void reportReplicas(List<Replica> replicas, long nowNanos) {
-    sendReport(replicas, nowNanos);
+    sendReport(nowNanos);
     if (!context.controllers().hasResponsiveLeader() && context.peers().isLeaderAvailable()) {
       // Placement leaves a shard alone unless it knows that the primary is running.
       context.peers().sendToAnyPeer(new Propose(context.self(), List.of()));
@@ -59,20 +60,7 @@ final class ReplicaReporter {
     context.peers().getSilenceMonitor().sendObservation();
   }
 
-  private void sendReport(List<Replica> replicas, long nowNanos) {
-
-    List<ShardLoad> loads = new ArrayList<>();
-    for (Replica replica : replicas) {
-
-      long recordCount =
-          replica.getRole() instanceof Primary primary ? primary.takeRecordCount() : 0;
-      if (recordCount > 0) {
-        loads.add(
-            new ShardLoad(
-                replica.getShard(),
-                TimeUnit.SECONDS.toNanos(recordCount) / (nowNanos - lastReportNanos)));
-      }
-    }
+  private void sendReport(long nowNanos) {
     lastReportNanos = nowNanos;
     context
         .controllers()
@@ -81,7 +69,7 @@ final class ReplicaReporter {
                 context.self(),
                 storage.getDurableLogPosition(),
                 context.detector().isQuarantined(),
-                loads,
+context.loads().takeLoads(nowNanos),
                 !context.detector().getFullDisks().acceptsMoves()));
   }
 

@@ -33,8 +33,16 @@ interface ReplicaRole {
    */
   default void evaluateMembership() {}
 
-  /** Does periodic work, once per heartbeat interval. */
+  /** Does periodic work, every {@link ReplicationSettings#TICK_NANOS} while the replica is active. */
   default void onTick(long nowNanos) {}
+
+  /** Returns whether the next tick may have an effect although no event precedes it. */
+  default boolean hasTickWork() {
+    return false;
+  }
+
+  /** The replica has become active, after a time without ticks. */
+  default void onActivated() {}
 
   default void onMessage(Peer sender, ShardMessage message) {}
 

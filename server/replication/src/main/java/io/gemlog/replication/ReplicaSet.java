@@ -287,6 +287,16 @@ final class ReplicaSet implements FloorRecorder.Client {
     }
   }
 
+  /** Returns whether a stream lacks the commit point, or may have to be removed. */
+  boolean hasTickWork() {
+    for (OutboundStream copy : copies) {
+      if (copy.hasTickWork()) {
+        return true;
+      }
+    }
+    return !learners.isEmpty();
+  }
+
   void onTick() {
     long expectedSequence = replica.getStorage().getDurableSequence();
     // A stall that this server's disk shares is no evidence against a follower.

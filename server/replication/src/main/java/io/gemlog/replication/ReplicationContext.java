@@ -30,6 +30,8 @@ record ReplicationContext(
     FloorRecorder floors,
     ReadConfirmer reads,
     StreamBuffers streamBuffers,
+    ReplicaTicker ticker,
+    ShardLoads loads,
     Departure departure,
     Throttle throttle,
     TransferClient transfers,

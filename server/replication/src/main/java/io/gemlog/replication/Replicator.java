@@ -112,6 +112,8 @@ public final class Replicator {
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
             new StreamBuffers(settings.maxPendingBytes()),
+            new ReplicaTicker(loop, settings),
+            new ShardLoads(loop.getNanoTime()),
             new Departure(),
             throttle,
             new TransferClient(loop, storage, throttle, settings.transferPageBytes()),
@@ -216,7 +218,7 @@ public final class Replicator {
   }
 
   private void evaluateReplicas() {
-    replicas.forEach(Replica::evaluateMembership);
+    replicas.forEach(Replica::onPeersChanged);
   }
 
   private void onDetectorTick() {
@@ -239,7 +241,12 @@ public final class Replicator {
   private void onTick(long nowNanos) {
 
     context.throttle().onTick(replicas.size(), context.listeners().isBacklogged());
-    replicas.forEach(replica -> replica.onTick(nowNanos));
+    if (context.detector().hasFailingReads()
+        || context.peers().getWatchedPeers().stream().anyMatch(Peer::hasSlowPath)) {
+      // Either can call for the handoff of a settled shard, and changes no status.
+      replicas.forEach(Replica::activate);
+    }
+    context.ticker().onTick(replicas);
     if (sharingServersOutdated) {
       watchPeers();
     }
@@ -250,10 +257,9 @@ public final class Replicator {
     // A replica can reveal that a recovery lost records only if it knows of their commit.
     storage.syncCommitPoints();
     if (reporter.isReportDue(nowNanos)) {
-      reporter.reportReplicas(replicas, nowNanos);
-      for (Replica replica : List.copyOf(replicas)) {
-        dropUnneededData(replica);
-      }
+      List<Replica> unsettled = context.ticker().listUnsettledReplicas();
+      reporter.reportReplicas(unsettled, nowNanos);
+      unsettled.forEach(this::dropUnneededData);
     }
     context.departure().onTick(context, replicas);
   }
@@ -373,6 +379,10 @@ public final class Replicator {
       LOGGER.warn(
           "Stored data of shard={} failed its checksum, and will be repaired from another replica",
           Segment.getShardOfKey(key));
+      Replica replica = replicasByShard.get(Segment.getShardOfKey(key));
+      if (replica != null) {
+        replica.activate();
+      }
     }
   }
 }

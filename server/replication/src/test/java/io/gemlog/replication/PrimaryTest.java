@@ -51,6 +51,39 @@ final class PrimaryTest extends ReplicatorFixture {
   }
 
   @Test
+  void isTickedOnlyWhileItHasWork() {
+    startServing();
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(countTicksInOneSecond()).isZero();
+
+    getListener().busy = true;
+    runOnLoop(getPrimary()::activate);
+    assertThat(countTicksInOneSecond()).isEqualTo(10);
+
+    getListener().busy = false;
+    assertThat(countTicksInOneSecond()).isEqualTo(1);
+    appendToLogs("a");
+    assertThat(countTicksInOneSecond()).isEqualTo(10);
+  }
+
+  @Test
+  void isTickedByTheSweepWithoutWork() {
+    startServing();
+    simulation.runFor(Duration.ofMillis(300));
+    getListener().tickCount = 0;
+
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getListener().tickCount).isEqualTo(2);
+  }
+
+  private int countTicksInOneSecond() {
+    getListener().tickCount = 0;
+    simulation.runFor(Duration.ofSeconds(1));
+    return getListener().tickCount;
+  }
+
+  @Test
   void commitWaitsForTheLocalSync() {
     startServing();
     machine.getDisk().stall(DISK_STALL);

@@ -13,6 +13,11 @@ final class RecordingListener implements PrimaryListener {
   /** The commit sequence at the last {@link #onCommitsFinished}. */
   long reportedCommitSequence;
 
+  int tickCount;
+
+  /** The result of {@link #hasTickWork}. */
+  boolean busy;
+
   RecordingListener(Primary primary) {
     this.primary = primary;
   }
@@ -33,5 +38,15 @@ final class RecordingListener implements PrimaryListener {
   }
 
   @Override
-  public void onTick(long nowNanos) {}
+  public void onTick(long nowNanos) {
+    tickCount++;
+  }
+
+  @Override
+  public boolean hasTickWork() {
+    return busy;
+  }
+
+  @Override
+  public void onActivated() {}
 }

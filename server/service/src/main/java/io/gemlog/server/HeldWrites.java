@@ -51,6 +51,10 @@ final class HeldWrites {
     this.services = services;
   }
 
+  boolean isEmpty() {
+    return writesByRequest.isEmpty();
+  }
+
   boolean containsRequest(long clientId, long requestId) {
     return !writesByRequest.isEmpty()
         && writesByRequest.containsKey(new RequestKey(clientId, requestId));

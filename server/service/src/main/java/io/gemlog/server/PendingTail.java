@@ -233,6 +233,11 @@ final class PendingTail {
     }
   }
 
+  /** See {@link TtlClock#resume}. */
+  void resumeClock() {
+    ttlRecorder.resumeClock();
+  }
+
   void expireLogs(long nowNanos) {
     ttlRecorder.onTick();
     expiry.runTimers(

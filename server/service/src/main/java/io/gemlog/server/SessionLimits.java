@@ -61,12 +61,16 @@ final class SessionLimits {
     return null;
   }
 
+  void advanceClock(long nowNanos) {
+    sessionClock.advanceTime(nowNanos, pendingSessions.getHorizonMillis());
+  }
+
   /**
    * Raises the horizon once per half of its length, if that drops a session. An idle shard writes
    * nothing.
    */
   void expireSessions(long nowNanos) {
-    sessionClock.advanceTime(nowNanos, pendingSessions.getHorizonMillis());
+    advanceClock(nowNanos);
     if (nowNanos >= nextSessionExpiryNanos) {
       long lifetimeMillis = services.settings.deduplicationHorizonMillis();
       nextSessionExpiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis / 2);

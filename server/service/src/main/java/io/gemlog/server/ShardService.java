@@ -116,6 +116,7 @@ final class ShardService implements PrimaryListener {
 
   /** Responds to a valid {@code write}, now or later. */
   void submitWrite(ClientSession session, Write write) {
+    primary.activate();
     writes.submitWrite(session, write);
   }
 
@@ -346,6 +347,22 @@ final class ShardService implements PrimaryListener {
     if (executor != null && !primary.getConfiguration().isSealed()) {
       executor.getSessionLimits().expireSessions(nowNanos);
       executor.getTail().expireLogs(nowNanos);
+    }
+  }
+
+  @Override
+  public boolean hasTickWork() {
+    return writes.hasWaitingWrites()
+        || !commitWaiters.isEmpty()
+        || getStorage().hasExpiringLogs()
+        || (executor != null && executor.hasTickWork());
+  }
+
+  @Override
+  public void onActivated() {
+    if (executor != null) {
+      executor.getSessionLimits().advanceClock(services.loop.getNanoTime());
+      executor.getTail().resumeClock();
     }
   }
 }

@@ -34,12 +34,20 @@ final class TtlClock {
     return elapsedNanos + Math.max(0, runningNanos - graceNanos);
   }
 
+  /** Skips an interval without ticks, in which the shard had no TTL. */
+  void resume() {
+    advanceTime(/* available= */ true);
+  }
+
   void onTick(boolean stalled) {
+    advanceTime(!stalled && loop.getNanoTime() - tickNanos <= MAX_TICK_NANOS);
+  }
+
+  private void advanceTime(boolean available) {
     long nowNanos = loop.getNanoTime();
     long intervalNanos = nowNanos - tickNanos;
     elapsedNanos = getNanos();
     tickNanos = nowNanos;
-    boolean available = !stalled && intervalNanos <= MAX_TICK_NANOS;
     graceNanos =
         Math.clamp(graceNanos + (available ? -intervalNanos : intervalNanos), 0, MAX_GRACE_NANOS);
   }

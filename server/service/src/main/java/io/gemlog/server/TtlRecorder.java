@@ -66,6 +66,10 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
     return clock.getNanos();
   }
 
+  void resumeClock() {
+    clock.resume();
+  }
+
   void onTick() {
     clock.onTick(primary.isStalled());
     appendSampleIfDue(storage.getMinTtlSeconds());

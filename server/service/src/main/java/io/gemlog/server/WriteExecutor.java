@@ -91,6 +91,10 @@ final class WriteExecutor {
     }
   }
 
+  boolean hasTickWork() {
+    return responses.isStalled() || !heldWrites.isEmpty();
+  }
+
   /** Decides the held writes whose predecessors have not arrived in time. */
   void expireHeldWrites(long nowNanos) {
     for (HeldWrite held; (held = heldWrites.pollExpired(nowNanos)) != null; ) {

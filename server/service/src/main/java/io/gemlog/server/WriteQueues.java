@@ -135,6 +135,10 @@ final class WriteQueues extends FairTask {
     return false;
   }
 
+  boolean hasWaitingWrites() {
+    return !queuesByClient.isEmpty();
+  }
+
   void onTick() {
     if (!readyQueues.isEmpty()) {
       List.copyOf(readyQueues).forEach(ClientQueue::onTick);
