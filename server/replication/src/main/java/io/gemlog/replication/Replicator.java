@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
@@ -41,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,7 +126,7 @@ public final class Replicator {
     storage.setListener(events);
     views.addListener(this::onViewChanged);
     onViewChanged(views.getView().getDeltaAfter(0));
-    loop.scheduleRepeatedly(context.detector().getTickNanos(), this::onDetectorTick);
+    peers.getProbeSchedule().startTicks(this::onDetectorTick);
   }
 
   public @Nullable Backup findBackup(int shard) {
@@ -184,6 +186,9 @@ public final class Replicator {
         sharesWithNewServer |= !sharingServerIds.containsAll(configuration.getServerIds());
       }
     }
+    if (!changedReplicas.isEmpty()) {
+      context.peers().getProbeSchedule().requireFullRate();
+    }
     if (!delta.servers().isEmpty()) {
       watchPeers();
       evaluateReplicas();
@@ -221,7 +226,7 @@ public final class Replicator {
     replicas.forEach(Replica::onPeersChanged);
   }
 
-  private void onDetectorTick() {
+  private void onDetectorTick(long elapsedNanos) {
     if (closed) {
       return;
     }
@@ -231,7 +236,7 @@ public final class Replicator {
         .peers()
         .getSilenceMonitor()
         .setAvailable(!context.detector().isQuarantined() && !context.departure().hasStarted());
-    nanosSinceTick += context.detector().getTickNanos();
+    nanosSinceTick += elapsedNanos;
     if (nanosSinceTick >= ReplicationSettings.TICK_NANOS) {
       nanosSinceTick -= ReplicationSettings.TICK_NANOS;
       onTick(nowNanos);
@@ -240,7 +245,11 @@ public final class Replicator {
 
   private void onTick(long nowNanos) {
 
-    context.throttle().onTick(replicas.size(), context.listeners().isBacklogged());
+    boolean backlogged = context.listeners().isBacklogged();
+    if (backlogged) {
+      context.metrics().add(Metric.BACKLOGGED_MILLISECONDS_TOTAL, TimeUnit.NANOSECONDS.toMillis(ReplicationSettings.TICK_NANOS));
+    }
+    context.throttle().onTick(replicas.size(), backlogged);
     if (context.detector().hasFailingReads()
         || context.peers().getWatchedPeers().stream().anyMatch(Peer::hasSlowPath)) {
       // Either can call for the handoff of a settled shard, and changes no status.
@@ -260,6 +269,9 @@ public final class Replicator {
       List<Replica> unsettled = context.ticker().listUnsettledReplicas();
       reporter.reportReplicas(unsettled, nowNanos);
       unsettled.forEach(this::dropUnneededData);
+      if (!unsettled.isEmpty()) {
+        context.peers().getProbeSchedule().requireFullRate();
+      }
     }
     context.departure().onTick(context, replicas);
   }
@@ -336,6 +348,7 @@ public final class Replicator {
   private final class Events implements Peers.Listener, Storage.Listener {
     @Override
     public void onMessage(Peer sender, Message message) {
+      context.peers().getProbeSchedule().recordMessage();
       switch (message) {
         case ShardMessage shardMessage -> onShardMessage(sender, shardMessage);
         case Propose relayed -> context.controllers().send(relayed);
@@ -362,6 +375,7 @@ public final class Replicator {
 
     @Override
     public void onConfirmation() {
+      context.peers().getProbeSchedule().recordMessage();
       context.reads().requestProgress();
     }
 

@@ -7,6 +7,8 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
+import io.gemlog.protocol.message.PeerMessage.Pace;
 import io.gemlog.protocol.message.PeerMessage.ViewMarker;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.runtime.Connection;
@@ -20,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Another data server, which responds to the handshake and to heartbeats. It records all other
+ * Another data server, which responds to the handshake, to heartbeats and to probes. It records all other
  * messages, and sends only what a test passes to it.
  */
 final class ScriptedPeer implements ConnectionHandler {
@@ -51,7 +53,7 @@ final class ScriptedPeer implements ConnectionHandler {
 
   private static Heartbeat createReply(Heartbeat request, Member sender) {
     return new Heartbeat(
-        request.clusterIdHash(), sender, request.counter(), request.counter(), false, 0, 0, false);
+        request.clusterIdHash(), sender, request.counter(), request.counter(), false, 0, 0, false, Pace.FULL);
   }
 
   void sendMessage(Message message) {
@@ -65,6 +67,9 @@ final class ScriptedPeer implements ConnectionHandler {
   @Override
   public void onMessage(Message message) {
     receivedMessages.add(message);
+    if (message instanceof LatencyProbe probe && !probe.reply()) {
+      sendMessage(new LatencyProbe(probe.id(), /* reply= */ true, 0, 0, List.of(), false, 0));
+    }
   }
 
   @Override

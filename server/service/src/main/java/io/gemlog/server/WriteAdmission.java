@@ -77,7 +77,6 @@ final class WriteAdmission {
         new MemoryAccount("expiry timers", MemoryShare.EXPIRY_TIMERS.getBytes(settings));
     this.pendingProperties =
         new MemoryAccount("properties of pending writes", pending.getLimitBytes());
-    node.loop().scheduleRepeatedly(ReplicationSettings.TICK_NANOS, this::sampleBacklog);
   }
 
   static int estimateBytes(Write write) {
@@ -155,14 +154,6 @@ final class WriteAdmission {
 
   boolean isBacklogged() {
     return (queueCount > 0 && isWindowFull(/* countsStalled= */ false)) || storage.isOverloaded();
-  }
-
-  private void sampleBacklog() {
-    if (isBacklogged()) {
-      metrics.add(
-          Metric.BACKLOGGED_MILLISECONDS_TOTAL,
-          TimeUnit.NANOSECONDS.toMillis(ReplicationSettings.TICK_NANOS));
-    }
   }
 
   @Nullable String findExhaustedCapacity(

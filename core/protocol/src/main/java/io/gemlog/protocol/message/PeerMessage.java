@@ -42,7 +42,8 @@ public sealed interface PeerMessage extends Message {
       boolean replyRequested,
       long stallMicros,
       long syncMicros,
-      boolean quarantined)
+      boolean quarantined,
+      Pace pace)
       implements PeerMessage {
 
     @Override
@@ -51,6 +52,7 @@ public sealed interface PeerMessage extends Message {
       sender.writeTo(writer);
       writer.writeVarLong(counter).writeVarLong(echoedCounter).writeBoolean(replyRequested);
       writer.writeVarLong(stallMicros).writeVarLong(syncMicros).writeBoolean(quarantined);
+      writer.writeBoolean(pace.quiet).writeBoolean(pace.alert).writeBoolean(pace.monitorRequested);
     }
 
     static Heartbeat readFrom(ByteReader reader) {
@@ -62,8 +64,20 @@ public sealed interface PeerMessage extends Message {
           reader.readBoolean(),
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readBoolean());
+          reader.readBoolean(),
+          new Pace(reader.readBoolean(), reader.readBoolean(), reader.readBoolean()));
     }
+  }
+
+  /**
+   * How often the sender of a {@link Heartbeat} probes, and what it asks of the recipient.
+   *
+   * @param quiet whether the sender omits most heartbeats, unless they are requested
+   * @param alert asks the recipient to probe all of its peers at the full rate
+   * @param monitorRequested asks the recipient to probe the sender at the full rate
+   */
+  record Pace(boolean quiet, boolean alert, boolean monitorRequested) {
+    public static final Pace FULL = new Pace(false, false, false);
   }
 
   /**

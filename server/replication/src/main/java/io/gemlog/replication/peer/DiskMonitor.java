@@ -54,6 +54,11 @@ final class DiskMonitor {
     return quarantined;
   }
 
+  /** Returns whether this server's disk needs a comparison with those of its peers. */
+  boolean isInDoubt() {
+    return quarantined || isStalled() || storage.getSyncLatencyNanos() >= SLOW_MARGIN_NANOS || fullAloneNanos > 0;
+  }
+
   boolean isStalled() {
     return storage.getStallNanos() >= STALL_NANOS;
   }

@@ -3,6 +3,7 @@ package io.gemlog.replication.peer;
 import static io.gemlog.replication.ReplicationSettings.TICKS_PER_HEARTBEAT;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.NodeContext;
@@ -23,6 +24,7 @@ public final class FailureDetector {
   private final Member self;
   private final Storage storage;
   private final Peers peers;
+  private final ProbeSchedule schedule;
   private final DiskMonitor diskMonitor;
   private final FullDisks fullDisks;
   private final int clusterIdHash;
@@ -32,7 +34,6 @@ public final class FailureDetector {
   private final long maxGapNanos;
 
   private long lastTickNanos;
-  private long tickCount;
   private long heartbeatCounter;
 
   public FailureDetector(
@@ -41,6 +42,7 @@ public final class FailureDetector {
     this.self = self;
     this.storage = storage;
     this.peers = peers;
+    this.schedule = peers.getProbeSchedule();
     this.diskMonitor = new DiskMonitor(storage, settings);
     this.fullDisks = new FullDisks(self, storage, peers, node.loop().getNanoTime());
     this.clusterIdHash =
@@ -48,11 +50,6 @@ public final class FailureDetector {
     this.tickNanos = settings.getDetectorTickNanos();
     this.maxGapNanos = (TICKS_PER_HEARTBEAT + 1) * tickNanos;
     this.lastTickNanos = node.loop().getNanoTime();
-  }
-
-  /** Returns the interval at which to call {@link #onTick}. */
-  public long getTickNanos() {
-    return tickNanos;
   }
 
   public FullDisks getFullDisks() {
@@ -72,26 +69,33 @@ public final class FailureDetector {
     return diskMonitor.isQuarantined();
   }
 
-  /** Updates all statuses and sends heartbeats. */
+  /** Updates all statuses and sends heartbeats, at each tick of the {@link ProbeSchedule}. */
   public void onTick(long nowNanos) {
-    long pauseNanos = Math.max(0, nowNanos - lastTickNanos - 2 * tickNanos);
+    long pauseNanos = Math.max(0, nowNanos - lastTickNanos - schedule.getIntervalNanos() - tickNanos);
     diskMonitor.onTick(nowNanos, nowNanos - lastTickNanos - pauseNanos, peers.getWatchedPeers());
     lastTickNanos = nowNanos;
     if (pauseNanos > 2 * TICKS_PER_HEARTBEAT * tickNanos) {
       LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));
     }
-    boolean heartbeatDue = ++tickCount % TICKS_PER_HEARTBEAT == 0;
+    boolean heartbeatDue = schedule.isHeartbeatDue();
     for (Peer peer : peers.getWatchedPeers()) {
       PeerHealth health = peer.getHealth();
       peer.discountPause(pauseNanos, nowNanos);
+      if (schedule.isQuiet() && !health.tryDiscountSilence(nowNanos)) {
+        schedule.requireFullRate();
+      }
       // Probing on every tick keeps a few lost datagrams from looking like a failure.
       boolean overdue = health.getSilenceNanos(nowNanos) > maxGapNanos;
       if (overdue) {
         node.network().refreshAddress(peer.getAddress());
       }
       boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
-      if (heartbeatDue || probing || pauseNanos > 0 || diskMonitor.isStalled()) {
-        sendHeartbeat(peer, health.getReceivedCounter(), overdue || peers.isSpare(peer));
+      if (heartbeatDue || probing || (pauseNanos > 0 && !schedule.isQuiet()) || diskMonitor.isStalled()) {
+        boolean needsReply = overdue || schedule.isQuiet() || health.getPace().quiet() || peers.isSpare(peer);
+        sendHeartbeat(peer, health.getReceivedCounter(), needsReply);
+        if (schedule.isQuiet()) {
+          health.expectEcho(heartbeatCounter);
+        }
       }
       if (heartbeatDue) {
         peer.announceView();
@@ -100,6 +104,25 @@ public final class FailureDetector {
     fullDisks.onTick(nowNanos, heartbeatDue);
     peers.latencyMonitor.onTick(nowNanos, heartbeatDue);
     peers.onTick(nowNanos);
+    if (schedule.isRoundDue()) {
+      peers.requestClockReadings();
+    }
+    checkForFaults(nowNanos);
+  }
+
+  /** The verdict on a peer needs the measurements of others, until that peer has failed. */
+  private void checkForFaults(long nowNanos) {
+    if (diskMonitor.isInDoubt()) {
+      schedule.raiseAlert();
+    }
+    for (Peer peer : peers.getWatchedPeers()) {
+      if (peer.getStatus() == PeerStatus.FAILED) {
+        schedule.requireFullRate();
+      } else if (peer.getStatus() != PeerStatus.HEALTHY
+          || peer.getLatency().getLateness() != Lateness.NONE) {
+        schedule.raiseAlert();
+      }
+    }
   }
 
   public void onHeartbeat(Heartbeat heartbeat) {
@@ -109,6 +132,9 @@ public final class FailureDetector {
     // it.
     if (peer != null && heartbeat.echoedCounter() <= heartbeatCounter) {
       peer.getHealth().recordHeartbeat(heartbeat, node.loop().getNanoTime());
+      if (heartbeat.pace().alert()) {
+        schedule.requireFullRate();
+      }
       if (heartbeat.replyRequested()) {
         sendHeartbeat(peer, heartbeat.counter(), /* replyRequested= */ false);
       }
@@ -125,7 +151,8 @@ public final class FailureDetector {
             replyRequested,
             TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
             TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
-            diskMonitor.isQuarantined());
+            diskMonitor.isQuarantined(),
+            schedule.getPace(peer));
     node.network().sendDatagram(peer.getAddress(), heartbeat);
   }
 }

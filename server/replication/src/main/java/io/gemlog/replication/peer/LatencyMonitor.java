@@ -136,10 +136,10 @@ final class LatencyMonitor {
 
   /** Returns for how long this server has been paused, judging by its overdue tick. */
   private long getPauseNanos(long nowNanos) {
-    return Math.max(0, nowNanos - lastTickNanos - settings.getDetectorTickNanos());
+    return Math.max(0, nowNanos - lastTickNanos - peers.getProbeSchedule().getIntervalNanos());
   }
 
-  /** Probes each peer with its heartbeat, and on every tick while it has recently been overdue. */
+  /** Probes each peer by the {@link ProbeSchedule}, and on every tick while it has recently been overdue. */
   void onTick(long nowNanos, boolean heartbeatDue) {
     long pauseNanos = getPauseNanos(nowNanos);
     long elapsedNanos = nowNanos - lastTickNanos - pauseNanos;
@@ -167,7 +167,7 @@ final class LatencyMonitor {
         peer.probing.lastReceived = null;
       }
       // Without a link, the probe waits for one, which counts as delay.
-      if (!latency.isAwaitingReply() && (heartbeatDue || latency.getLateness() != Lateness.NONE)) {
+      if (!latency.isAwaitingReply() && (peers.getProbeSchedule().isProbeDue(peer) || latency.getLateness() != Lateness.NONE)) {
         latency.startProbe(nowNanos);
         boolean padded = peer.equals(paddedPeer);
         peer.probing.paddedId = padded ? latency.getUnansweredProbeId() : 0;

@@ -2,6 +2,7 @@ package io.gemlog.replication.peer;
 
 import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.Pace;
 import io.gemlog.protocol.message.PeerMessage.SpaceReport;
 import io.gemlog.replication.ReplicationSettings;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,11 @@ final class PeerHealth {
   private long stallNanos;
   private long syncNanos;
   private boolean quarantined;
+  private Pace pace = Pace.FULL;
+
+  /** The counter of the last heartbeat that this server sent while it was quiet. */
+  private long requestedCounter;
+
   private boolean leaving;
   private boolean stopped;
   private SpaceReport spaceReport = SpaceReport.AMPLE;
@@ -52,6 +58,27 @@ final class PeerHealth {
     roundTripNanos = Math.min(nowNanos, roundTripNanos + pauseNanos);
   }
 
+  void expectEcho(long counter) {
+    requestedCounter = counter;
+  }
+
+  /**
+   * Discounts the silence so far, for which a quiet server has not asked. Returns false instead if
+   * an {@linkplain #expectEcho expected} echo is missing.
+   */
+  boolean tryDiscountSilence(long nowNanos) {
+    if (echoedCounter < requestedCounter) {
+      requestedCounter = 0;
+      return false;
+    }
+    roundTripNanos = nowNanos;
+    return true;
+  }
+
+  Pace getPace() {
+    return pace;
+  }
+
   void recordHeartbeat(Heartbeat heartbeat, long nowNanos) {
     if (heartbeat.counter() <= receivedCounter) {
       return;
@@ -60,6 +87,7 @@ final class PeerHealth {
     stallNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.stallMicros());
     syncNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.syncMicros());
     quarantined = heartbeat.quarantined();
+    pace = heartbeat.pace();
     if (heartbeat.echoedCounter() > echoedCounter) {
       // The first heartbeat may follow a start, and a silence past the timeout was a failure.
       long silenceNanos = getSilenceNanos(nowNanos);

@@ -69,6 +69,7 @@ public final class Peers {
   final LatencyMonitor latencyMonitor;
   final Connectivity connectivity;
 
+  private final ProbeSchedule probeSchedule;
   private final SilenceMonitor silenceMonitor;
   private final NodeContext node;
   private final ReplicationSettings settings;
@@ -103,14 +104,18 @@ public final class Peers {
     this.controllers = controllers;
     this.handshake = Handshake.of(node);
     this.listener = listener;
+    this.probeSchedule = new ProbeSchedule(node.loop(), settings, views.getView(), this, self.serverId());
     this.silenceMonitor = new SilenceMonitor(node.loop(), settings, self, controllers, this);
     this.connectivity = new Connectivity(settings);
     this.latencyMonitor =
         new LatencyMonitor(
             node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
     controllers.setVerdictHandler(this::applyVerdicts);
-    node.loop().scheduleRepeatedly(ClusterClock.READING_INTERVAL_NANOS, this::requestClockReadings);
     this.heldMemory = new MemoryAccount("messages ahead of the view", settings.maxPendingBytes());
+  }
+
+  public ProbeSchedule getProbeSchedule() {
+    return probeSchedule;
   }
 
   public SilenceMonitor getSilenceMonitor() {
@@ -289,7 +294,7 @@ public final class Peers {
     updateClockSources();
   }
 
-  private void requestClockReadings() {
+  void requestClockReadings() {
     updateClockSources();
     watchedPeers.forEach(Peer::requestClockReading);
   }
@@ -348,6 +353,7 @@ public final class Peers {
   }
 
   private void onStatusChanged() {
+    probeSchedule.raiseAlert();
     watchServers(sharingServerIds);
     listener.onStatusChanged();
     latencyMonitor.requestObservation();

@@ -86,6 +86,9 @@ public final class SilenceMonitor {
         startTicking(nowNanos);
       }
     }
+    if (anySilent) {
+      peers.getProbeSchedule().raiseAlert();
+    }
     if (anySilent || hasReportedSilence) {
       sendObservation();
     }

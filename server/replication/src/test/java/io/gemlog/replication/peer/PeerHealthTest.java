@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.PeerMessage.Pace;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import java.util.concurrent.TimeUnit;
@@ -99,7 +100,7 @@ class PeerHealthTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(intervalMillis);
       counter++;
       health.recordHeartbeat(
-          new Heartbeat(0, new Member(2, 1), counter, counter, false, 0, 0, false), nowNanos);
+          new Heartbeat(0, new Member(2, 1), counter, counter, false, 0, 0, false, Pace.FULL), nowNanos);
     }
   }
 
