@@ -6,7 +6,10 @@ import io.gemlog.storage.ShardStorage;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Derives a server's gauges from its unsettled replicas, including the time that catch-up still needs. */
+/**
+ * Derives a server's gauges from its unsettled replicas, including the time that catch-up still
+ * needs.
+ */
 final class ReplicaGauges {
   private final ReplicationContext context;
 

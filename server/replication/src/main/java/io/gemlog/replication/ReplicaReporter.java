@@ -10,11 +10,9 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
-import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.Storage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +67,7 @@ final class ReplicaReporter {
                 context.self(),
                 storage.getDurableLogPosition(),
                 context.detector().isQuarantined(),
-context.loads().takeLoads(nowNanos),
+                context.loads().takeLoads(nowNanos),
                 !context.detector().getFullDisks().acceptsMoves()));
   }
 

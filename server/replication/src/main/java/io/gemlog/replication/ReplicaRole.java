@@ -33,7 +33,9 @@ interface ReplicaRole {
    */
   default void evaluateMembership() {}
 
-  /** Does periodic work, every {@link ReplicationSettings#TICK_NANOS} while the replica is active. */
+  /**
+   * Does periodic work, every {@link ReplicationSettings#TICK_NANOS} while the replica is active.
+   */
   default void onTick(long nowNanos) {}
 
   /** Returns whether the next tick may have an effect although no event precedes it. */

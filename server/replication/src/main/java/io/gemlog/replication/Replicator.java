@@ -247,7 +247,11 @@ public final class Replicator {
 
     boolean backlogged = context.listeners().isBacklogged();
     if (backlogged) {
-      context.metrics().add(Metric.BACKLOGGED_MILLISECONDS_TOTAL, TimeUnit.NANOSECONDS.toMillis(ReplicationSettings.TICK_NANOS));
+      context
+          .metrics()
+          .add(
+              Metric.BACKLOGGED_MILLISECONDS_TOTAL,
+              TimeUnit.NANOSECONDS.toMillis(ReplicationSettings.TICK_NANOS));
     }
     context.throttle().onTick(replicas.size(), backlogged);
     if (context.detector().hasFailingReads()

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongCounterMap;
 
-/** The records that a server's primaries have committed since its last report. Owned by the loop. */
+/**
+ * The records that a server's primaries have committed since its last report. Owned by the loop.
+ */
 final class ShardLoads {
   private final Long2LongCounterMap recordCountsByShard = new Long2LongCounterMap(0);
   private long startNanos;

@@ -42,6 +42,9 @@ final class Survivors {
         failed.add(member);
       }
     }
+    if (!confident && isAwaitingLastTimeout(context, others)) {
+      return List.of();
+    }
     int removableCount =
         confident ? new WitnessSelector(context, configuration).countDispensableCopies() : 0;
     // A shard waits long for a failed sole member, so only one member is absent for being slow.
@@ -56,6 +59,27 @@ final class Survivors {
       }
     }
     return failed;
+  }
+
+  /**
+   * The peers of an isolated server time out a few ticks apart. Removing the first alone would
+   * release no write, and cost the connected side a member.
+   */
+  private static boolean isAwaitingLastTimeout(ReplicationContext context, List<Member> others) {
+    Peers peers = context.peers();
+    if (peers.countPeers(PeerStatus.SUSPECTED) < peers.getWatchedPeers().size()) {
+      return false;
+    }
+    for (Member member : others) {
+      Peer peer = peers.findPeer(member);
+      if (peer != null
+          && peer.getStatus() != PeerStatus.FAILED
+          && peer.getUnresponsiveNanos(context.loop().getNanoTime())
+              >= context.settings().soleFailureTimeoutNanos()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Only lasting slowness justifies leaving a sole member. */

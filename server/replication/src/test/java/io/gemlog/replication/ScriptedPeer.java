@@ -22,8 +22,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Another data server, which responds to the handshake, to heartbeats and to probes. It records all other
- * messages, and sends only what a test passes to it.
+ * Another data server, which responds to the handshake, to heartbeats and to probes. It records all
+ * other messages, and sends only what a test passes to it.
  */
 final class ScriptedPeer implements ConnectionHandler {
   private final SimulatedProcess process;
@@ -53,7 +53,15 @@ final class ScriptedPeer implements ConnectionHandler {
 
   private static Heartbeat createReply(Heartbeat request, Member sender) {
     return new Heartbeat(
-        request.clusterIdHash(), sender, request.counter(), request.counter(), false, 0, 0, false, Pace.FULL);
+        request.clusterIdHash(),
+        sender,
+        request.counter(),
+        request.counter(),
+        false,
+        0,
+        0,
+        false,
+        Pace.FULL);
   }
 
   void sendMessage(Message message) {

@@ -13,7 +13,6 @@ import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.Settings;
 import io.gemlog.storage.Storage;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 

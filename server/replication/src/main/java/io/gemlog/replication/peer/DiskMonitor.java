@@ -56,7 +56,10 @@ final class DiskMonitor {
 
   /** Returns whether this server's disk needs a comparison with those of its peers. */
   boolean isInDoubt() {
-    return quarantined || isStalled() || storage.getSyncLatencyNanos() >= SLOW_MARGIN_NANOS || fullAloneNanos > 0;
+    return quarantined
+        || isStalled()
+        || storage.getSyncLatencyNanos() >= SLOW_MARGIN_NANOS
+        || fullAloneNanos > 0;
   }
 
   boolean isStalled() {

@@ -71,7 +71,8 @@ public final class FailureDetector {
 
   /** Updates all statuses and sends heartbeats, at each tick of the {@link ProbeSchedule}. */
   public void onTick(long nowNanos) {
-    long pauseNanos = Math.max(0, nowNanos - lastTickNanos - schedule.getIntervalNanos() - tickNanos);
+    long pauseNanos =
+        Math.max(0, nowNanos - lastTickNanos - schedule.getIntervalNanos() - tickNanos);
     diskMonitor.onTick(nowNanos, nowNanos - lastTickNanos - pauseNanos, peers.getWatchedPeers());
     lastTickNanos = nowNanos;
     if (pauseNanos > 2 * TICKS_PER_HEARTBEAT * tickNanos) {
@@ -90,8 +91,12 @@ public final class FailureDetector {
         node.network().refreshAddress(peer.getAddress());
       }
       boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
-      if (heartbeatDue || probing || (pauseNanos > 0 && !schedule.isQuiet()) || diskMonitor.isStalled()) {
-        boolean needsReply = overdue || schedule.isQuiet() || health.getPace().quiet() || peers.isSpare(peer);
+      if (heartbeatDue
+          || probing
+          || (pauseNanos > 0 && !schedule.isQuiet())
+          || diskMonitor.isStalled()) {
+        boolean needsReply =
+            overdue || schedule.isQuiet() || health.getPace().quiet() || peers.isSpare(peer);
         sendHeartbeat(peer, health.getReceivedCounter(), needsReply);
         if (schedule.isQuiet()) {
           health.expectEcho(heartbeatCounter);

@@ -139,7 +139,10 @@ final class LatencyMonitor {
     return Math.max(0, nowNanos - lastTickNanos - peers.getProbeSchedule().getIntervalNanos());
   }
 
-  /** Probes each peer by the {@link ProbeSchedule}, and on every tick while it has recently been overdue. */
+  /**
+   * Probes each peer by the {@link ProbeSchedule}, and on every tick while it has recently been
+   * overdue.
+   */
   void onTick(long nowNanos, boolean heartbeatDue) {
     long pauseNanos = getPauseNanos(nowNanos);
     long elapsedNanos = nowNanos - lastTickNanos - pauseNanos;
@@ -167,7 +170,9 @@ final class LatencyMonitor {
         peer.probing.lastReceived = null;
       }
       // Without a link, the probe waits for one, which counts as delay.
-      if (!latency.isAwaitingReply() && (peers.getProbeSchedule().isProbeDue(peer) || latency.getLateness() != Lateness.NONE)) {
+      if (!latency.isAwaitingReply()
+          && (peers.getProbeSchedule().isProbeDue(peer)
+              || latency.getLateness() != Lateness.NONE)) {
         latency.startProbe(nowNanos);
         boolean padded = peer.equals(paddedPeer);
         peer.probing.paddedId = padded ? latency.getUnansweredProbeId() : 0;

@@ -10,7 +10,6 @@ import io.gemlog.protocol.message.PeerMessage.Leaving;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.ReplicationSettings;
-import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.ViewTracker;
@@ -104,7 +103,8 @@ public final class Peers {
     this.controllers = controllers;
     this.handshake = Handshake.of(node);
     this.listener = listener;
-    this.probeSchedule = new ProbeSchedule(node.loop(), settings, views.getView(), this, self.serverId());
+    this.probeSchedule =
+        new ProbeSchedule(node.loop(), settings, views.getView(), this, self.serverId());
     this.silenceMonitor = new SilenceMonitor(node.loop(), settings, self, controllers, this);
     this.connectivity = new Connectivity(settings);
     this.latencyMonitor =

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * Decides when the {@link FailureDetector} ticks, and which peers it then probes.
  *
  * <p>At the <i>full rate</i>, every peer gets a heartbeat and a probe in each heartbeat interval. A
- * server with little traffic and no sign of a fault is <i>quiet</i>: it sends those every 2 s,
- * and probes in each interval only the peers that have named it their <i>monitor</i>. A sign of a
- * fault raises an <i>alert</i>, which returns the server and its peers to the full rate at once.
- * Owned by the loop. See journal/idle-servers.md.
+ * server with little traffic and no sign of a fault is <i>quiet</i>: it sends those every 2 s, and
+ * probes in each interval only the peers that have named it their <i>monitor</i>. A sign of a fault
+ * raises an <i>alert</i>, which returns the server and its peers to the full rate at once. Owned by
+ * the loop. See journal/idle-servers.md.
  */
 public final class ProbeSchedule {
   /** Such a cluster keeps the full rate, which costs each server five peers at most. */

@@ -100,7 +100,8 @@ class PeerHealthTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(intervalMillis);
       counter++;
       health.recordHeartbeat(
-          new Heartbeat(0, new Member(2, 1), counter, counter, false, 0, 0, false, Pace.FULL), nowNanos);
+          new Heartbeat(0, new Member(2, 1), counter, counter, false, 0, 0, false, Pace.FULL),
+          nowNanos);
     }
   }
 

@@ -101,7 +101,9 @@ final class QuietClusterScenarioTest extends ClusterScenario {
     return cluster.getServer(shard.members().get(index).serverId());
   }
 
-  /** Returns the probes, heartbeats and replies that a server sends per second, over the next 2 s. */
+  /**
+   * Returns the probes, heartbeats and replies that a server sends per second, over the next 2 s.
+   */
   private int measureProbeRate() {
     probeCount = 0;
     runFor(ofSeconds(2));
