@@ -73,6 +73,10 @@ final class RandomValues {
       // In version 2, a point of epoch 0 stands for an epoch boundary, which a reader discards.
       values[0] = Math.max(1, (long) values[0]);
     }
+    if (recordClass == ControllerMessage.Padding.class) {
+      // Its encoding has that many bytes.
+      values[0] = random.nextInt(1 << 10);
+    }
     return recordClass.getDeclaredConstructor(types).newInstance(values);
   }
 
