@@ -1,14 +1,12 @@
-/* The controllers reboot, and their log may return to a snapshot. The servers' disks are intact.
- * controllers.md describes the property and the rules. */
+/* The controllers reboot, and their log may return to a snapshot. The servers' disks are intact,
+ * but a server may lose power before it has stored its view. controllers.md describes the property
+ * and the rules. */
 
 #ifndef VERSIONS
 #define VERSIONS 4
 #endif
 #ifndef RECORDS
 #define RECORDS 2
-#endif
-#ifndef REBOOTS
-#define REBOOTS 1
 #endif
 #define SERVERS 3
 #define ALL_SERVERS 7
@@ -17,6 +15,12 @@
 #define VIEW_ADOPTION 2
 #define OUTDATED_FLOOR 3
 #define AWAITED_HOLDERS 4
+#define AWAITED_AT_FENCE 5
+#define STORED_COMMIT 6
+#define STORED_FENCE 7
+#define STORED_JOIN 8
+#define STORED_SOLE_MEMBER 9
+#define ESTABLISHED_WITNESS 10
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -28,132 +32,187 @@
 #define WHEN(condition) if :: else :: (condition) ->
 #define END fi
 
-/* `timeline` is the number of reboots before the decision, and tells equal versions apart. */
+/* `copies` are the members and the witnesses. */
 typedef Configuration {
-  byte version;
-  byte timeline;
-  byte members
+  unsigned version : 3;
+  unsigned is_fenced : 1;
+  unsigned members : 3;
+  unsigned copies : 3
 }
 
 typedef Log {
   Configuration current;
-  byte floor;
-  bool is_floor_outdated;
-  byte awaited_servers
+  byte floor
 }
 
 Log log, snapshot;
-Configuration views[SERVERS];
+bool has_rebooted, is_floor_outdated;
+byte awaited_servers, possible_successors;
+
+/* A server learns of a version at the moment of acting on it, so only what it stores is state. */
+Configuration stored[SERVERS];
+
+/* The possible successors in the proposals that each server has stored for that version. */
+byte proposed_successors[SERVERS];
+
+/* The witnesses that have seen a commit since their appointment. */
+byte established_witnesses;
 byte tails[SERVERS];
-byte reboot_count;
 
 /* History: the property reads it, and the protocol does not. */
 byte commit_count;
 
 hidden byte i, found, p2_holds;
 
-#define EQUALS(a, b) (a.version == b.version && a.timeline == b.timeline)
-/* Every server is a holder. */
-#define DECIDING_SERVERS \
-  (HAS(AWAITED_HOLDERS) && log.is_floor_outdated && IS_SINGLE(log.current.members) \
-    -> ALL_SERVERS : log.current.members)
-#define IS_FROZEN ((DECIDING_SERVERS & log.awaited_servers) != 0)
+#define IS_CURRENT(configuration) (configuration.version == log.current.version)
+#define IS_FROZEN (((log.current.copies | possible_successors) & awaited_servers) != 0)
 #define CAN_DECIDE (!IS_FROZEN && log.current.version < VERSIONS)
 
 inline copy_configuration(source, target) {
   target.version = source.version;
-  target.timeline = source.timeline;
-  target.members = source.members
+  target.is_fenced = source.is_fenced;
+  target.members = source.members;
+  target.copies = source.copies
 }
 
-inline copy_log(from, to) {
-  copy_configuration(from.current, to.current);
-  to.floor = from.floor;
-  to.is_floor_outdated = from.is_floor_outdated;
-  to.awaited_servers = from.awaited_servers
+/* Merges states that differ only in what nothing reads any more. */
+inline clear_configuration(target) {
+  target.version = 0;
+  target.is_fenced = false;
+  target.members = 0;
+  target.copies = 0
 }
 
-inline publish_members(new_members, proposer) {
-  log.current.version++;
-  log.current.timeline = reboot_count;
-  log.current.members = new_members;
-  log.floor = tails[proposer];
-  log.is_floor_outdated = false;
-  copy_configuration(log.current, views[proposer])
+/* Nothing reads what a server stores after the reboot. */
+inline store_view(server) {
+  WHEN(!has_rebooted && !IS_CURRENT(stored[server]))
+    copy_configuration(log.current, stored[server]);
+    proposed_successors[server] = 0
+  END
 }
 
-/* A sole member commits only up to a floor that the log has accepted. */
-inline try_commit(p) {
-  found = !IS_SINGLE(views[p].members) || (EQUALS(views[p], log.current) && !IS_FROZEN);
+/* Every server is a holder. A new copy has, or could assemble, the records of the proposer. */
+inline publish_copies(new_members, new_copies, proposer) {
   for (i : 0 .. SERVERS - 1) {
-    found = found && (!CONTAINS(views[p].members, i) || EQUALS(views[i], views[p]))
+    WHEN(CONTAINS(new_copies & ~log.current.copies, i)) tails[i] = tails[proposer] END
   }
-  WHEN(found)
+  established_witnesses = established_witnesses & new_copies & ~new_members;
+  log.current.version++;
+  log.current.is_fenced = false;
+  log.current.members = new_members;
+  log.current.copies = new_copies;
+  log.floor = (IS_SINGLE(new_copies) -> tails[proposer] : 0);
+  is_floor_outdated = false
+}
+
+inline await_successors() {
+  possible_successors = (((HAS(AWAITED_HOLDERS) && IS_SINGLE(log.current.copies))
+    || (HAS(AWAITED_AT_FENCE) && log.current.is_fenced)) -> ALL_SERVERS : 0)
+}
+
+/* Running copies commit as if they had shown their views. An undecided proposal keeps them from
+ * committing without its possible successors. */
+inline try_commit(p) {
+  WHEN(!IS_FROZEN)
+    WHEN(HAS(STORED_COMMIT)) store_view(p) END;
     p2_holds = tails[p] == commit_count;
     assert(p2_holds);
     commit_count++;
     for (i : 0 .. SERVERS - 1) {
-      WHEN(CONTAINS(views[p].members, i)) tails[i] = commit_count END
+      WHEN(CONTAINS(log.current.copies, i)) tails[i] = commit_count END
     }
-    WHEN(IS_SINGLE(views[p].members)) log.floor = commit_count END
+    established_witnesses = log.current.copies & ~log.current.members;
+    WHEN(IS_SINGLE(log.current.copies)) log.floor = commit_count END
   END
 }
 
-/* `s` has the highest tail of `responders`, who have all seen the fence. */
-inline try_recover(s, responders) {
-  found = ((responders & log.current.members) != 0
-    || (IS_SINGLE(log.current.members) && tails[s] >= log.floor && !log.is_floor_outdated));
+/* `s` has the highest tail of `responders`. */
+inline try_reopen(s, responders) {
+  found = ((responders & (HAS(ESTABLISHED_WITNESS)
+      -> log.current.members | established_witnesses : log.current.copies)) != 0
+    || (IS_SINGLE(log.current.copies) && tails[s] >= log.floor && !is_floor_outdated));
   for (i : 0 .. SERVERS - 1) {
     found = found && (!CONTAINS(responders, i) || tails[i] <= tails[s])
   }
   WHEN(found)
-    publish_members(SET(s), s);
     for (i : 0 .. SERVERS - 1) {
-      WHEN(CONTAINS(responders, i)) copy_configuration(log.current, views[i]) END
+      WHEN(HAS(STORED_FENCE) && CONTAINS(responders, i)) store_view(i) END
     }
+    publish_copies(SET(s), SET(s), s)
   END
+}
+
+/* The leader makes such a change too, unless it adds a member or leaves one copy. */
+inline change_copies(s, new_members, new_copies) {
+  found = ((HAS(STORED_JOIN) -> new_members & ~log.current.members : 0)
+    | (HAS(STORED_SOLE_MEMBER) && IS_SINGLE(new_copies) -> ALL_SERVERS : 0));
+  WHEN(found != 0 && !has_rebooted)
+    store_view(s);
+    proposed_successors[s] = proposed_successors[s] | found
+  END;
+  publish_copies(new_members, new_copies, s)
 }
 
 inline print_state(step) {
 #ifdef REPLAY
-  printf("> step=%c version=%d members=%d awaited=%d tails=%d%d%d views=%d%d%d\n", step,
-    log.current.version, log.current.members, log.awaited_servers, tails[0], tails[1], tails[2],
-    views[0].version, views[1].version, views[2].version);
+  printf("> step=%c version=%d fenced=%d members=%d copies=%d awaited=%d tails=%d%d%d stored=%d%d%d\n",
+    step, log.current.version, log.current.is_fenced, log.current.members, log.current.copies,
+    awaited_servers, tails[0], tails[1], tails[2],
+    stored[0].version, stored[1].version, stored[2].version);
 #endif
   skip
 }
 
 proctype run_server(byte s) {
-  byte servers;
+  byte servers, witnesses;
+end:
   do
-  :: d_step { !CONTAINS(log.awaited_servers, s) -> copy_configuration(log.current, views[s]); print_state('v') }
-  :: d_step { CONTAINS(views[s].members, s) && commit_count < RECORDS -> try_commit(s); print_state('c') }
+  :: d_step { !has_rebooted -> store_view(s); print_state('v') }
   :: d_step {
-      CONTAINS(log.awaited_servers, s) ->
-      WHEN(HAS(VIEW_ADOPTION) && IS_FROZEN && views[s].version > log.current.version)
-        copy_configuration(views[s], log.current);
-        log.is_floor_outdated = true
+      CONTAINS(log.current.members, s) && !log.current.is_fenced && commit_count < RECORDS ->
+      try_commit(s);
+      print_state('c')
+    }
+  :: d_step {
+      CONTAINS(awaited_servers, s) ->
+      WHEN(HAS(VIEW_ADOPTION) && IS_FROZEN && stored[s].version > log.current.version)
+        copy_configuration(stored[s], log.current);
+        is_floor_outdated = true;
+        await_successors()
       END;
-      log.awaited_servers = log.awaited_servers & ~SET(s);
+      WHEN(IS_FROZEN && IS_CURRENT(stored[s]))
+        possible_successors = possible_successors | proposed_successors[s]
+      END;
+      awaited_servers = awaited_servers & ~SET(s);
+      clear_configuration(stored[s]);
+      proposed_successors[s] = 0;
       print_state('s')
+    }
+  :: d_step { CAN_DECIDE && !log.current.is_fenced ->
+      log.current.version++;
+      log.current.is_fenced = true;
+      print_state('f')
     }
   /* `servers` are the next members, or the responders of a recovery. */
   :: atomic {
-      CAN_DECIDE && !CONTAINS(log.awaited_servers, s) ->
-      select (servers : 1 .. ALL_SERVERS);
-      servers = (servers & ~log.awaited_servers) | SET(s);
+      (CAN_DECIDE && !CONTAINS(awaited_servers, s)
+        && (log.current.is_fenced || CONTAINS(log.current.members, s))) ->
+      if :: servers = SET((s + 1) % SERVERS) :: witnesses = SET((s + 1) % SERVERS) :: skip fi;
       if
-      :: d_step { try_recover(s, servers); print_state('r') }
-      :: d_step {
-          CONTAINS(log.current.members, s) && EQUALS(views[s], log.current) ->
-          for (i : 0 .. SERVERS - 1) {
-            WHEN(CONTAINS(servers, i)) tails[i] = tails[s] END
-          }
-          publish_members(servers, s);
-          print_state('m')
-        }
+      :: servers = servers | SET((s + 2) % SERVERS)
+      :: witnesses = witnesses | SET((s + 2) % SERVERS)
+      :: skip
       fi;
-      servers = 0
+      d_step {
+        servers = (servers & ~awaited_servers) | SET(s);
+        if
+        :: log.current.is_fenced -> try_reopen(s, servers)
+        :: else -> change_copies(s, servers, (servers | (witnesses & ~awaited_servers)))
+        fi;
+        servers = 0;
+        witnesses = 0;
+        print_state('m')
+      }
     }
   od
 }
@@ -162,24 +221,32 @@ init {
   byte index;
   atomic {
     log.current.version = 1;
-    log.current.members = ALL_SERVERS;
-    copy_log(log, snapshot);
+    log.current.members = SET(0) | SET(1);
+    log.current.copies = log.current.members;
+    copy_configuration(log.current, snapshot.current);
     for (index : 0 .. SERVERS - 1) {
-      copy_configuration(log.current, views[index]);
+      store_view(index);
       run run_server(index)
     }
   }
+end:
   do
-  :: d_step { reboot_count < REBOOTS ->
-      copy_log(log, snapshot);
+  :: d_step { !has_rebooted ->
+      copy_configuration(log.current, snapshot.current);
+      snapshot.floor = log.floor;
       print_state('S')
     }
   /* Without the step above directly before it, this is a rollback. */
-  :: d_step { reboot_count < REBOOTS ->
-      reboot_count++;
-      copy_log(snapshot, log);
-      log.awaited_servers = (HAS(AWAITED_VIEWS) -> ALL_SERVERS : 0);
-      log.is_floor_outdated = HAS(OUTDATED_FLOOR);
+  :: d_step { !has_rebooted ->
+      has_rebooted = true;
+      copy_configuration(snapshot.current, log.current);
+      log.floor = snapshot.floor;
+      clear_configuration(snapshot.current);
+      snapshot.floor = 0;
+      established_witnesses = established_witnesses & log.current.copies & ~log.current.members;
+      awaited_servers = (HAS(AWAITED_VIEWS) -> ALL_SERVERS : 0);
+      is_floor_outdated = HAS(OUTDATED_FLOOR);
+      await_successors();
       print_state('R')
     }
   od

@@ -29,7 +29,8 @@ final class BlockedShardSearch {
   /** The servers that have not shown their view since several controllers rebooted. */
   private final Set<Integer> awaitedViewIds;
 
-  private final Set<Integer> outdatedFloorShards;
+  /** By shard. */
+  private final List<List<Integer>> possibleSuccessorIds;
 
   /** By shard. */
   private final List<String> incompleteReasons;
@@ -49,11 +50,10 @@ final class BlockedShardSearch {
             .map(ServerInfo::id)
             .filter(serverId -> state.getAwaitedViewIndex(serverId) > 0)
             .collect(Collectors.toSet());
-    outdatedFloorShards =
+    possibleSuccessorIds =
         IntStream.range(0, view.getShardCount())
-            .filter(shard -> RebootRules.isFloorOutdated(state, shard))
-            .boxed()
-            .collect(Collectors.toSet());
+            .mapToObj(shard -> RebootRules.getPossibleSuccessorIds(state, shard))
+            .toList();
     incompleteReasons =
         IntStream.range(0, view.getShardCount()).mapToObj(state::getIncompleteReason).toList();
   }
@@ -67,7 +67,7 @@ final class BlockedShardSearch {
     BlockedShard frozen =
         describeWait(
             shard,
-            RebootRules.getDecidingServerIds(shard, outdatedFloorShards.contains(shard.shard()))
+            RebootRules.getDecidingServerIds(shard, possibleSuccessorIds.get(shard.shard()))
                 .stream()
                 .filter(awaitedViewIds::contains));
     return frozen != null || degraded.runningMemberCount() > 0

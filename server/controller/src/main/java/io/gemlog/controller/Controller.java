@@ -16,6 +16,7 @@ import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
+import io.gemlog.protocol.message.ControlMessage.UndecidedProposals;
 import io.gemlog.protocol.message.ControllerMessage;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
@@ -268,6 +269,11 @@ public final class Controller implements Node {
             serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
           handleView((int) peer.id(), stored.delta(), stored.diskIncarnation());
+        }
+        case UndecidedProposals undecided when role == Role.SERVER -> {
+          if (leader != null) {
+            leader.getRebootGuard().handleProposals((int) peer.id(), undecided.proposals());
+          }
         }
         case Register register when role == Role.SERVER && isForeignDisk(register) ->
             refusePeer(

@@ -6,6 +6,7 @@ import io.gemlog.controller.state.Command.RecordBoots;
 import io.gemlog.controller.state.Command.ShowView;
 import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.runtime.Connection;
@@ -37,6 +38,7 @@ final class RebootGuard {
   private final Set<Integer> submittedServerIds = new HashSet<>();
 
   private final Map<Integer, Runnable> heldRegistrations = new HashMap<>();
+  private final Map<Integer, List<Proposal>> proposalsByServerId = new HashMap<>();
   private Map<Integer, Long> submittedBootIds = Map.of();
   private long waitStartNanos;
 
@@ -78,7 +80,7 @@ final class RebootGuard {
     requestViews();
     if (loop.getNanoTime() - waitStartNanos >= waitNanos) {
       for (ServerInfo server : state.getView().getServers()) {
-        submitView(new ShowView(server.id(), List.of(), List.of()));
+        submitView(new ShowView(server.id(), List.of(), List.of(), List.of()));
       }
     }
   }
@@ -93,10 +95,20 @@ final class RebootGuard {
     }
   }
 
+  /** Takes the undecided proposals that precede the view of {@code serverId}. */
+  void handleProposals(int serverId, List<Proposal> proposals) {
+    proposalsByServerId.put(serverId, proposals);
+  }
+
   /** Takes a part of a server's stored or current view, if it has all that the log may lack. */
   void handleView(int serverId, ClusterDelta view) {
     if (Math.min(view.afterIndex(), view.index()) <= state.getAwaitedViewIndex(serverId)) {
-      submitView(new ShowView(serverId, view.servers(), view.shards()));
+      submitView(
+          new ShowView(
+              serverId,
+              view.servers(),
+              view.shards(),
+              proposalsByServerId.getOrDefault(serverId, List.of())));
     }
   }
 
@@ -122,6 +134,7 @@ final class RebootGuard {
 
   private void finishView(int serverId) {
     submittedServerIds.remove(serverId);
+    proposalsByServerId.remove(serverId);
     Runnable registration = heldRegistrations.remove(serverId);
     if (registration != null) {
       registration.run();

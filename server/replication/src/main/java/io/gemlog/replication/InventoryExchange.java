@@ -31,6 +31,7 @@ final class InventoryExchange {
   private final ShardConfiguration configuration;
   private final Map<Integer, Received> receivedByServerId = new HashMap<>();
   private long nextSendNanos;
+  private boolean fenceStored;
 
   InventoryExchange(ReplicationContext context, Replica replica) {
     this.context = context;
@@ -39,8 +40,17 @@ final class InventoryExchange {
     this.nextSendNanos = context.loop().getNanoTime();
   }
 
+  /** Must precede any inventory or reopening, since those let another server continue the shard. */
+  void markFenceStored() {
+    fenceStored = true;
+  }
+
+  boolean isFenceStored() {
+    return fenceStored;
+  }
+
   void sendIfDue() {
-    if (context.loop().getNanoTime() >= nextSendNanos && !isRecordingSalvage()) {
+    if (context.loop().getNanoTime() >= nextSendNanos && mayRespond()) {
       nextSendNanos = context.loop().getNanoTime() + SEND_INTERVAL_NANOS;
       Inventory inventory = createInventory();
       configuration.getServerIds().stream()
@@ -51,7 +61,7 @@ final class InventoryExchange {
   }
 
   void onConnected(Peer peer) {
-    if (configuration.involvesServer(peer.getMember().serverId()) && !isRecordingSalvage()) {
+    if (configuration.involvesServer(peer.getMember().serverId()) && mayRespond()) {
       sendInventory(peer, createInventory());
     }
   }
@@ -65,9 +75,10 @@ final class InventoryExchange {
     }
   }
 
-  /** A salvage must not complete before this disk shows that it took part. */
-  private boolean isRecordingSalvage() {
-    return configuration.hasFenceState(Fence.State.SALVAGING) && context.salvages().isWriting();
+  /** A recovery or salvage must not complete before this disk shows that it took part. */
+  private boolean mayRespond() {
+    return fenceStored
+        && !(configuration.hasFenceState(Fence.State.SALVAGING) && context.salvages().isWriting());
   }
 
   void onInventory(Member sender, Inventory inventory) {

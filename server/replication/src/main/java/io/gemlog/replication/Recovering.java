@@ -74,6 +74,14 @@ final class Recovering implements ReplicaRole {
             (source, after, callback) -> segmentReader.readPage(source, after, callback));
     this.twoBoundsSinceNanos = context.loop().getNanoTime();
     this.nextReportNanos = twoBoundsSinceNanos + REPORT_INTERVAL_NANOS;
+    context.storage().sync(this::onFenceStored);
+  }
+
+  private void onFenceStored() {
+    if (!closed) {
+      exchange.markFenceStored();
+      evaluateMembership();
+    }
   }
 
   private void readSegmentPage(
@@ -373,7 +381,7 @@ final class Recovering implements ReplicaRole {
   }
 
   private void reopenOnceDurable(@Nullable RecoveryPoint point, String reason) {
-    if (storage.getDurableSequence() == storage.getLastSequence()) {
+    if (exchange.isFenceStored() && storage.getDurableSequence() == storage.getLastSequence()) {
       replica.proposeReopening(point, reason);
     }
   }

@@ -98,7 +98,7 @@ public final class DataServer implements Node {
   }
 
   private void startReplication(Member self) {
-    viewStore.startWriting();
+    viewStore.startWriting(self);
     replicator = new Replicator(node, self, storage, salvages, views, controllers, metrics, shards);
   }
 

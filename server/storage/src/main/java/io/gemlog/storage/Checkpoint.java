@@ -31,9 +31,9 @@ record Checkpoint(
       indexFiles.add(IndexFile.open(directory, reader));
     }
     PropertyRuns propertyRuns = PropertyRuns.open(directory, reader);
-    // A checkpoint of version 1 or 2 has no branches.
+    // A checkpoint of version 1 or 2 has no trailer.
     if (reader.hasRemaining()) {
-      image = image.withBranches(BranchTable.readFrom(reader));
+      image = image.readTrailer(reader);
     }
     return new Checkpoint(image, runs, indexFiles, propertyRuns);
   }
@@ -48,7 +48,7 @@ record Checkpoint(
     writer.writeList(runs, Run::writeReference);
     writer.writeList(indexFiles, IndexFile::writeReference);
     propertyRuns.writeReferences(writer);
-    image.branches().writeTo(writer);
+    image.writeTrailer(writer);
   }
 
   /** Returns a copy that cannot be saved, and keeps no records or sessions in memory. */

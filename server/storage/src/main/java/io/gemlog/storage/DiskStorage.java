@@ -158,6 +158,17 @@ public final class DiskStorage implements Storage {
   }
 
   @Override
+  public void writeViewFrame(byte[] frame, boolean replacesAll) {
+    groupCommit.logViewFrame(frame, replacesAll);
+    state.viewFrames.addFrame(frame, replacesAll);
+  }
+
+  @Override
+  public List<byte[]> getViewFrames() {
+    return state.viewFrames.getFrames();
+  }
+
+  @Override
   public ShardStorage openShard(int shard) {
     DiskShard storage = shards.get(shard);
     if (storage == null) {

@@ -99,6 +99,16 @@ final class GroupCommit {
     hasUnsubmittedBranchId = true;
   }
 
+  /** Adds a frame of the view, which waits too. */
+  void logViewFrame(byte[] frame, boolean replacesAll) {
+    wal.beginEntry(WalEntryType.VIEW_FRAME);
+    getOpenBatch()
+        .addValue(
+            frame,
+            frame.length,
+            (value, writer) -> ViewFrames.writeEntry(value, replacesAll, writer));
+  }
+
   void addChangedShard(DiskShard shard) {
     changedShards.add(shard);
   }
@@ -109,7 +119,9 @@ final class GroupCommit {
   }
 
   void syncCommitPoints() {
-    if (!changedShards.isEmpty() || hasUnsubmittedBranchId) {
+    if (!changedShards.isEmpty()
+        || hasUnsubmittedBranchId
+        || getOpenBatch().getPayloadBytes() > BatchHeader.PAGE_BYTES) {
       requestSync();
     }
   }

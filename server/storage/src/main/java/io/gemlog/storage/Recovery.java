@@ -49,7 +49,8 @@ record Recovery(
       }
       directory.replaceFile(DataDirectory.IDENTITY, identity::writeTo);
       DiskState disk = new DiskState(identity.diskId(), 0, 0, false, damaged);
-      ServerImage image = new ServerImage(disk, 0, 0, List.of(), List.of(), new BranchTable());
+      ServerImage image =
+          new ServerImage(disk, 0, 0, List.of(), List.of(), new BranchTable(), List.of());
       return recoverFrom(
           new Checkpoint(image, List.of(), List.of(), PropertyRuns.EMPTY),
           identity,

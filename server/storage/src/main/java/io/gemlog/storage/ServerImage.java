@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
  * @param walNonce marks the batches that continue from that position; each start draws a new one
  * @param repairedChunks the damaged chunks whose changes are stored again elsewhere
  * @param branches a copy that nothing changes, which the {@link Checkpoint} stores at its end
+ * @param viewFrames those of {@link Storage#writeViewFrame}, which follow {@code branches}
  */
 record ServerImage(
     DiskState disk,
@@ -21,7 +22,8 @@ record ServerImage(
     long lastReplicaId,
     List<ShardImage> shards,
     List<ChunkId> repairedChunks,
-    BranchTable branches) {
+    BranchTable branches,
+    List<byte[]> viewFrames) {
 
   SortedSet<Long> getReplicaIds() {
     return shards.stream()
@@ -34,11 +36,25 @@ record ServerImage(
   }
 
   ServerImage withShards(List<ShardImage> replacement) {
-    return new ServerImage(disk, walNonce, lastReplicaId, replacement, repairedChunks, branches);
+    return new ServerImage(
+        disk, walNonce, lastReplicaId, replacement, repairedChunks, branches, viewFrames);
   }
 
-  ServerImage withBranches(BranchTable replacement) {
-    return new ServerImage(disk, walNonce, lastReplicaId, shards, repairedChunks, replacement);
+  /** Returns this image with the fields that {@link #writeTrailer} has written. */
+  ServerImage readTrailer(ByteReader reader) {
+    return new ServerImage(
+        disk,
+        walNonce,
+        lastReplicaId,
+        shards,
+        repairedChunks,
+        BranchTable.readFrom(reader),
+        reader.readList(ByteReader::readBytes));
+  }
+
+  void writeTrailer(ByteWriter writer) {
+    branches.writeTo(writer);
+    writer.writeList(viewFrames, (frame, output) -> output.writeBytes(frame));
   }
 
   void writeTo(ByteWriter writer) {
@@ -54,6 +70,7 @@ record ServerImage(
         reader.readVarLong(),
         reader.readList(ShardImage::readFrom),
         reader.readList(ChunkId::readFrom),
-        new BranchTable());
+        new BranchTable(),
+        List.of());
   }
 }

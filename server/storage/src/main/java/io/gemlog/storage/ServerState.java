@@ -14,6 +14,7 @@ final class ServerState {
   final LogMemory logMemory;
   final Identity identity;
   final BranchTable branches;
+  final ViewFrames viewFrames;
   private final Memtables memtables;
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
   private long lastReplicaId;
@@ -29,6 +30,7 @@ final class ServerState {
     this.logMemory = logMemory;
     ServerImage image = checkpoint.image();
     branches = new BranchTable(image.branches());
+    viewFrames = new ViewFrames(image.viewFrames());
     lastReplicaId = image.lastReplicaId();
     incarnation = image.disk().incarnation();
     cleanShutdown = image.disk().cleanShutdown();
@@ -86,7 +88,8 @@ final class ServerState {
             lastReplicaId,
             shards.values().stream().map(ShardState::takeImageWithoutSessions).toList(),
             repairedChunks,
-            new BranchTable(branches));
+            new BranchTable(branches),
+            viewFrames.getFrames());
     return new ImageCapture(
         image, shards.values().stream().map(shard -> shard.getSessions().beginSnapshot()).toList());
   }

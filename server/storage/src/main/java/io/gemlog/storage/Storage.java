@@ -75,6 +75,15 @@ public interface Storage {
   /** Returns the last id that {@link #writeBranchId} got for {@code shard}, or 0. */
   long getBranchId(int shard);
 
+  /**
+   * Stores an opaque change of the server's view, after the earlier ones or in place of them. That
+   * starts no sync, but is durable no later than the next change. The caller bounds their size.
+   */
+  void writeViewFrame(byte[] frame, boolean replacesAll);
+
+  /** Returns the frames of {@link #writeViewFrame}, oldest first. */
+  List<byte[]> getViewFrames();
+
   /** Returns the storage of {@code shard}, which is empty if the server holds nothing of it. */
   ShardStorage openShard(int shard);
 
@@ -93,7 +102,7 @@ public interface Storage {
   /** Runs {@code callback} after a sync, begun after this call, that covers all earlier changes. */
   void sync(Runnable callback);
 
-  /** Starts a sync if a commit point or a branch id has changed since the last one. */
+  /** Starts a sync if a commit point or a branch id has changed, or a page is waiting. */
   void syncCommitPoints();
 
   /**

@@ -16,7 +16,8 @@ enum WalEntryType {
   INCARNATION,
   CLEAN_SHUTDOWN,
   SWAP_LOGS,
-  BRANCH;
+  BRANCH,
+  VIEW_FRAME;
 
   private static final WalEntryType[] TYPES = values();
 
@@ -38,6 +39,7 @@ enum WalEntryType {
       case CLEAN_SHUTDOWN -> state.markCleanShutdown();
       case SWAP_LOGS -> readShard(reader, state).swapLogs(readShard(reader, state));
       case BRANCH -> state.branches.readEntry(reader);
+      case VIEW_FRAME -> state.viewFrames.readEntry(reader);
     }
   }
 

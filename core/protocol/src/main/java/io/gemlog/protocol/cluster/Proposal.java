@@ -3,6 +3,7 @@ package io.gemlog.protocol.cluster;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,23 @@ public record Proposal(
 
   public boolean isDryRun() {
     return members.size() == 2 && members.get(0).equals(members.get(1));
+  }
+
+  /**
+   * Returns the servers that could continue {@code current} without any of its copies if this
+   * succeeded: the new members, or all if one copy remains, since its floor then proves enough.
+   */
+  public List<Integer> getPossibleSuccessorIds(ShardConfiguration current) {
+    List<Integer> serverIds = new ArrayList<>();
+    if (members.size() + witnesses.size() == 1) {
+      serverIds.addAll(current.getServerIds());
+    }
+    for (Member member : members) {
+      if (!current.members().contains(member)) {
+        serverIds.add(member.serverId());
+      }
+    }
+    return serverIds;
   }
 
   /** Returns the members, then the witnesses. */

@@ -82,6 +82,21 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
+  /**
+   * The proposals of a server that let another one continue a shard, and whose decision it may not
+   * have seen. They precede each view that it shows to the controllers.
+   */
+  record UndecidedProposals(List<Proposal> proposals) implements ControlMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeList(proposals, Proposal::writeTo);
+    }
+
+    static UndecidedProposals readFrom(ByteReader reader) {
+      return new UndecidedProposals(reader.readList(Proposal::readFrom));
+    }
+  }
+
   /** The recent write rate of a shard at its primary. */
   record ShardLoad(int shard, long recordsPerSecond) {
 

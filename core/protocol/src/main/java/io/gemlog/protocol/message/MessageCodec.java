@@ -97,6 +97,8 @@ public final class MessageCodec {
     registerType(
         105, ControlMessage.RecoveriesResult.class, ControlMessage.RecoveriesResult::readFrom);
     registerType(99, ControlMessage.StoredView.class, ControlMessage.StoredView::readFrom);
+    registerType(
+        93, ControlMessage.UndecidedProposals.class, ControlMessage.UndecidedProposals::readFrom);
     registerType(94, ControlMessage.SlowServers.class, ControlMessage.SlowServers::readFrom);
     registerType(
         96, ControlMessage.PeerObservation.class, ControlMessage.PeerObservation::readFrom);

@@ -2,6 +2,7 @@ package io.gemlog.controller.state;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
@@ -34,7 +35,11 @@ public sealed interface Command {
       implements Command {}
 
   /** Ends the wait for a server's view, which has these changes after the awaited index. */
-  record ShowView(int serverId, List<ServerInfo> servers, List<ShardConfiguration> shards)
+  record ShowView(
+      int serverId,
+      List<ServerInfo> servers,
+      List<ShardConfiguration> shards,
+      List<Proposal> undecidedProposals)
       implements Command {}
 
   /** Changes nothing. Its commit shows that the leader's state is current. */

@@ -1,10 +1,14 @@
 package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,28 +27,23 @@ public final class RebootRules {
     return isFrozenSince(state, shard, Long.MAX_VALUE);
   }
 
-  /**
-   * Returns the servers of which one has seen any later configuration of {@code shard}. Before the
-   * reboot, a former holder could have replaced a sole member at its floor without telling it.
-   */
-  public static Collection<Integer> getDecidingServerIds(
-      ShardConfiguration shard, boolean floorOutdated) {
-    return floorOutdated && shard.getCopyCount() == 1
-        ? shard.getHolders()
-        : shard.getCopySet().stream().map(Member::serverId).toList();
+  /** Returns the servers of which one has stored any later configuration of {@code shard}. */
+  public static Set<Integer> getDecidingServerIds(
+      ShardConfiguration shard, List<Integer> possibleSuccessorIds) {
+    Set<Integer> serverIds = new TreeSet<>(possibleSuccessorIds);
+    shard.getCopySet().forEach(copy -> serverIds.add(copy.serverId()));
+    return serverIds;
   }
 
-  /** Returns whether several controllers have rebooted since the last floor of {@code shard}. */
-  public static boolean isFloorOutdated(ClusterState state, int shard) {
-    return state.getShardDetails(shard).floorOutdated;
+  public static List<Integer> getPossibleSuccessorIds(ClusterState state, int shard) {
+    return state.getShardDetails(shard).possibleSuccessorIds;
   }
 
   /** Returns whether {@code shard} has been frozen since {@code viewIndex} or earlier. */
   private static boolean isFrozenSince(
       ClusterState state, ShardConfiguration shard, long viewIndex) {
     for (int serverId :
-        getDecidingServerIds(
-            shard, shard.getCopyCount() == 1 && isFloorOutdated(state, shard.shard()))) {
+        getDecidingServerIds(shard, getPossibleSuccessorIds(state, shard.shard()))) {
       long awaitedViewIndex = state.getAwaitedViewIndex(serverId);
       if (awaitedViewIndex > 0 && awaitedViewIndex <= viewIndex) {
         return true;
@@ -59,18 +58,42 @@ public final class RebootRules {
       return;
     }
     ClusterView view = state.getView();
+    for (int shard = 0; shard < view.getShardCount(); shard++) {
+      ShardDetails details = state.getShardDetails(shard);
+      // The wait after an earlier reboot continues.
+      details.possibleSuccessorIds =
+          details.possibleSuccessorIds.stream()
+              .filter(serverId -> state.getAwaitedViewIndex(serverId) > 0)
+              .toList();
+      awaitSuccessorsOf(state, view.getShard(shard));
+      // No view shows that a sole member has raised its floor.
+      details.floorOutdated |= view.getShard(shard).getCopyCount() == 1;
+    }
     for (ServerInfo server : view.getServers()) {
       ServerDetails details = state.getServerDetails(server.id());
       if (details.awaitedViewIndex == 0 && server.hasDiskOf(server.toMember())) {
         details.awaitedViewIndex = view.getIndex();
       }
     }
-    for (int shard = 0; shard < view.getShardCount(); shard++) {
-      // No view shows that a sole member has raised its floor.
-      if (view.getShard(shard).getCopyCount() == 1) {
-        state.getShardDetails(shard).floorOutdated = true;
-      }
+  }
+
+  /**
+   * Any server of a fenced shard could have reopened it, and replaced a sole member at its floor,
+   * without telling a copy.
+   */
+  private static void awaitSuccessorsOf(ClusterState state, ShardConfiguration shard) {
+    if (shard.isFenced() || shard.getCopyCount() == 1) {
+      addPossibleSuccessors(state, shard, shard.getServerIds());
     }
+  }
+
+  private static void addPossibleSuccessors(
+      ClusterState state, ShardConfiguration shard, Collection<Integer> serverIds) {
+    ShardDetails details = state.getShardDetails(shard.shard());
+    details.possibleSuccessorIds =
+        Stream.concat(details.possibleSuccessorIds.stream(), serverIds.stream())
+            .distinct()
+            .toList();
   }
 
   static void applyView(ClusterState state, Command.ShowView view) {
@@ -87,6 +110,14 @@ public final class RebootRules {
             .filter(server -> shown.involvesServer(server.id()))
             .forEach(server -> addIfUnknown(state, server, awaitedViewIndex));
         adoptConfiguration(state, shown, view.serverId());
+      }
+    }
+    for (Proposal proposal : view.undecidedProposals()) {
+      ShardConfiguration current = state.findShard(proposal.shard());
+      if (current != null
+          && proposal.expectedVersion() == current.version()
+          && isFrozenSince(state, current, awaitedViewIndex)) {
+        addPossibleSuccessors(state, current, proposal.getPossibleSuccessorIds(current));
       }
     }
     state.getServerDetails(view.serverId()).awaitedViewIndex = 0;
@@ -108,6 +139,8 @@ public final class RebootRules {
     LOG.warn("Adopting version={} of shard={}: {}", shown.version(), shown.shard(), reason);
     state.getShardDetails(shown.shard()).floorExact = false;
     state.getShardDetails(shown.shard()).floorOutdated = true;
+    state.getShardDetails(shown.shard()).possibleSuccessorIds = List.of();
+    awaitSuccessorsOf(state, shown);
     state.publishChange(shown, reason);
   }
 }

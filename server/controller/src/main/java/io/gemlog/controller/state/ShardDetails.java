@@ -22,6 +22,12 @@ final class ShardDetails {
   /** True if several controllers have rebooted since the sole member last recorded its floor. */
   boolean floorOutdated;
 
+  /**
+   * The servers besides its copies that may have continued the shard before several controllers
+   * rebooted. They matter only until they have shown their views.
+   */
+  List<Integer> possibleSuccessorIds = List.of();
+
   /** Why the latest recovery was incomplete, or empty. */
   String incompleteReason = "";
 
@@ -63,6 +69,7 @@ final class ShardDetails {
     raisedFloor.writeTo(writer);
     writer.writeBoolean(floorExact).writeString(incompleteReason).writeBoolean(floorOutdated);
     writer.writeList(boundaries, EpochBoundary::writeTo);
+    writer.writeList(possibleSuccessorIds, (serverId, output) -> output.writeVarLong(serverId));
   }
 
   static ShardDetails readFrom(ByteReader reader) {
@@ -79,6 +86,9 @@ final class ShardDetails {
     details.incompleteReason = reader.readString();
     details.floorOutdated = reader.getVersion() >= 3 && reader.readBoolean();
     details.boundaries = EpochBoundary.readList(reader);
+    if (reader.getVersion() >= 3) {
+      details.possibleSuccessorIds = reader.readList(ByteReader::readVarInt);
+    }
     return details;
   }
 }

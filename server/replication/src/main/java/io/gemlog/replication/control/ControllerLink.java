@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ public final class ControllerLink {
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
   private final List<Runnable> leaderListeners = new ArrayList<>();
   private Consumer<FloorsRaised> floorHandler = _ -> {};
+  private BiConsumer<Connection, FetchView> fetchHandler = (_, _) -> {};
   private Runnable observationHandler = () -> {};
   private Consumer<List<SlowServer>> verdictHandler = _ -> {};
   private @Nullable Channel leader;
@@ -149,6 +151,11 @@ public final class ControllerLink {
   /** Sets what answers the leader's {@link RequestObservation}. */
   public void setObservationHandler(Runnable handler) {
     observationHandler = handler;
+  }
+
+  /** Sets what answers a controller's request for this server's view. */
+  void setFetchHandler(BiConsumer<Connection, FetchView> handler) {
+    fetchHandler = handler;
   }
 
   /** Sets what receives the leader's {@link SlowServers}. */
@@ -396,7 +403,7 @@ public final class ControllerLink {
             // Only the whole view shows whether this server registered with a copy of the cluster.
             connection.send(new FetchView(0, equals(leader)));
         case ViewUpdate update -> onViewUpdate(update.delta());
-        case FetchView fetch -> views.respondToNode(connection, fetch);
+        case FetchView fetch -> fetchHandler.accept(connection, fetch);
         case RequestObservation _ -> observationHandler.run();
         case SlowServers verdicts -> {
           if (equals(leader)) {

@@ -13,6 +13,7 @@ import io.gemlog.runtime.FrameFile;
 import io.gemlog.runtime.NodeContext;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ final class ViewFile {
   private final ViewTracker views;
   private final String name;
   private final FrameFile file;
+  private final LongConsumer onDurable;
   private long writtenIndex;
   private long appendLimitBytes;
 
@@ -37,7 +39,9 @@ final class ViewFile {
     }
   }
 
-  ViewFile(NodeContext node, ViewTracker views, String name) {
+  /** {@code onDurable} receives the index of each view that the file has durably. */
+  ViewFile(NodeContext node, ViewTracker views, String name, LongConsumer onDurable) {
+    this.onDurable = onDurable;
     this.loop = node.loop();
     this.views = views;
     this.name = name;
@@ -72,7 +76,11 @@ final class ViewFile {
     } else {
       writeWholeView();
     }
-    file.runWhenDurable(this::writeChanges);
+    file.runWhenDurable(
+        () -> {
+          onDurable.accept(writtenIndex);
+          writeChanges();
+        });
   }
 
   void runWhenDurable(Runnable task) {

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.StoredView;
+import io.gemlog.protocol.message.ControlMessage.UndecidedProposals;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
@@ -14,12 +15,14 @@ import io.gemlog.storage.Storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a ready server's view on its disk, so that the configurations outlive the controllers'
- * disks. No request waits for the file, and the server never acts on its contents: it only shows
- * them to the controllers, and compares them with their view. Owned by the event loop.
+ * disks. No request waits for the file: the {@link ViewLog} has what it lacks. The server never
+ * acts on their contents: it only shows them to the controllers, and compares them with their view.
+ * Owned by the event loop.
  */
 public final class ViewStore {
   public static final String FILE_NAME = "view";
@@ -33,6 +36,7 @@ public final class ViewStore {
   private final ViewTracker views;
   private final Storage storage;
   private final RecoveryArchiveClient archive;
+  private final ViewLog log;
   private final ViewFile file;
   private final ViewFile copyFile;
   private final boolean needsFirstView;
@@ -55,13 +59,17 @@ public final class ViewStore {
     this.storage = storage;
     this.archive = controllers.getRecoveryArchive();
     this.uncheckedEpochsByShard = MissingViewCheck.findStoredEpochs(storage);
-    this.file = new ViewFile(node, views, FILE_NAME);
-    this.copyFile = new ViewFile(node, views, COPY_FILE_NAME);
-    ViewFile.Contents original = ViewFile.readContents(node.disk(), FILE_NAME);
+    this.log = new ViewLog(storage, views.getView());
+    this.file = new ViewFile(node, views, FILE_NAME, log::onFileDurable);
+    this.copyFile = new ViewFile(node, views, COPY_FILE_NAME, _ -> {});
+    ViewFile.Contents originalFile = ViewFile.readContents(node.disk(), FILE_NAME);
     ViewFile.Contents copy = ViewFile.readContents(node.disk(), COPY_FILE_NAME);
+    this.needsFirstView = !originalFile.hasIntactView() && !copy.hasIntactView();
+    int serverId = node.settings().get(NodeSettings.ID);
+    ViewFile.Contents original = log.extendContents(originalFile, serverId);
     ClusterView latest = selectLatestView(original, copy);
     long diskIncarnation = storage.getRecoveredState().incarnation();
-    Member lastProcess = new Member(node.settings().get(NodeSettings.ID), diskIncarnation);
+    Member lastProcess = new Member(serverId, diskIncarnation);
     ViewFile.Contents shown = supersedesOriginal(copy, original, lastProcess) ? copy : original;
     ClusterView stored = shown.view();
 
@@ -70,7 +78,11 @@ public final class ViewStore {
     // Without its view, the server must not count as asked by a forced recovery.
     views.setStoredView(
         index -> new StoredView(stored.getDeltaAfter(index), readable ? diskIncarnation : 0));
-    this.needsFirstView = !original.hasIntactView() && !copy.hasIntactView();
+    controllers.setFetchHandler(
+        (connection, request) -> {
+          showProposals(connection::send);
+          views.respondToNode(connection, request);
+        });
     if (needsFirstView) {
       missingViewCheck = new MissingViewCheck(storage, latest);
     }
@@ -82,9 +94,20 @@ public final class ViewStore {
       controllers.addLeaderListener(
           () -> {
             if (unconfirmedView != null) {
+              showProposals(controllers::send);
               controllers.send(announcement);
             }
           });
+    }
+  }
+
+  public ViewLog getLog() {
+    return log;
+  }
+
+  private void showProposals(Consumer<UndecidedProposals> destination) {
+    if (!log.getProposals().isEmpty()) {
+      destination.accept(new UndecidedProposals(log.getProposals()));
     }
   }
 
@@ -139,7 +162,8 @@ public final class ViewStore {
   }
 
   /** Replaces the stored view, now that the controllers have accepted this server. */
-  public void startWriting() {
+  public void startWriting(Member self) {
+    log.startWriting(self.incarnation());
     unconfirmedView = null;
     missingViewCheck = null;
     views.setStoredView(null);
@@ -150,6 +174,7 @@ public final class ViewStore {
   /** Stops all further use of the storage. */
   public void releaseStorage() {
     storageReleased = true;
+    log.stopWriting();
   }
 
   private void writeChanges(ClusterDelta delta) {
@@ -158,6 +183,7 @@ public final class ViewStore {
         storage.writeBranchId(shard.shard(), shard.recoveries().lineage().branchId());
       }
     }
+    log.writeChanges();
     file.writeChanges();
     needsCopy =
         needsCopy || delta.shards().stream().anyMatch(shard -> shard.epoch() >= MIN_RECOVERY_EPOCH);

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every controller returns to a disk from before the primary continued alone with entry "b". */
 final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
@@ -143,10 +142,7 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a commit does not wait until the primary has stored its view",
-      withExceptions = AssertionError.class)
-  void keepsEntryOfADecisionThatThePrimaryHadNotStored() {
+  void keepsEntryOfADecisionThatOnlyTheWriteAheadLogHas() {
     primary.getDisk().stallWorker(ViewStore.FILE_NAME, ofSeconds(20));
     rollBackControllers(() -> backups.forEach(this::crash));
     messages.select(Inventory.class).from(primary).drop();
@@ -154,6 +150,9 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     startNodes(cluster.getServers());
     messages.stopDropping();
 
+    // The index of the primary's view is beyond that of the log.
+    awaitResult(cluster.getAdmin().forceRecovery());
+    reopenAsAdvised();
     assertEntries("a", "b");
   }
 
