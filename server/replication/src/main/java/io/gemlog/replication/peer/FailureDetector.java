@@ -112,11 +112,11 @@ public final class FailureDetector {
     if (schedule.isRoundDue()) {
       peers.requestClockReadings();
     }
-    checkForFaults(nowNanos);
+    checkForFaults();
   }
 
   /** The verdict on a peer needs the measurements of others, until that peer has failed. */
-  private void checkForFaults(long nowNanos) {
+  private void checkForFaults() {
     if (diskMonitor.isInDoubt()) {
       schedule.raiseAlert();
     }
