@@ -7,8 +7,20 @@ import io.gemlog.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 
-/** The host and port at which a node accepts TCP connections and UDP heartbeats. */
-public record Address(String host, int port) {
+/**
+ * The host and port at which a node accepts TCP connections and UDP heartbeats.
+ *
+ * @param partition selects one of the event loops that share the port of a server
+ */
+public record Address(String host, int port, int partition) {
+  public Address(String host, int port) {
+    this(host, port, 0);
+  }
+
+  public Address withPartition(int otherPartition) {
+    return new Address(host, port, otherPartition);
+  }
+
   /** Parses {@code HOST:PORT}, or throws {@link IllegalArgumentException}. */
   public static Address parse(String text) {
     int colon = text.lastIndexOf(':');
@@ -28,16 +40,23 @@ public record Address(String host, int port) {
     return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();
   }
 
+  /** A client of version 2 learns no partition, and so has one connection for all of them. */
   public void writeTo(ByteWriter writer) {
     writer.writeString(host).writeVarLong(port);
+    if (writer.getVersion() >= 3) {
+      writer.writeVarLong(partition);
+    }
   }
 
   public static Address readFrom(ByteReader reader) {
-    return new Address(reader.readString(), reader.readVarInt());
+    return new Address(
+        reader.readString(),
+        reader.readVarInt(),
+        reader.getVersion() >= 3 ? reader.readVarInt() : 0);
   }
 
   @Override
   public String toString() {
-    return host + ":" + port;
+    return host + ":" + port + (partition == 0 ? "" : "/" + partition);
   }
 }

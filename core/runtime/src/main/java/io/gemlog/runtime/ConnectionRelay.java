@@ -24,11 +24,35 @@ public final class ConnectionRelay implements ConnectionHandler {
   private final Predicate<Hello> isPermitted;
   private final Connection client;
   private final Address targetAddress;
+  private final boolean forwardsHello;
+  private final Runnable onClosed;
   private @Nullable Connection target;
 
   /** Relays {@code client} if its first message is a Hello that {@code isPermitted}. */
   public ConnectionRelay(
       Network network, Connection client, Address targetAddress, Predicate<Hello> isPermitted) {
+    this(network, client, targetAddress, isPermitted, /* forwardsHello= */ true, () -> {});
+  }
+
+  /** Relays some messages of a {@code client} that has sent {@code hello}, and got a response. */
+  public static ConnectionRelay openBranch(
+      Network network, Connection client, Address targetAddress, Hello hello, Runnable onClosed) {
+    ConnectionRelay relay =
+        new ConnectionRelay(
+            network, client, targetAddress, any -> true, /* forwardsHello= */ false, onClosed);
+    relay.onMessage(hello);
+    return relay;
+  }
+
+  private ConnectionRelay(
+      Network network,
+      Connection client,
+      Address targetAddress,
+      Predicate<Hello> isPermitted,
+      boolean forwardsHello,
+      Runnable onClosed) {
+    this.onClosed = onClosed;
+    this.forwardsHello = forwardsHello;
     this.network = network;
     this.isPermitted = isPermitted;
     this.client = client;
@@ -77,12 +101,15 @@ public final class ConnectionRelay implements ConnectionHandler {
     if (target != null) {
       target.close();
     }
+    onClosed.run();
   }
 
   private final class TargetHandler implements ConnectionHandler {
     @Override
     public void onMessage(Message message) {
-      forwardMessage(message, requireNonNull(target), client);
+      if (forwardsHello || !(message instanceof Hello)) {
+        forwardMessage(message, requireNonNull(target), client);
+      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.gemlog.runtime;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.Partitions;
 import java.util.List;
 
 /** The settings that data servers and controllers share. */
@@ -27,14 +28,38 @@ public final class NodeSettings {
           "cold-recovery-wait",
           "Time for which a shard waits for an absent copy after its other servers, or several controllers, have rebooted. With a limit, two disks that have lost synced writes can lose entries.");
 
+  /** Only a data server takes it. Its process replaces the value with the count that it runs. */
+  public static final Setting<Integer> PARTITIONS =
+      Setting.ofCount(
+              "partitions",
+              Setting.AUTOMATIC,
+              "Event loops, each with its own part of the data directory. By default, one for every"
+                  + " two cores and each GiB of heap, up to 16. The count never falls.")
+          .withAutomaticValue(settings -> "1");
+
+  /** The index of the partition that these settings are for. An operator cannot set it. */
+  public static final Setting<Integer> PARTITION =
+      new Setting<>("partition", "0", "Index of this partition.", Integer::parseInt);
+
   public static final List<Setting<?>> ALL =
       List.of(
           CLUSTER_ID, ID, ADDRESS, BIND_HOST, CONTROLLERS, COLD_RECOVERY_WAIT, MemoryShare.BUDGET);
 
   private NodeSettings() {}
 
+  /** Returns the id of this partition of a data server. */
+  public static int getPartitionId(Settings settings) {
+    return Partitions.getId(settings.get(ID), settings.get(PARTITION));
+  }
+
+  /** Returns the address at which other processes reach this node or partition. */
+  public static Address getAddress(Settings settings) {
+    return settings.get(ADDRESS).withPartition(settings.get(PARTITION));
+  }
+
   /** Returns the address to listen on. */
   public static Address getBindAddress(Settings settings) {
-    return new Address(settings.get(BIND_HOST), settings.get(ADDRESS).port());
+    return new Address(
+        settings.get(BIND_HOST), settings.get(ADDRESS).port(), settings.get(PARTITION));
   }
 }

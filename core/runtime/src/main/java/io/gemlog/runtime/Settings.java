@@ -23,7 +23,8 @@ public record Settings(Map<String, String> values) {
     }
   }
 
-  boolean isAutomatic(Setting<?> setting) {
+  /** Returns whether the value derives from other settings. */
+  public boolean isAutomatic(Setting<?> setting) {
     String text = findText(setting);
     return text != null && text.strip().equals(Setting.AUTOMATIC);
   }

@@ -8,6 +8,7 @@ import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.protocol.cluster.ArbiterId;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ArbiterMessage.ArbiterState;
 import java.util.ArrayList;
@@ -89,6 +90,7 @@ final class ArbiterManager {
     for (ServerInfo server : state.getView().getServers()) {
       ArbiterId id = findIdentity(server.id());
       if (id != null
+          && Partitions.getPartition(server.id()) == 0
           && server.hasDiskOf(server.toMember())
           && state.getServerDetails(server.id()).getDrainState() != DrainState.DECOMMISSIONED) {
         candidates.add(

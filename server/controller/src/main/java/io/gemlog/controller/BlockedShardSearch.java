@@ -122,7 +122,8 @@ final class BlockedShardSearch {
     }
     String reason =
         "waiting for the disk of %s: start it"
-            .formatted(String.join(" or ", absent.stream().map(ServerInfo::formatId).toList()));
+            .formatted(
+                String.join(" or ", absent.stream().map(ServerInfo::formatId).distinct().toList()));
     // After a power cut, the servers return by themselves, and the shard then reopens.
     return absent.stream().allMatch(longAbsentIds::contains)
         ? new BlockedShard(

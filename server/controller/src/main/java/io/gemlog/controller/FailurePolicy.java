@@ -1,6 +1,7 @@
 package io.gemlog.controller;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
 import java.util.ArrayList;
@@ -62,22 +63,25 @@ final class FailurePolicy {
 
   /** The reports of one silent server. */
   private static final class Evidence {
-    private int observerCount;
+    private final List<Member> observers = new ArrayList<>();
 
     /** The observers that have waited for twice their threshold. */
-    private int lateObserverCount;
+    private final List<Member> lateObservers = new ArrayList<>();
 
     private long minThresholdNanos = Long.MAX_VALUE;
 
     /** The leader's probe is one observation, once it has waited for as long as the others. */
     boolean showsFailure(long probeWaitNanos) {
-      return probeWaitNanos >= (observerCount >= 2 ? PROBE_GRACE_NANOS : minThresholdNanos);
+      return probeWaitNanos
+          >= (Partitions.countServers(observers) >= 2 ? PROBE_GRACE_NANOS : minThresholdNanos);
     }
 
     /** Two lost packets silence two links, so a server that responds must have lost most. */
     boolean showsCutOff(PeerObservation own) {
-      return lateObserverCount >= 2
-          && 2 * lateObserverCount > own.silentPeers().size() + own.usablePeers().size();
+      int lateCount = Partitions.countServers(lateObservers);
+      List<Member> peers = listSilentPeers(own);
+      peers.addAll(own.usablePeers());
+      return lateCount >= 2 && 2 * lateCount > Partitions.countServers(peers);
     }
   }
 
@@ -149,7 +153,9 @@ final class FailurePolicy {
 
   /** Returns whether a server other than {@code server} was suspended a moment ago. */
   boolean isAfterFailover(Member server, long nowNanos) {
-    return nowNanos - lastSuspensionNanos < CAUTION_NANOS && !server.equals(lastSuspendedServer);
+    return nowNanos - lastSuspensionNanos < CAUTION_NANOS
+        && !(lastSuspendedServer != null
+            && Partitions.isSameServer(server.serverId(), lastSuspendedServer.serverId()));
   }
 
   /**
@@ -190,7 +196,8 @@ final class FailurePolicy {
     Map<Member, Evidence> evidenceByServer = collectEvidence(nowNanos);
     Actions actions = new Actions(new ArrayList<>(), new ArrayList<>());
     // If that many seem silent, the cause is common, and the others would not do better.
-    boolean isCommonCause = evidenceByServer.size() > Math.max(1, serverCount / 3);
+    boolean isCommonCause =
+        Partitions.countServers(evidenceByServer.keySet()) > Math.max(1, serverCount / 3);
     for (Map.Entry<Member, Evidence> entry : evidenceByServer.entrySet()) {
       Member server = entry.getKey();
       Evidence evidence = entry.getValue();
@@ -221,7 +228,8 @@ final class FailurePolicy {
     for (Received report : reports.values()) {
       PeerObservation observation = report.observation();
       // A server that hears fewer peers than it misses is probably cut off itself.
-      if (observation.silentPeers().size() > observation.usablePeers().size()) {
+      if (Partitions.countServers(listSilentPeers(observation))
+          > Partitions.countServers(observation.usablePeers())) {
         continue;
       }
       for (SilentPeer silent : observation.silentPeers()) {
@@ -234,13 +242,23 @@ final class FailurePolicy {
         if (silent.silenceNanos() >= thresholdNanos) {
           evidenceByServer.putIfAbsent(silent.server(), new Evidence());
           Evidence evidence = evidenceByServer.get(silent.server());
-          evidence.observerCount++;
-          evidence.lateObserverCount += silent.silenceNanos() >= 2 * thresholdNanos ? 1 : 0;
+          evidence.observers.add(observation.sender());
+          if (silent.silenceNanos() >= 2 * thresholdNanos) {
+            evidence.lateObservers.add(observation.sender());
+          }
           evidence.minThresholdNanos = Math.min(evidence.minThresholdNanos, thresholdNanos);
         }
       }
     }
     return evidenceByServer;
+  }
+
+  private static List<Member> listSilentPeers(PeerObservation observation) {
+    List<Member> peers = new ArrayList<>();
+    for (SilentPeer silent : observation.silentPeers()) {
+      peers.add(silent.server());
+    }
+    return peers;
   }
 
   void recordSuspension(Member server, long nowNanos) {

@@ -227,7 +227,7 @@ final class Leader {
               AdminResult.ofRetry("the new leader is waiting for the servers' reports"));
       case GetStatus _ ->
           submitAdminCommand(new Barrier(), connection, _ -> statuses.requestStatus(connection));
-      case DeclareLost lost when liveness.isRunning(lost.server()) ->
+      case DeclareLost lost when liveness.isAnyPartitionRunning(lost.server()) ->
           connection.send(
               AdminResult.ofRefusal(lost.server() + " is running: stop it first, or drain it"));
       case Salvage salvage

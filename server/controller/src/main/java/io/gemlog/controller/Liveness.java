@@ -8,6 +8,7 @@ import io.gemlog.controller.state.ServerDetails;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -153,6 +154,12 @@ final class Liveness {
         && state.isReady(member);
   }
 
+  /** Returns whether {@code member} or one of its siblings is running. */
+  boolean isAnyPartitionRunning(Member member) {
+    return state.getView().getPartitions(member.serverId()).stream()
+        .anyMatch(info -> isRunning(info.id() == member.serverId() ? member : info.toMember()));
+  }
+
   /** Sends {@code message} on the connection of the last report, if that is open. */
   void sendToServer(Member server, Message message) {
     Contact contact = contacts.get(server.serverId());
@@ -224,11 +231,17 @@ final class Liveness {
   private boolean canOthersServe(ShardConfiguration shard, Member proposer, long maxAgeNanos) {
     Predicate<Integer> usable =
         serverId ->
-            serverId != proposer.serverId()
+            !Partitions.isSameServer(serverId, proposer.serverId())
                 && hasReported(serverId, maxAgeNanos)
                 && canKeepCopy(serverId, shard);
     return shard.getCopySet().stream().map(Member::serverId).anyMatch(usable)
-        && contacts.keySet().stream().filter(usable).skip(1).findAny().isPresent();
+        && contacts.keySet().stream()
+            .filter(usable)
+            .map(Partitions::getServerId)
+            .distinct()
+            .skip(1)
+            .findAny()
+            .isPresent();
   }
 
   private boolean hasReported(int serverId, long maxAgeNanos) {

@@ -1,6 +1,7 @@
 package io.gemlog.controller;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +64,8 @@ final class SlowRelapses {
   private long countRestrictions(long nowNanos) {
     return historiesByServerId.values().stream()
         .filter(history -> nowNanos < history.restrictionEndNanos())
+        .map(history -> Partitions.getServerId(history.server().serverId()))
+        .distinct()
         .count();
   }
 }

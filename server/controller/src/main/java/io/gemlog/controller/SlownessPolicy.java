@@ -1,6 +1,7 @@
 package io.gemlog.controller;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.cluster.PeerDelay.Lateness;
 import io.gemlog.protocol.cluster.SlowServer;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,14 +79,23 @@ final class SlownessPolicy {
     for (PeerObservation observation : observations) {
       Member observer = observation.sender();
       running.add(observer);
-      if (!observation.delays().isEmpty()
-          && observation.delays().stream().allMatch(PeerDelay::unreachable)) {
+      List<PeerDelay> delays =
+          observation.delays().stream()
+              .filter(
+                  delay -> !Partitions.areSiblings(delay.server().serverId(), observer.serverId()))
+              .toList();
+      if (!delays.isEmpty() && delays.stream().allMatch(PeerDelay::unreachable)) {
         isolated.add(observer);
       } else if (!slowCauses.containsKey(observer)) {
-        for (PeerDelay delay : observation.delays()) {
-          linksByServer
-              .computeIfAbsent(delay.server(), _ -> new ArrayList<>())
-              .add(new Link(observer, delay));
+        for (PeerDelay delay : delays) {
+          List<Link> links = linksByServer.computeIfAbsent(delay.server(), _ -> new ArrayList<>());
+          // Siblings share their faults and their paths, so they are one observer.
+          if (links.stream()
+              .noneMatch(
+                  link ->
+                      Partitions.areSiblings(link.observer().serverId(), observer.serverId()))) {
+            links.add(new Link(observer, delay));
+          }
         }
       }
     }
@@ -106,10 +117,11 @@ final class SlownessPolicy {
         unreachableServers.add(server);
       }
     }
-    if (2 * unreachableServers.size() >= running.size()) {
+    if (2 * Partitions.countServers(unreachableServers) >= Partitions.countServers(running)) {
       unreachableServers.clear();
     }
-    boolean hasConnectedPair = running.size() - isolated.size() >= 2;
+    boolean hasConnectedPair =
+        Partitions.countServers(running) - Partitions.countServers(isolated) >= 2;
     connectedSinceNanos =
         hasConnectedPair ? Math.min(connectedSinceNanos, nowNanos) : Long.MAX_VALUE;
     if (hasConnectedPair && nowNanos - connectedSinceNanos >= ISOLATION_NANOS) {
@@ -136,7 +148,9 @@ final class SlownessPolicy {
     Predicate<Member> isReference =
         server -> running.contains(server) && !suspects.containsKey(server);
     // If half of the servers are late, the cause is common, and the others would not do better.
-    boolean isCommonCause = running.stream().filter(isReference).count() <= suspects.size();
+    boolean isCommonCause =
+        Partitions.countServers(running.stream().filter(isReference).toList())
+            <= Partitions.countServers(suspects.keySet());
     List<Link> referenceLinks =
         linksByServer.values().stream()
             .flatMap(List::stream)
@@ -147,13 +161,14 @@ final class SlownessPolicy {
     int referencePermille = getPermille(referenceLinks, REFERENCE_PERCENTILE);
     long lateLinkCount = countLinks(referenceLinks, Lateness.BRIEF);
     int marginPermille = 5 * lateLinkCount > referenceLinks.size() ? NOISE_MARGIN_PERMILLE : 0;
-    long earlyCount =
+    Set<Integer> earlyServerIds =
         slowCauses.keySet().stream()
             .filter(
                 server ->
                     countLinks(suspects.getOrDefault(server, List.of()), Lateness.LASTING) == 0)
-            .count();
-    long maxEarlyCount = Math.max(1, running.size() / SERVERS_PER_EARLY_VERDICT);
+            .map(server -> Partitions.getServerId(server.serverId()))
+            .collect(Collectors.toCollection(HashSet::new));
+    long maxEarlyCount = Math.max(1, Partitions.countServers(running) / SERVERS_PER_EARLY_VERDICT);
     for (Map.Entry<Member, List<Link>> suspect : suspects.entrySet()) {
       List<Link> links = suspect.getValue();
       int permille = getPermille(links, /* percentile= */ 50);
@@ -167,11 +182,21 @@ final class SlownessPolicy {
               && isCorroborated
               && permille >= VERDICT_FACTOR * referencePermille + marginPermille
               && (countLinks(links, Lateness.LASTING) > 0
-                  || (mayDecideEarly.test(suspect.getKey()) && earlyCount++ < maxEarlyCount))) {
+                  || (mayDecideEarly.test(suspect.getKey())
+                      && tryAddServer(earlyServerIds, suspect.getKey(), maxEarlyCount)))) {
         verdicts.put(suspect.getKey(), findMostCommonCause(links));
       }
     }
     return verdicts;
+  }
+
+  /** Returns whether the server of {@code member} is one of at most {@code maxCount}. */
+  private static boolean tryAddServer(Set<Integer> serverIds, Member member, long maxCount) {
+    int serverId = Partitions.getServerId(member.serverId());
+    if (serverIds.size() < maxCount) {
+      serverIds.add(serverId);
+    }
+    return serverIds.contains(serverId);
   }
 
   private static long countLinks(List<Link> links, Lateness minLateness) {

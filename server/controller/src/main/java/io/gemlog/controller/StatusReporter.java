@@ -2,19 +2,22 @@ package io.gemlog.controller;
 
 import io.gemlog.controller.raft.RaftGroup;
 import io.gemlog.controller.state.ClusterState;
-import io.gemlog.controller.state.ServerDetails;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -89,23 +92,44 @@ final class StatusReporter {
         counts.movingCount,
         group.getMemberStatuses(),
         group.getArbiters(),
-        counts.view.getServers().stream().map(server -> describeServer(server, counts)).toList(),
+        counts.view.getServers().stream()
+            .collect(
+                Collectors.groupingBy(
+                    server -> Partitions.getServerId(server.id()),
+                    TreeMap::new,
+                    Collectors.toList()))
+            .values()
+            .stream()
+            .map(partitions -> describeServer(partitions, counts))
+            .toList(),
         counts.degraded,
         Stream.concat(blocked.stream(), liveness.getAlerts().stream()).toList(),
         state.getHistory());
   }
 
-  private ServerStatus describeServer(ServerInfo server, ShardCounts counts) {
-    ServerDetails details = state.getServerDetails(server.id());
+  /** A server is live if all partitions of its latest process are. */
+  private ServerStatus describeServer(List<ServerInfo> partitions, ShardCounts counts) {
+    ServerInfo first = partitions.getFirst();
+    List<ServerInfo> current =
+        partitions.subList(0, Math.min(partitions.size(), first.location().partitionCount()));
     return new ServerStatus(
-        server,
-        counts.runningMembers.contains(server.toMember()),
-        details.isQuarantined(),
-        details.getDrainState(),
-        counts.primaryCounts.getOrDefault(server.id(), 0),
-        counts.memberCounts.getOrDefault(server.id(), 0),
-        counts.learnerCounts.getOrDefault(server.id(), 0),
-        counts.witnessCounts.getOrDefault(server.id(), 0),
-        liveness.findSlowCause(server.id()));
+        first,
+        current.size() == first.location().partitionCount()
+            && current.stream().allMatch(info -> counts.runningMembers.contains(info.toMember())),
+        current.stream().anyMatch(info -> state.getServerDetails(info.id()).isQuarantined()),
+        state.getServerDetails(first.id()).getDrainState(),
+        sumCounts(counts.primaryCounts, partitions),
+        sumCounts(counts.memberCounts, partitions),
+        sumCounts(counts.learnerCounts, partitions),
+        sumCounts(counts.witnessCounts, partitions),
+        current.stream()
+            .map(info -> liveness.findSlowCause(info.id()))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
+  }
+
+  private static int sumCounts(Map<Integer, Integer> countsById, List<ServerInfo> partitions) {
+    return partitions.stream().mapToInt(info -> countsById.getOrDefault(info.id(), 0)).sum();
   }
 }

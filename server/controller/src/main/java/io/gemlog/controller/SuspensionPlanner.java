@@ -5,6 +5,7 @@ import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.cluster.WitnessRanking;
@@ -29,9 +30,25 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
   /** Returns no proposal for a shard that would lose a copy, or its second member. */
   List<Propose> planSuspension(Member suspect) {
     String reason = suspect + " is suspended for its silence";
+    List<Member> partitions = listPartitions(suspect);
     return planShards(
-        current ->
-            current.hasCopyOn(suspect.serverId()) ? planExchange(current, suspect, reason) : null);
+        current -> {
+          for (Member partition : partitions) {
+            if (current.hasCopyOn(partition.serverId())) {
+              return planExchange(current, partition, reason);
+            }
+          }
+          return null;
+        });
+  }
+
+  /** Returns {@code suspect} and its siblings, which are suspended with it. */
+  List<Member> listPartitions(Member suspect) {
+    List<Member> partitions = new ArrayList<>();
+    for (ServerInfo partition : state.getView().getPartitions(suspect.serverId())) {
+      partitions.add(partition.id() == suspect.serverId() ? suspect : partition.toMember());
+    }
+    return partitions;
   }
 
   /**
@@ -146,6 +163,7 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
     long bestCost = Long.MAX_VALUE;
     for (Member candidate : candidates) {
       if (!current.hasCopyOn(candidate.serverId())
+          && !current.hasSiblingOf(candidate.serverId())
           && state.isReady(candidate)
           && !view.getServer(candidate.serverId()).draining()
           && !WitnessRanking.hasReachedIncarnationLimit(view, current, candidate)) {

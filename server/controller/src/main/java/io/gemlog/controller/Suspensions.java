@@ -3,6 +3,7 @@ package io.gemlog.controller;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RequestObservation;
@@ -136,23 +137,26 @@ final class Suspensions {
       liveness.sendToServer(server, new RequestObservation());
     }
     for (Member server : actions.suspensions()) {
-      if (nowNanos >= nextPlanNanos.getOrDefault(server.serverId(), 0L)) {
+      if (nowNanos >= nextPlanNanos.getOrDefault(getServerId(server), 0L)) {
         suspendServer(server, nowNanos);
       }
     }
   }
 
   private void suspendServer(Member server, long nowNanos) {
-    nextPlanNanos.put(server.serverId(), nowNanos + PLAN_INTERVAL_NANOS);
+    nextPlanNanos.put(getServerId(server), nowNanos + PLAN_INTERVAL_NANOS);
+    SuspensionPlanner planner = createPlanner();
     int shardCount = 0;
-    for (Propose request : createPlanner().planSuspension(server)) {
+    for (Propose request : planner.planSuspension(server)) {
       if (commands.submitCommand(new Request(request), _ -> finishPlan(server))) {
-        nextPlanNanos.put(server.serverId(), Long.MAX_VALUE);
+        nextPlanNanos.put(getServerId(server), Long.MAX_VALUE);
         shardCount += request.proposals().size();
       }
     }
     if (shardCount > 0) {
-      policy.recordSuspension(server, nowNanos);
+      for (Member partition : planner.listPartitions(server)) {
+        policy.recordSuspension(partition, nowNanos);
+      }
       int loggedCount = shardCount;
       // Writes would wait for the logging.
       loop.schedule(
@@ -162,6 +166,10 @@ final class Suspensions {
   }
 
   private void finishPlan(Member server) {
-    nextPlanNanos.put(server.serverId(), loop.getNanoTime() + PLAN_INTERVAL_NANOS);
+    nextPlanNanos.put(getServerId(server), loop.getNanoTime() + PLAN_INTERVAL_NANOS);
+  }
+
+  private static int getServerId(Member partition) {
+    return Partitions.getServerId(partition.serverId());
   }
 }

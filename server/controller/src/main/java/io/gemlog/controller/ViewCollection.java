@@ -2,6 +2,7 @@ package io.gemlog.controller;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,8 +73,18 @@ final class ViewCollection {
     return runningServerIds;
   }
 
+  /**
+   * Returns the partitions of the servers that were named as lost, apart from those that respond.
+   */
   List<Integer> getLostServerIds() {
-    return lostServerIds;
+    ClusterView view = selectLatestView();
+    return lostServerIds.stream().flatMap(id -> selectAbsentPartitions(view, id)).toList();
+  }
+
+  private Stream<Integer> selectAbsentPartitions(ClusterView view, int serverId) {
+    return view.getPartitions(serverId).stream()
+        .map(ServerInfo::id)
+        .filter(id -> !hasRespondedFromDisk(view, id));
   }
 
   /**
@@ -105,7 +116,13 @@ final class ViewCollection {
     if (!view.getMetadata().hasBootstrapId()) {
       return "the cluster has not been migrated from release 0.1.0, which needs its controllers: start them all. One whose disk is lost may start with an empty data directory";
     }
-    String running = formatIds(lostServerIds.stream().filter(id -> hasRespondedFromDisk(view, id)));
+    String running =
+        formatIds(
+            lostServerIds.stream()
+                .filter(
+                    id ->
+                        hasRespondedFromDisk(view, id)
+                            && selectAbsentPartitions(view, id).findAny().isEmpty()));
     if (!running.isEmpty()) {
       return "--lost names " + running + ", which is running";
     }
@@ -117,7 +134,10 @@ final class ViewCollection {
     String missing =
         formatIds(
             selectInvolvedServerIds(view)
-                .filter(id -> !hasRespondedFromDisk(view, id) && !lostServerIds.contains(id))
+                .filter(
+                    id ->
+                        !hasRespondedFromDisk(view, id)
+                            && !lostServerIds.contains(Partitions.getServerId(id)))
                 .filter(id -> view.getServer(id).hasDiskOf(view.getServer(id).toMember())));
     return missing.isEmpty()
         ? null
@@ -144,6 +164,6 @@ final class ViewCollection {
   }
 
   static String formatIds(Stream<Integer> serverIds) {
-    return String.join(",", serverIds.sorted().map(ServerInfo::formatId).toList());
+    return String.join(",", serverIds.sorted().map(ServerInfo::formatId).distinct().toList());
   }
 }

@@ -3,6 +3,7 @@ package io.gemlog.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
@@ -51,6 +52,9 @@ final class MembershipPolicy {
    * a witness.
    */
   void onStreamRequested(Peer learner) {
+    if (Partitions.areSiblings(learner.getMember().serverId(), context.self().serverId())) {
+      return; // It joins in place of this partition, after a handoff.
+    }
     ShardConfiguration configuration = replica.getConfiguration();
     long nowNanos = context.loop().getNanoTime();
     if ((configuration.members().size() == 1 && replicaSet.mayJoin(learner))
@@ -185,8 +189,14 @@ final class MembershipPolicy {
         && !barrierDecided) {
       context.floors().requestBarrier(barrierCallback);
     } else if (context.peers().isLeaderAvailable()) {
-      List<Member> members =
-          Stream.concat(replica.getConfiguration().members().stream(), joiners.stream()).toList();
+      // A joiner replaces its sibling at once, since their two copies would be on one disk.
+      List<Member> retained =
+          selectMembers(
+              member ->
+                  joiners.stream()
+                      .noneMatch(
+                          joiner -> Partitions.areSiblings(joiner.serverId(), member.serverId())));
+      List<Member> members = Stream.concat(retained.stream(), joiners.stream()).toList();
       replica.proposeMembers(members, joiners + " caught up");
     }
   }
@@ -276,6 +286,11 @@ final class MembershipPolicy {
         selectMembers(
             member -> member.equals(context.self()) || targets.contains(member.serverId()));
     Member successor = configuration.findMember(targets.getFirst());
+    if (successor == null
+        && !configuration.getBackups().isEmpty()
+        && configuration.hasSiblingOf(context.self().serverId())) {
+      successor = configuration.selectSuccessor();
+    }
     long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
     // A change of targets can restore full strength, but only a proposal releases the holders.
     if ((retained.size() < configuration.members().size() || hasFormerHolders)

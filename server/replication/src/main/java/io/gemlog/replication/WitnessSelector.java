@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.cluster.WitnessRanking;
@@ -28,16 +29,17 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
    * must remain.
    */
   int countDispensableCopies() {
-    int availableCount = configuration.getCopyCount();
+    List<Member> available = new ArrayList<>(configuration.getCopySet());
     for (Peer peer : context.peers().getWatchedPeers()) {
       if (!configuration.hasCopyOn(peer.getMember().serverId())
           && !isDraining(peer.getMember())
           && isUsable(peer)) {
-        availableCount++;
+        available.add(peer.getMember());
       }
     }
     int requiredCount = context.view().hasSpareServer() ? configuration.targets().size() : 2;
-    return availableCount - Math.max(requiredCount, context.settings().minReplicas());
+    return Partitions.countServers(available)
+        - Math.max(requiredCount, context.settings().minReplicas());
   }
 
   /** Returns whether {@code copyCount} is so low that any witness is better than none. */
@@ -82,6 +84,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       boolean full = context.detector().getFullDisks().isFull(member);
       if (includesServer(copySet, member)
           || removed.contains(member)
+          || configuration.hasSiblingOf(member.serverId())
           || (isDraining(member) && !configuration.targets().contains(member.serverId()))
           || (copySet.size() >= context.settings().minReplicas()
               && (full
@@ -127,7 +130,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
 
   private static boolean includesServer(List<Member> processes, Member process) {
     for (Member other : processes) {
-      if (other.serverId() == process.serverId()) {
+      if (Partitions.isSameServer(other.serverId(), process.serverId())) {
         return true;
       }
     }

@@ -2,8 +2,6 @@ package io.gemlog.server;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 
-import io.gemlog.protocol.feed.FeedRequest;
-import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
@@ -12,12 +10,14 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.message.ClientMessage.ReadSnapshot;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;
@@ -58,6 +58,7 @@ final class ClientSession implements ConnectionHandler {
   private final SessionChangeWatches changeWatches;
 
   private long pendingWriteBytes;
+  private Runnable closeListener = () -> {};
 
   /** The previous message, if it was one of these. The token may have denied its request. */
   private @Nullable RequireHistory historyRequirement;
@@ -347,6 +348,10 @@ final class ClientSession implements ConnectionHandler {
     connection.send(new Refusal(write.requestId(), code, value, message));
   }
 
+  void setCloseListener(Runnable listener) {
+    closeListener = listener;
+  }
+
   long getClientId() {
     return clientId;
   }
@@ -407,5 +412,6 @@ final class ClientSession implements ConnectionHandler {
     subscriptions.close();
     presence.close();
     changeWatches.close();
+    closeListener.run();
   }
 }

@@ -31,10 +31,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and stops a data server: storage, replication and client sessions on one event loop. */
+/**
+ * Starts and stops a data server, or one partition of a {@link PartitionedServer}: storage,
+ * replication and client sessions on one event loop.
+ */
 public final class DataServer implements Node {
   public static final List<Setting<?>> SETTINGS =
-      Stream.of(NodeSettings.ALL, Quota.SETTINGS, ReplicationSettings.ALL, StorageSettings.ALL)
+      Stream.of(
+              NodeSettings.ALL,
+              List.<Setting<?>>of(NodeSettings.PARTITIONS),
+              Quota.SETTINGS,
+              ReplicationSettings.ALL,
+              StorageSettings.ALL)
           .flatMap(List::stream)
           .toList();
 
@@ -85,6 +93,8 @@ public final class DataServer implements Node {
         node.loop(),
         node.network(),
         Handshake.of(node, controllers.getClock()::getMillis),
+        node.settings().get(NodeSettings.PARTITIONS) > 1
+            && node.settings().get(NodeSettings.PARTITION) == 0,
         registration,
         views,
         shards,

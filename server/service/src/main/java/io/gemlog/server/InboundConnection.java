@@ -83,7 +83,11 @@ final class InboundConnection implements ConnectionHandler {
       refuseConnection("the client sets no clusterId, and " + ClusterMetadata.CURSOR_RESET_ADVICE);
     } else if (hello.role() != SessionMessage.Role.SERVER) {
       connection.send(server.createHello());
-      delegate = new ClientSession(server, connection, hello.id());
+      ClientSession session = new ClientSession(server, connection, hello.id());
+      delegate =
+          hello.protocolVersion() < 3 && server.routesToSiblings()
+              ? new PartitionRouter(server, connection, hello, session)
+              : session;
     } else if (replicator != null) {
       delegate = replicator.acceptLink(connection, hello);
     } else {

@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the accepted connections of one server share. Owned by the loop.
  *
+ * @param routesToSiblings whether this is the first of several partitions
  * @param replicator returns null until the server is ready, and again once it stops
  */
 record ServerContext(
     EventLoop loop,
     Network network,
     Handshake handshake,
+    boolean routesToSiblings,
     Registration registration,
     ViewTracker views,
     ShardServices shards,

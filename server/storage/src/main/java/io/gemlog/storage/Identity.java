@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.NodeSettings;
@@ -15,7 +16,7 @@ record Identity(String clusterId, int serverId, long diskId, NameHasher hasher) 
   static Identity create(Settings settings, RandomGenerator random) {
     return new Identity(
         settings.get(NodeSettings.CLUSTER_ID),
-        settings.get(NodeSettings.ID),
+        NodeSettings.getPartitionId(settings),
         random.nextLong(1, Long.MAX_VALUE),
         new NameHasher(random.nextLong(), random.nextLong()));
   }
@@ -37,7 +38,11 @@ record Identity(String clusterId, int serverId, long diskId, NameHasher hasher) 
             reader.readLong(),
             new NameHasher(reader.readLong(), reader.readLong()));
     checkMatch("cluster-id", identity.clusterId, settings.get(NodeSettings.CLUSTER_ID));
-    checkMatch("id", identity.serverId, settings.get(NodeSettings.ID));
+    checkMatch("id", Partitions.getServerId(identity.serverId), settings.get(NodeSettings.ID));
+    checkMatch(
+        "partition",
+        Partitions.getPartition(identity.serverId),
+        settings.get(NodeSettings.PARTITION));
     if (version != FORMAT_VERSION) {
       directory.replaceFile(DataDirectory.IDENTITY, identity::writeTo);
     }

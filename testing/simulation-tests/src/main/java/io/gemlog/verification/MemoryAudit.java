@@ -4,6 +4,7 @@ import static io.gemlog.verification.history.Invariant.MEMORY_BUDGET;
 
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.server.DataServer;
+import io.gemlog.server.PartitionedServer;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
@@ -25,7 +26,7 @@ public final class MemoryAudit {
   public static void scheduleChecks(
       Simulation simulation, List<ClusterNode> servers, long maxRequestBytes) {
     for (ClusterNode node : servers) {
-      if (node.getMachine().findNode() instanceof DataServer server) {
+      for (DataServer server : listPartitions(node)) {
         for (MemoryAccount account : server.getMemoryAccounts()) {
           MEMORY_BUDGET.check(
               account.getUsedBytes()
@@ -41,5 +42,14 @@ public final class MemoryAudit {
       }
     }
     simulation.schedule(INTERVAL, () -> scheduleChecks(simulation, servers, maxRequestBytes));
+  }
+
+  private static List<DataServer> listPartitions(ClusterNode node) {
+    return switch (node.getMachine().findNode()) {
+      case DataServer server -> List.of(server);
+      case PartitionedServer server ->
+          server.partitions().stream().map(PartitionedServer.Partition::server).toList();
+      case null, default -> List.of();
+    };
   }
 }

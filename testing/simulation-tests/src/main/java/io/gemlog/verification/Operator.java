@@ -9,8 +9,10 @@ import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.replication.control.ViewStore;
+import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
@@ -246,14 +248,21 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     return cluster.getMonitor().getView().getServers().stream()
         .filter(server -> serverNames.contains(ServerInfo.formatId(server.id())))
         .filter(server -> budget.isLost(server.toMember()) || lacksViewAfterLoss(server))
-        .map(ServerInfo::id)
+        .map(server -> Partitions.getServerId(server.id()))
+        .distinct()
         .toList();
   }
 
   /** A server on a replaced disk stores its first view only once it is ready. */
   private boolean lacksViewAfterLoss(ServerInfo server) {
     return budget.isLost(new Member(server.id(), 1))
-        && !cluster.getServer(server.id()).getDisk().listFiles().contains(ViewStore.FILE_NAME);
+        && !cluster
+            .getServer(server.id())
+            .getDisk()
+            .listFiles()
+            .contains(
+                SimulatedDisk.getDirectoryPrefix(Partitions.getPartition(server.id()))
+                    + ViewStore.FILE_NAME);
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

@@ -58,10 +58,19 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
             proposal.isDryRun() ? 0 : proposal.getCopySet().size(),
             Math::max);
       }
-    } else if (message instanceof LatencyProbe probe && !probe.reply()) {
+    } else if (message instanceof LatencyProbe probe
+        && !probe.reply()
+        && hasOnePartition(source)
+        && hasOnePartition(target)) {
       recordProbe(
           new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
     }
+  }
+
+  /** A probe does not show which partitions exchange it. */
+  private boolean hasOnePartition(SimulatedMachine machine) {
+    return cluster.getMonitor().getView().getPartitions(cluster.getNode(machine).getId()).size()
+        == 1;
   }
 
   private void recordProbe(Link link, LatencyProbe probe) {

@@ -16,8 +16,10 @@ final class ProcessDisk implements Disk {
   private final Simulation simulation;
   private final SimulatedDisk disk;
   private final SimulatedProcess process;
+  private final String prefix;
 
-  ProcessDisk(Simulation simulation, SimulatedDisk disk, SimulatedProcess process) {
+  ProcessDisk(Simulation simulation, SimulatedDisk disk, SimulatedProcess process, int partition) {
+    this.prefix = SimulatedDisk.getDirectoryPrefix(partition);
     this.simulation = simulation;
     this.disk = disk;
     this.process = process;
@@ -25,27 +27,30 @@ final class ProcessDisk implements Disk {
 
   @Override
   public DiskFile openFile(String name) {
-    if (!disk.hasFile(name)) {
+    if (!disk.hasFile(prefix + name)) {
       beginChange();
     }
-    return new OpenFile(disk.openFile(name));
+    return new OpenFile(disk.openFile(prefix + name));
   }
 
   @Override
   public List<String> listFiles() {
-    return disk.listFiles();
+    return disk.listFiles().stream()
+        .filter(path -> path.startsWith(prefix) && path.indexOf('/', prefix.length()) < 0)
+        .map(path -> path.substring(prefix.length()))
+        .toList();
   }
 
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
     beginChange();
-    disk.renameFile(sourceName, targetName);
+    disk.renameFile(prefix + sourceName, prefix + targetName);
   }
 
   @Override
   public void deleteFile(String name) {
     beginChange();
-    disk.deleteFile(name);
+    disk.deleteFile(prefix + name);
   }
 
   @Override
@@ -65,7 +70,7 @@ final class ProcessDisk implements Disk {
 
   @Override
   public BootMarker openBootMarker() {
-    return disk.getBootMarker();
+    return disk.getBootMarker(prefix);
   }
 
   @Override

@@ -35,7 +35,8 @@ final class ProcessNetwork implements Network {
 
   @Override
   public Connection connect(Address address, ConnectionHandler handler) {
-    return SimulatedConnection.open(simulation, machine, resolve(address), address.port(), handler);
+    return SimulatedConnection.open(
+        simulation, machine, resolve(address), getPortKey(address), handler);
   }
 
   @Override
@@ -57,7 +58,7 @@ final class ProcessNetwork implements Network {
     simulation.addToTrace(Arrays.hashCode(bytes));
     simulation.getNetwork().notifyObservers(machine, target, message);
     if (!simulation.getNetwork().isDropped(machine, target, message)) {
-      simulation.getNetwork().sendDatagram(machine, target, address.port(), bytes);
+      simulation.getNetwork().sendDatagram(machine, target, getPortKey(address), bytes);
     }
   }
 
@@ -101,9 +102,14 @@ final class ProcessNetwork implements Network {
     return target;
   }
 
+  /** Each partition listens on a simulated port of its own. */
+  private static int getPortKey(Address address) {
+    return address.partition() << Short.SIZE | address.port();
+  }
+
   private static <T> void bindPort(Map<Integer, T> ports, Address address, T owner)
       throws BindException {
-    if (ports.putIfAbsent(address.port(), owner) != null) {
+    if (ports.putIfAbsent(getPortKey(address), owner) != null) {
       throw new BindException("address=" + address + " is in use");
     }
   }

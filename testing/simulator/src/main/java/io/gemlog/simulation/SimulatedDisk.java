@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -60,7 +61,7 @@ public final class SimulatedDisk {
   private final Map<String, Long> stallEndsByWorker = new TreeMap<>();
   private Delay latency = Delay.ofMicros(100, 1_000);
   private Consumer<byte[]> syncObserver = _ -> {};
-  private BootMarker bootMarker = BootMarker.createInMemory();
+  private final Map<String, BootMarker> bootMarkersByPrefix = new HashMap<>();
   private long stalledUntilNanos;
   private boolean allReadsFailing;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
@@ -184,13 +185,18 @@ public final class SimulatedDisk {
     restoreSnapshot(new Snapshot());
   }
 
-  /** Returns the machine's marker, which is in no snapshot and ends with a power loss. */
-  BootMarker getBootMarker() {
-    return bootMarker;
+  /** Returns what precedes the names of the files of {@code partition}. */
+  public static String getDirectoryPrefix(int partition) {
+    return partition == 0 ? "" : "partition-" + partition + "/";
+  }
+
+  /** Returns a directory's marker, which is in no snapshot and ends with a power loss. */
+  BootMarker getBootMarker(String prefix) {
+    return bootMarkersByPrefix.computeIfAbsent(prefix, _ -> BootMarker.createInMemory());
   }
 
   void losePower() {
-    bootMarker = BootMarker.createInMemory();
+    bootMarkersByPrefix.clear();
     BooleanSupplier operationSurvives = drawSurvival();
     for (Consumer<Map<String, SimulatedFile>> operation : unsyncedOperations) {
       if (operationSurvives.getAsBoolean()) {

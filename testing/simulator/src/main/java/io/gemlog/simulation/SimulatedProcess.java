@@ -5,6 +5,7 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ public final class SimulatedProcess implements EventLoop {
     this.schedulingRandom = random.split();
     this.random = random;
     this.network = new ProcessNetwork(simulation, machine, this);
-    this.disk = new ProcessDisk(simulation, machine.getDisk(), this);
+    this.disk = new ProcessDisk(simulation, machine.getDisk(), this, /* partition= */ 0);
   }
 
   public Network getNetwork() {
@@ -60,8 +61,12 @@ public final class SimulatedProcess implements EventLoop {
     return disk;
   }
 
+  /** The partitions of a server share this loop, and each has a subdirectory of the disk. */
   public NodeContext createContext(Settings settings) {
-    return new NodeContext(this, network, disk, settings);
+    int partition = settings.get(NodeSettings.PARTITION);
+    Disk directory =
+        partition == 0 ? disk : new ProcessDisk(simulation, machine.getDisk(), this, partition);
+    return new NodeContext(this, network, directory, settings);
   }
 
   public boolean isRunning() {

@@ -12,6 +12,7 @@ import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,7 +49,8 @@ final class DemoCommand extends Subcommand {
       long healthyNanos = System.nanoTime();
       Thread.sleep(PHASE);
 
-      LocalNode primary = temporary.getCluster().getServer(before.getPrimary().serverId());
+      LocalNode primary =
+          temporary.getCluster().getServer(Partitions.getServerId(before.getPrimary().serverId()));
       printStep(streams, "Killing %s, the primary of the first document, with SIGKILL...", primary);
       long killNanos = System.nanoTime();
       primary.kill();
@@ -58,7 +60,7 @@ final class DemoCommand extends Subcommand {
       printStep(
           streams,
           "%s has taken over, in epoch %d.",
-          temporary.getCluster().getServer(after.getPrimary().serverId()),
+          temporary.getCluster().getServer(Partitions.getServerId(after.getPrimary().serverId())),
           after.epoch());
 
       RunResult result = replay.awaitResult(TIMEOUT);

@@ -18,6 +18,7 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.server.DataServer;
+import io.gemlog.server.PartitionedServer;
 import io.gemlog.storage.DiskStorage;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
@@ -51,6 +52,19 @@ final class DumpCommand extends NodeCommand {
     if (!DiskStorage.isFormatted(directory)) {
       throw new IOException("data-directory=" + directory + " is not that of a server");
     }
+    for (int partition = 0;
+        partition < PartitionLayout.countStoredPartitions(directory);
+        partition++) {
+      Path partitionDirectory = PartitionLayout.getDirectory(directory, partition);
+      if (DiskStorage.isFormatted(partitionDirectory)) {
+        printPartition(
+            partitionDirectory, PartitionedServer.selectSettings(settings, partition), streams);
+      }
+    }
+  }
+
+  private void printPartition(Path directory, Settings settings, StandardStreams streams)
+      throws IOException {
     Path temporaryDirectory = Files.createTempDirectory("gemlog-dump");
     try (LocalDisk original = LocalDisk.open(directory, failure::completeExceptionally);
         LocalDisk temporary = LocalDisk.open(temporaryDirectory, failure::completeExceptionally)) {

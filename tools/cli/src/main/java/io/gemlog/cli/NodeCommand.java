@@ -136,6 +136,11 @@ sealed class NodeCommand extends Subcommand permits DumpCommand {
           new SettingsLoader(settings).loadSettings(flags, System.getenv(), configurationFile);
       if (role == Role.SERVER) {
         ReplicationSettings.checkConsistency(values);
+        values =
+            PartitionLayout.resolveCount(
+                values,
+                Runtime.getRuntime().availableProcessors(),
+                Runtime.getRuntime().maxMemory());
       }
       return MemoryShare.resolveBudget(values, Runtime.getRuntime().maxMemory());
     } catch (IllegalArgumentException e) {

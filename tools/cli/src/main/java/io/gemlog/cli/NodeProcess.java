@@ -21,6 +21,8 @@ import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.SecuritySettings;
 import io.gemlog.server.DataServer;
+import io.gemlog.server.PartitionedServer;
+import io.gemlog.server.PartitionedServer.Partition;
 import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageFormat;
 import java.io.IOException;
@@ -29,11 +31,12 @@ import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +67,10 @@ final class NodeProcess {
   private final Logger logger = LoggerFactory.getLogger(NodeProcess.class);
   private final AsynchronousOutput logOutput = new AsynchronousOutput(System.err);
   private final NodeId id;
+
+  /** Collecting a disk would release the lock of its directory. */
+  private final List<LocalDisk> disks = new ArrayList<>();
+
   private @Nullable HttpListener httpListener;
 
   private NodeProcess(NodeId id) {
@@ -81,50 +88,51 @@ final class NodeProcess {
     }
     NodeProcess process = new NodeProcess(id);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> process.haltProcess(cause));
-    DirectoryLayout.of(id.role()).checkDirectory(settings.get(DATA_DIRECTORY));
-    LocalDisk disk = LocalDisk.open(settings.get(DATA_DIRECTORY), process::haltProcess);
-    disk.setThreadInitializer(
-        name -> {
-          if (name.equals(Storage.LOG_WORKER_NAME)) {
-            ThreadScheduling.requestShortSlice();
-          } else if (Storage.BACKGROUND_WORKER_NAMES.contains(name)) {
-            ThreadScheduling.requestBackgroundPriority();
-          }
-        });
-    disk.setFileInitializer(
-        (name, channel) -> {
-          if (Storage.isReadAtRandom(name)) {
-            KernelReadAhead.disableFor(channel);
-          }
-        });
+    Settings firstSettings =
+        id.role() == NodeId.Role.SERVER ? PartitionedServer.selectSettings(settings, 0) : settings;
+    LocalDisk disk = process.openDisk(settings.get(DATA_DIRECTORY));
     NettyRuntime runtime =
-        new NettyRuntime(id.toString(), process::haltProcess, credentials, settings);
-    NodeContext nodeContext = new NodeContext(runtime, runtime, disk, settings);
+        new NettyRuntime(id.toString(), process::haltProcess, credentials, firstSettings);
+    NodeContext nodeContext = createContext(runtime, disk, firstSettings);
     if (id.role() == NodeId.Role.SERVER && StorageFormat.needsMigration(disk)) {
       CountDownLatch gate = new CountDownLatch(1);
       runtime.execute(() -> MigrationGate.waitForControllers(nodeContext, gate::countDown));
       gate.await();
     }
-    Node node =
-        startNode(context -> shareClock(factory.start(context), runtime, credentials), nodeContext);
+    Node first =
+        startNode(context -> shareClock(factory.start(context), runtime, credentials), nodeContext)
+            .join();
     // Only now is the directory known to belong to this node.
     PrivateFiles.restrictDirectory(settings.get(DATA_DIRECTORY));
+    Node node =
+        first instanceof DataServer server
+            ? process.startSiblings(new Partition(runtime, server), runtime, settings, factory)
+            : first;
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
-    if (node instanceof DataServer server) {
+    if (node instanceof PartitionedServer server) {
       HeapPrefaulter.start();
-      runtime.execute(CoreSeparator::start);
-      Supplier<Measurements> measure =
-          () ->
+      if (server.partitions().size() == 1) {
+        runtime.execute(CoreSeparator::start);
+      }
+      Function<DataServer, Measurements> measure =
+          partition ->
               new Measurements(
-                  server.getStatistics(),
-                  server.getMetrics().getCommitLatency(),
+                  partition.getStatistics(),
+                  partition.getMetrics().getCommitLatency(),
                   credentials == null ? null : credentials.getCertificateExpiry());
       process.httpListener =
           HttpGateway.start(
               settings,
               credentials,
-              () -> CompletableFuture.supplyAsync(measure, runtime),
-              () -> CompletableFuture.supplyAsync(server::isReady, runtime),
+              () ->
+                  server
+                      .queryPartitions(measure)
+                      .thenApply(
+                          all -> all.stream().reduce(Measurements::combineWith).orElseThrow()),
+              () ->
+                  server
+                      .queryPartitions(DataServer::isReady)
+                      .thenApply(all -> !all.contains(false)),
               process::haltProcess);
     }
 
@@ -139,8 +147,56 @@ final class NodeProcess {
       Thread.currentThread().join();
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
-      Reference.reachabilityFence(disk); // Collecting it would release the directory's lock.
+      Reference.reachabilityFence(process.disks);
     }
+  }
+
+  private LocalDisk openDisk(Path directory) throws IOException {
+    DirectoryLayout.of(id.role()).checkDirectory(directory);
+    LocalDisk disk = LocalDisk.open(directory, this::haltProcess);
+    disks.add(disk);
+    disk.setThreadInitializer(
+        name -> {
+          if (name.equals(Storage.LOG_WORKER_NAME)) {
+            ThreadScheduling.requestShortSlice();
+          } else if (Storage.BACKGROUND_WORKER_NAMES.contains(name)) {
+            ThreadScheduling.requestBackgroundPriority();
+          }
+        });
+    disk.setFileInitializer(
+        (name, channel) -> {
+          if (Storage.isReadAtRandom(name)) {
+            KernelReadAhead.disableFor(channel);
+          }
+        });
+    return disk;
+  }
+
+  private static NodeContext createContext(
+      NettyRuntime runtime, LocalDisk disk, Settings settings) {
+    // Behind NAT, a partition may not reach its siblings at the advertised address.
+    runtime.redirectAddress(
+        settings.get(NodeSettings.ADDRESS), NodeSettings.getBindAddress(settings));
+    return new NodeContext(runtime, runtime, disk, settings);
+  }
+
+  /** Recovers the other partitions in parallel, once the first has the directory and the port. */
+  private PartitionedServer startSiblings(
+      Partition first, NettyRuntime firstRuntime, Settings serverSettings, Node.Factory factory)
+      throws IOException {
+    List<CompletableFuture<Partition>> starts = new ArrayList<>();
+    starts.add(CompletableFuture.completedFuture(first));
+    for (int partition = 1; partition < serverSettings.get(NodeSettings.PARTITIONS); partition++) {
+      Settings settings = PartitionedServer.selectSettings(serverSettings, partition);
+      LocalDisk disk =
+          openDisk(PartitionLayout.getDirectory(settings.get(DATA_DIRECTORY), partition));
+      NettyRuntime runtime =
+          firstRuntime.startSibling(id + "/" + partition, this::haltProcess, settings);
+      starts.add(
+          startNode(factory, createContext(runtime, disk, settings))
+              .thenApply(node -> new Partition(runtime, (DataServer) node)));
+    }
+    return new PartitionedServer(starts.stream().map(CompletableFuture::join).toList());
   }
 
   /** Passes a server's time to {@code credentials}, from before its first connection. */
@@ -158,7 +214,7 @@ final class NodeProcess {
     return node;
   }
 
-  private static Node startNode(Node.Factory factory, NodeContext context) {
+  private static CompletableFuture<Node> startNode(Node.Factory factory, NodeContext context) {
     CompletableFuture<Node> started = new CompletableFuture<>();
     context
         .loop()
@@ -170,7 +226,7 @@ final class NodeProcess {
                 started.completeExceptionally(e);
               }
             });
-    return started.join();
+    return started;
   }
 
   /** Halts rather than returns, since the JVM would report a clean stop as exit status 143. */

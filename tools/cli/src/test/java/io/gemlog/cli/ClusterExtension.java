@@ -10,6 +10,7 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.Partitions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,7 @@ public final class ClusterExtension
   List<LocalNode> getMembers(String log) throws IOException {
     try (AdminClient admin = getCluster().connectAdmin(TIMEOUT)) {
       return AdminDescribeCommand.getConfiguration(admin, LogName.of(log)).members().stream()
-          .map(member -> getCluster().getServer(member.serverId()))
+          .map(member -> getCluster().getServer(Partitions.getServerId(member.serverId())))
           .toList();
     }
   }

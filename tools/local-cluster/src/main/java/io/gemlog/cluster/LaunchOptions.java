@@ -152,11 +152,15 @@ public final class LaunchOptions {
     command.addAll(
         List.of(MAIN_CLASS, id.role() == Role.SERVER ? serverCommand : id.role().toString()));
     Map<String, String> flags = new TreeMap<>(nodeSettings);
+
     flags.putAll(settings.getOrDefault(id.role(), Map.of()));
     flags.forEach((name, value) -> command.add("--" + name + "=" + value));
     ProcessBuilder builder = new ProcessBuilder(command);
     // Otherwise glibc keeps the memory of freed socket buffers.
     builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "1048576");
+    if (!cores.containsKey(id)) {
+      builder.environment().putIfAbsent("GEMLOG_PARTITIONS", "1"); // The nodes share the cores.
+    }
     builder.environment().putAll(environments.getOrDefault(id, Map.of()));
     return builder;
   }

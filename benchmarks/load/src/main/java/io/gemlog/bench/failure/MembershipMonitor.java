@@ -3,6 +3,7 @@ package io.gemlog.bench.failure;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.time.Duration;
 import java.util.List;
@@ -95,7 +96,7 @@ public final class MembershipMonitor implements AutoCloseable {
     for (Member member : previous.members()) {
       if (!next.members().contains(member)
           && next.targets().contains(member.serverId())
-          && !faultyServerIds.contains(member.serverId())) {
+          && !faultyServerIds.contains(Partitions.getServerId(member.serverId()))) {
         falseRemovalCount.incrementAndGet();
       }
     }

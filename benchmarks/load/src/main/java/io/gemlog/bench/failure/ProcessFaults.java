@@ -5,6 +5,7 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,7 @@ final class ProcessFaults {
             .mapToObj(shard -> view.getShard(shard).targets())
             .filter(targets -> targets.contains(firstId))
             .flatMap(List::stream)
+            .map(Partitions::getServerId)
             .filter(serverId -> serverId != firstId)
             .findFirst()
             .orElseThrow();

@@ -1,6 +1,7 @@
 package io.gemlog.bench.timeline;
 
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +66,7 @@ public final class Timeline {
   /** Returns the figures by name. {@code view} is the last one before the fault. */
   public Map<String, Double> computeFigures(ClusterView view, Set<Integer> faultyServerIds) {
     Predicate<ShardConfiguration> lostPrimary =
-        shard -> faultyServerIds.contains(shard.getPrimary().serverId());
+        shard -> faultyServerIds.contains(Partitions.getServerId(shard.getPrimary().serverId()));
     Predicate<ShardConfiguration> lostBackup =
         lostPrimary.negate().and(shard -> faultyServerIds.stream().anyMatch(shard::hasCopyOn));
     REMOVAL_STEPS.forEach(step -> putStep("removal", step, view, lostBackup));

@@ -44,7 +44,7 @@ public final class TracedNetwork implements Network {
   public TracedNetwork(NodeContext context, Path dataDirectory) {
     network = context.network();
     trace = new TraceFile(dataDirectory);
-    shards = new ShardObserver(trace, context.settings().get(NodeSettings.ID));
+    shards = new ShardObserver(trace, NodeSettings.getPartitionId(context.settings()));
     context.loop().execute(() -> context.loop().scheduleRepeatedly(TICK_NANOS, this::onTick));
   }
 

@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -327,7 +328,11 @@ public final class AdminClient implements AutoCloseable {
   private static List<Address> getLiveAddresses(ClusterStatus status) {
     return status.servers().stream()
         .filter(ClusterStatus.ServerStatus::live)
-        .map(server -> server.info().location().address())
+        .map(server -> server.info().location())
+        .flatMap(
+            location ->
+                IntStream.range(0, location.partitionCount())
+                    .mapToObj(location.address()::withPartition))
         .toList();
   }
 

@@ -10,6 +10,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerStatistics;
 import java.util.Comparator;
@@ -74,8 +75,13 @@ public record ClusterReport(
       long timestampMillis, int shard, long version, List<String> members, String reason) {}
 
   static ClusterReport of(ClusterStatus status, List<ServerStatistics> statistics) {
+    Map<Integer, ServerStatistics> statisticsByServer = new HashMap<>();
+    for (ServerStatistics partition : statistics) {
+      statisticsByServer.merge(
+          Partitions.getServerId(partition.serverId()), partition, ServerStatistics::combineWith);
+    }
     Map<Integer, Load> loads = new HashMap<>();
-    statistics.forEach(server -> loads.put(server.serverId(), createLoad(server)));
+    statisticsByServer.forEach((serverId, server) -> loads.put(serverId, createLoad(server)));
     return new ClusterReport(
         status.shardCount(),
         status.expectedServerCount(),

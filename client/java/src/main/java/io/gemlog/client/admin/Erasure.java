@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Outcome;
@@ -16,6 +17,7 @@ import io.gemlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Repeats one {@link EraseData} until each server has completed it. Owned by the loop. */
@@ -26,7 +28,7 @@ final class Erasure {
   private final EventLoop loop;
   private final EraseData request;
   private final Map<Integer, Address> pendingServers = new LinkedHashMap<>();
-  private int erasedCount;
+  private int serverCount;
 
   private Erasure(AdminOperation<String> operation, EventLoop loop, long viewIndex) {
     this.operation = operation;
@@ -44,8 +46,13 @@ final class Erasure {
         operation.fail(ServerInfo.formatId(serverId) + " has never registered", false);
         return;
       }
-      erasure.pendingServers.put(serverId, server.location().address());
+      for (int partition = 0; partition < server.location().partitionCount(); partition++) {
+        erasure.pendingServers.put(
+            Partitions.getId(serverId, partition),
+            server.location().address().withPartition(partition));
+      }
     }
+    erasure.serverCount = Set.copyOf(serverIds).size();
     erasure.pollServers();
   }
 
@@ -62,8 +69,8 @@ final class Erasure {
     if (pendingServers.isEmpty()) {
       operation.future.complete(
           "trimmed, deleted and moved data is erased on "
-              + erasedCount
-              + (erasedCount == 1 ? " server" : " servers"));
+              + serverCount
+              + (serverCount == 1 ? " server" : " servers"));
     } else {
       loop.schedule(POLL_INTERVAL_NANOS, this::pollServers);
     }
@@ -81,7 +88,6 @@ final class Erasure {
       operation.fail(ServerInfo.formatId(serverId) + " " + result.text(), false);
     } else if (reply instanceof AdminResult result && result.outcome() == Outcome.DONE) {
       pendingServers.remove(serverId);
-      erasedCount++;
     }
   }
 }

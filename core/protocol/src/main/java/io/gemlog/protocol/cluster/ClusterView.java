@@ -41,6 +41,7 @@ public final class ClusterView {
   private long[] splitIndexes = new long[0];
 
   private long lastServerChangeIndex;
+  private int serverCount;
   private List<Address> controllers = List.of();
   private ClusterMetadata metadata = ClusterMetadata.NONE;
   private long index;
@@ -95,8 +96,23 @@ public final class ClusterView {
     return requireNonNull(findServer(serverId), () -> "unknown serverId=" + serverId);
   }
 
+  /** Returns the number of servers, each of which may have several {@link Partitions}. */
   public int getServerCount() {
-    return servers.size();
+    return serverCount;
+  }
+
+  /** Returns the partitions of the server that has the one with {@code id}, in order. */
+  public List<ServerInfo> getPartitions(int id) {
+    int serverId = Partitions.getServerId(id);
+    int maxCount = serverId > Partitions.MAX_SERVER_ID ? 1 : Partitions.MAX_COUNT;
+    List<ServerInfo> partitions = new ArrayList<>();
+    for (int partition = 0; partition < maxCount; partition++) {
+      ServerInfo info = findServer(Partitions.getId(serverId, partition));
+      if (info != null) {
+        partitions.add(info);
+      }
+    }
+    return partitions;
   }
 
   /** Returns whether more servers are meant to hold data than a shard has copies. */
@@ -104,7 +120,8 @@ public final class ClusterView {
     int count = 0;
     for (Versioned<ServerInfo> entry : servers.values()) {
       ServerInfo server = entry.value();
-      if (!server.draining()
+      if (Partitions.getPartition(server.id()) == 0
+          && !server.draining()
           && server.hasDiskOf(server.toMember())
           && ++count > ShardConfiguration.REPLICATION_FACTOR) {
         return true;
@@ -113,7 +130,7 @@ public final class ClusterView {
     return false;
   }
 
-  /** Returns all servers in id order. */
+  /** Returns all partitions of all servers in id order. */
   public List<ServerInfo> getServers() {
     return servers.values().stream().map(Versioned::value).toList();
   }
@@ -128,6 +145,7 @@ public final class ClusterView {
     copy.shardMap = shardMap;
     copy.splitIndexes = splitIndexes;
     copy.lastServerChangeIndex = lastServerChangeIndex;
+    copy.serverCount = serverCount;
     copy.controllers = controllers;
     copy.metadata = metadata;
     copy.index = index;
@@ -157,7 +175,10 @@ public final class ClusterView {
       applySplits(delta);
     }
     for (ServerInfo server : delta.servers()) {
-      servers.put(server.id(), new Versioned<>(server, index));
+      if (servers.put(server.id(), new Versioned<>(server, index)) == null
+          && getPartitions(server.id()).size() == 1) {
+        serverCount++;
+      }
       lastServerChangeIndex = index;
     }
     for (byte[] encoding : EncodedShards.of(delta.shards()).getEncodings()) {

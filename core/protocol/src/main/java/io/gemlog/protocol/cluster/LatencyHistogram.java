@@ -46,6 +46,14 @@ public final class LatencyHistogram {
     return bucket < 0 ? 0 : getBoundMicros(bucket);
   }
 
+  /** Returns a histogram of the durations in this one and in {@code other}. */
+  public LatencyHistogram combineWith(LatencyHistogram other) {
+    LatencyHistogram sum = new LatencyHistogram();
+    Arrays.setAll(sum.counts, bucket -> counts[bucket] + other.counts[bucket]);
+    sum.sumMicros = sumMicros + other.sumMicros;
+    return sum;
+  }
+
   public LatencyHistogram copy() {
     LatencyHistogram copy = new LatencyHistogram();
     System.arraycopy(counts, 0, copy.counts, 0, BUCKET_COUNT);

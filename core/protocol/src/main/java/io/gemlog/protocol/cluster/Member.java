@@ -23,6 +23,10 @@ public record Member(int serverId, long incarnation) {
 
   @Override
   public String toString() {
-    return ServerInfo.formatId(serverId) + "#" + incarnation;
+    int partition = Partitions.getPartition(serverId);
+    return ServerInfo.formatId(serverId)
+        + (partition == 0 ? "" : "/" + partition)
+        + "#"
+        + incarnation;
   }
 }

@@ -46,6 +46,23 @@ public enum Metric {
     return description;
   }
 
+  /** Returns the value of a server, given those of two of its partitions. */
+  public long combineValues(long value, long otherValue) {
+    return switch (this) {
+      case CONTROLLER_CONNECTED, READY, DISK_HEADROOM_BYTES -> Math.min(value, otherValue);
+      case CLUSTER_SHARDS,
+          CATCH_UP_REMAINING_SECONDS,
+          SYNC_LATENCY_MICROSECONDS,
+          QUARANTINED,
+          UNREACHABLE_CONTROLLERS,
+          BACKLOGGED_MILLISECONDS_TOTAL,
+          ERASURE_LAG_SECONDS,
+          UNCONFIRMED_CLOCK_STEP_SECONDS ->
+          Math.max(value, otherValue);
+      default -> value + otherValue;
+    };
+  }
+
   /** Returns whether the value only rises during the life of a process. */
   public boolean isCounter() {
     return name().endsWith("_TOTAL");

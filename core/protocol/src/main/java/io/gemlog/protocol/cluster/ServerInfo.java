@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the configuration log publishes about a data server.
+ * What the configuration log publishes about a data server, or one of its {@link Partitions}.
  *
  * @param incarnation the latest incarnation, from 1
  * @param processId the random id of the process that registered that incarnation
@@ -49,9 +49,9 @@ public record ServerInfo(
         false);
   }
 
-  /** Returns the id as operators see it. */
+  /** Returns the id as operators see it, which is the same for all partitions of a server. */
   public static String formatId(int id) {
-    return "server-" + id;
+    return "server-" + Partitions.getServerId(id);
   }
 
   /** Returns the latest incarnation as a member. */

@@ -4,6 +4,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one data server has measured.
@@ -29,6 +30,15 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
       long writesPerSecond, long commitP50Micros, long commitP99Micros, List<HotLog> hotLogs) {
     public static final Activity NONE = new Activity(0, 0, 0, List.of());
 
+    /** The quantiles are those of the slower partition. */
+    Activity combineWith(Activity other) {
+      return new Activity(
+          writesPerSecond + other.writesPerSecond,
+          Math.max(commitP50Micros, other.commitP50Micros),
+          Math.max(commitP99Micros, other.commitP99Micros),
+          Stream.concat(hotLogs.stream(), other.hotLogs.stream()).toList());
+    }
+
     void writeTo(ByteWriter writer) {
       writer
           .writeVarLong(writesPerSecond)
@@ -50,6 +60,16 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
   @SuppressWarnings("EnumOrdinal")
   public long getValue(Metric metric) {
     return metric.ordinal() < values.size() ? values.get(metric.ordinal()) : 0;
+  }
+
+  /** Returns the statistics of a server, given these and those of another of its partitions. */
+  public ServerStatistics combineWith(ServerStatistics other) {
+    return new ServerStatistics(
+        Partitions.getServerId(serverId),
+        Stream.of(Metric.values())
+            .map(metric -> metric.combineValues(getValue(metric), other.getValue(metric)))
+            .toList(),
+        recent.combineWith(other.recent));
   }
 
   public void writeTo(ByteWriter writer) {

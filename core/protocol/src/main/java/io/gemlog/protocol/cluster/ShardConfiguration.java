@@ -220,6 +220,21 @@ public record ShardConfiguration(
     return findMember(serverId) != null || findWitness(serverId) != null;
   }
 
+  /** Returns whether another partition of the server of {@code id} is a target or has a copy. */
+  public boolean hasSiblingOf(int id) {
+    for (int target : targets) {
+      if (Partitions.areSiblings(target, id)) {
+        return true;
+      }
+    }
+    for (Member copy : getCopySet()) {
+      if (Partitions.areSiblings(copy.serverId(), id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether {@code serverId} is a target or a holder. */
   public boolean involvesServer(int serverId) {
     return targets.contains(serverId)

@@ -15,7 +15,8 @@ public final class VersionNegotiation {
 
   /** Returns the version in which to encode {@code message}. */
   public int recordSent(Message message) {
-    int messageVersion = hasHello ? version : 1;
+    // A relay is a node that has already responded, so it decodes this version.
+    int messageVersion = hasHello || message instanceof SessionMessage.Relay ? version : 1;
     recordReceived(message);
     return messageVersion;
   }

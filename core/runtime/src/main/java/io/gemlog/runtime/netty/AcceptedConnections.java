@@ -5,6 +5,7 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.security.NodeCredentials;
 import java.util.Collections;
@@ -27,8 +28,7 @@ final class AcceptedConnections {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AcceptedConnections.class);
-  private static final int MAX_UNIDENTIFIED_CONNECTIONS =
-      DescriptorShare.UNIDENTIFIED.limitCount(1024);
+  private static final int MAX_UNIDENTIFIED_CONNECTIONS = 1024;
   private static final int EVICTION_TICKS = 3;
 
   /** The rest stays free for the responses to quiet clients. */
@@ -42,6 +42,11 @@ final class AcceptedConnections {
   final LargeFrameGate frameGate;
 
   private final int maxClientCount;
+  private final int maxUnidentifiedCount;
+
+  /** The partitions of a server divide its file descriptors. */
+  private final int partitionCount;
+
   private final MemoryAccount buffers;
   private final Set<AcceptedConnection> unidentified = new LinkedHashSet<>();
   private final Set<AcceptedConnection> clients = new LinkedHashSet<>();
@@ -59,20 +64,28 @@ final class AcceptedConnections {
 
     this.stallTimeoutNanos = settings.get(ConnectionSettings.CLIENT_STALL_TIMEOUT);
     this.maxClientCount = settings.get(ConnectionSettings.MAX_CLIENT_CONNECTIONS);
+    this.partitionCount = settings.get(NodeSettings.PARTITIONS);
+    this.maxUnidentifiedCount =
+        limitCount(DescriptorShare.UNIDENTIFIED, MAX_UNIDENTIFIED_CONNECTIONS);
     this.buffers = new MemoryAccount(settings, ConnectionSettings.MAX_CLIENT_BUFFER_BYTES);
     this.frameGate = new LargeFrameGate(loop, buffers.getLimitBytes() / 2);
     loop.scheduleRepeatedly(TICK_NANOS, this::handleTick);
   }
 
+  private int limitCount(DescriptorShare share, int connectionCount) {
+    return Math.min(
+        connectionCount, Math.max(1, share.limitCount(Integer.MAX_VALUE) / partitionCount));
+  }
+
   /** Returns the first handler of a new connection, which later asks {@code acceptor} for one. */
   ConnectionHandler addConnection(
       NettyConnection connection, Function<Connection, ConnectionHandler> acceptor) {
-    if (unidentified.size() == MAX_UNIDENTIFIED_CONNECTIONS) {
+    if (unidentified.size() == maxUnidentifiedCount) {
       // Refusing the newest instead would let idle sockets block every new connection.
       unidentified
           .iterator()
           .next()
-          .abort("connections without a Hello exceed the limit of " + MAX_UNIDENTIFIED_CONNECTIONS);
+          .abort("connections without a Hello exceed the limit of " + maxUnidentifiedCount);
     }
     AcceptedConnection accepted = new AcceptedConnection(this, connection, acceptor);
     unidentified.add(accepted);
@@ -81,7 +94,7 @@ final class AcceptedConnections {
 
   /** Counts {@code connection} as a client, or disconnects it and returns false. */
   boolean admitClient(AcceptedConnection connection) {
-    int limit = DescriptorShare.CLIENTS.limitCount(maxClientCount);
+    int limit = limitCount(DescriptorShare.CLIENTS, maxClientCount);
     if (clients.size() >= limit) {
       connection.disconnect(
           RefusalCode.OVERLOADED, "the node has reached max-client-connections=" + limit);

@@ -102,7 +102,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean fromClient;
   private @Nullable HeldInput heldInput;
 
-  // The two ends of chargeBuffersTo.
+  // The client of chargeBuffersTo, and the next in the list of the connections charged to it.
   private NettyConnection chargedConnection = this;
   private @Nullable NettyConnection dependentConnection;
 
@@ -179,13 +179,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             : channelBytes - output.totalPendingWriteBytes() + output.currentProgress());
   }
 
-  void connect(Sockets sockets, InetSocketAddress address, @Nullable OutboundTls tls) {
+  void connect(
+      Sockets sockets, InetSocketAddress address, int partition, @Nullable OutboundTls tls) {
     if (state == State.CLOSED) {
       return;
     }
     try {
       Channel newChannel = sockets.createStreamChannel();
       if (attachChannel(sockets, newChannel, tls == null ? null : tls.createHandler())) {
+        if (partition != 0) {
+          newChannel.pipeline().addFirst(PartitionPrefix.createWriter(partition));
+        }
         newChannel
             .connect(address)
             .addListener(result -> loop.runGuarded(() -> completeConnect(result.cause(), tls)));
@@ -419,6 +423,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void chargeBuffersTo(Connection client) {
     if (client instanceof NettyConnection charged) {
       chargedConnection = charged;
+      dependentConnection = charged.dependentConnection;
       charged.dependentConnection = this;
     }
   }
@@ -520,6 +525,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     send(lastMessage);
     flushAndClose();
     reportClose(false, reason);
+  }
+
+  /** Ends like {@link #abort}, but leaves the channel open for another loop. */
+  void abandonChannel() {
+    channel = null;
+    abort(false, "the connection is for another partition");
   }
 
   /** Closes without sending, and tells the handler. */

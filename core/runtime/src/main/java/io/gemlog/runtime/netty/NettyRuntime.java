@@ -51,8 +51,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final AtomicBoolean anyPeerVerified = new AtomicBoolean();
   private final Sockets sockets;
   private final FrameBuffers buffers = new FrameBuffers();
-  private final LargeFrameGate frameGate =
-      new LargeFrameGate(this, LargeFrameGate.DEFAULT_LIMIT_BYTES);
+  private final LargeFrameGate frameGate;
+  private final SharedPort port;
+  private final int partitionCount;
   private final DatagramEndpoint datagrams;
   private final @Nullable NodeCredentials credentials;
 
@@ -86,27 +87,46 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       Consumer<Throwable> failureHandler,
       @Nullable NodeCredentials credentials,
       Settings nodeSettings) {
-    this(threadName, failureHandler, Transport.findBest(), credentials, nodeSettings);
+    this(
+        threadName,
+        failureHandler,
+        Transport.findBest(),
+        credentials,
+        nodeSettings,
+        new SharedPort());
   }
 
   NettyRuntime(String threadName, Consumer<Throwable> failureHandler, Transport transport) {
-    this(threadName, failureHandler, transport, null, null);
+    this(threadName, failureHandler, transport, null, null, new SharedPort());
   }
 
-  private NettyRuntime(
+  NettyRuntime(
       String threadName,
       Consumer<Throwable> failureHandler,
       Transport transport,
       @Nullable NodeCredentials credentials,
-      @Nullable Settings nodeSettings) {
+      @Nullable Settings nodeSettings,
+      SharedPort port) {
+    this.port = port;
+    partitionCount = nodeSettings == null ? 1 : nodeSettings.get(NodeSettings.PARTITIONS);
+    frameGate = new LargeFrameGate(this, LargeFrameGate.DEFAULT_LIMIT_BYTES / partitionCount);
     this.credentials = credentials;
     this.nodeSettings = nodeSettings;
     this.transport = transport;
     loop = new LoopThread(threadName, transport, failureHandler);
     resolver = new AddressResolver(this, AddressResolver.SYSTEM_LOOKUP);
     sockets = new Sockets(loop, transport);
-    datagrams = new DatagramEndpoint(loop, sockets, buffers);
+    datagrams = new DatagramEndpoint(loop, sockets, buffers, port);
     loop.start();
+  }
+
+  /**
+   * Starts the loop of a further partition, which listens on the ports that this loop has bound.
+   */
+  public NettyRuntime startSibling(
+      String threadName, Consumer<Throwable> failureHandler, Settings partitionSettings) {
+    return new NettyRuntime(
+        threadName, failureHandler, transport, credentials, partitionSettings, port);
   }
 
   @Override
@@ -188,11 +208,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   /**
-   * Opens the connections to {@code address} at {@code target}. TLS still verifies the host of
-   * {@code address}. Any thread may call this.
+   * Opens the connections to any partition of {@code address} at {@code target}. TLS still verifies
+   * the host of {@code address}. Any thread may call this.
    */
   public void redirectAddress(Address address, Address target) {
-    redirectedAddresses.put(address, target);
+    redirectedAddresses.put(address.withPartition(0), target);
   }
 
   private Connection openConnection(
@@ -201,8 +221,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     NettyConnection connection = new NettyConnection(loop, buffers, frameGate);
     connection.setHandler(handler);
     resolver.resolveAddress(
-        redirectedAddresses.getOrDefault(address, address),
-        socketAddress -> connection.connect(sockets, socketAddress, tls),
+        redirectedAddresses.getOrDefault(address.withPartition(0), address),
+        socketAddress -> connection.connect(sockets, socketAddress, address.partition(), tls),
         reason -> connection.abort(false, reason));
     return connection;
   }
@@ -213,17 +233,34 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     loop.checkCurrentThread();
     if (nodeSettings == null) {
       listenForChannels(address, channel -> acceptConnection(channel, acceptor::apply));
-    } else {
-      AcceptedConnections connections = new AcceptedConnections(this, nodeSettings, credentials);
+      return;
+    }
+    AcceptedConnections connections = new AcceptedConnections(this, nodeSettings, credentials);
+    Function<NettyConnection, ConnectionHandler> handlerFactory =
+        connection -> connections.addConnection(connection, acceptor);
+    if (address.partition() == 0) {
       listenForChannels(
           address,
-          channel ->
-              acceptConnection(
-                  channel, connection -> connections.addConnection(connection, acceptor)));
+          channel -> {
+            NettyConnection connection = acceptConnection(channel, handlerFactory);
+            if (partitionCount > 1 && connection.isOpen()) {
+              channel.pipeline().addFirst(port.createSelector(connection));
+            }
+          });
+    } else {
+      port.addStreamReceiver(
+          address.partition(),
+          (channel, input) ->
+              execute(
+                  () -> {
+                    if (acceptConnection(channel, handlerFactory).isOpen()) {
+                      channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
+                    }
+                  }));
     }
   }
 
-  private void acceptConnection(
+  private NettyConnection acceptConnection(
       Channel channel, Function<NettyConnection, ConnectionHandler> handlerFactory) {
     NettyConnection connection = new NettyConnection(loop, buffers, frameGate);
     // Plaintext gets as far as its Hello, so that the refusal is one that the sender can read.
@@ -232,6 +269,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (connection.accept(sockets, channel, tls)) {
       loop.runGuarded(() -> connection.setHandler(handlerFactory.apply(connection)));
     }
+    return connection;
   }
 
   @Override
@@ -241,7 +279,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
         credentials == null
             ? null
             : new DatagramAuthenticator(
-                credentials::getTokenKeys, requireNonNull(nodeSettings).get(NodeSettings.ADDRESS));
+                credentials::getTokenKeys, NodeSettings.getAddress(requireNonNull(nodeSettings)));
     datagrams.bind(address, authenticator, receiver);
   }
 

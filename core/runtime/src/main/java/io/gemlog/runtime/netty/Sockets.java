@@ -16,6 +16,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -43,10 +44,18 @@ final class Sockets {
   /** High enough that the heartbeats queued during a pause are read before the timers run. */
   private static final int MAX_DATAGRAMS_PER_ITERATION = 4096;
 
+  /** One for each loop. A channel keeps its allocator when it moves to another loop. */
+  private static final FastThreadLocal<ByteBuf> RECEIVE_BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected ByteBuf initialValue() {
+          return Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(FrameBuffers.MAX_READ_BYTES));
+        }
+      };
+
   private final LoopThread loop;
   private final Transport transport;
-  private final ByteBuf receiveBuffer =
-      Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(FrameBuffers.MAX_READ_BYTES));
+
   private final RecvByteBufAllocator streamAllocator =
       new SharedBufferAllocator().maxMessagesPerRead(MAX_STREAM_READS_PER_ITERATION);
 
@@ -75,11 +84,15 @@ final class Sockets {
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
     config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES); // Not in NIO.
-    if (tls != null) {
-      channel.pipeline().addLast(tls);
+    // Until then, a channel from another loop would add the handlers on that one.
+    ChannelFuture registration = loop.registerChannel(channel);
+    if (registration.isSuccess()) {
+      if (tls != null) {
+        channel.pipeline().addLast(tls);
+      }
+      channel.pipeline().addLast(handler);
     }
-    channel.pipeline().addLast(handler);
-    return loop.registerChannel(channel);
+    return registration;
   }
 
   Channel bindListener(Address address, ChannelHandler handler) throws IOException {
@@ -171,18 +184,18 @@ final class Sockets {
   }
 
   /** Every read fills the same buffer, since each handler consumes its input before it returns. */
-  private final class SharedBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+  private static final class SharedBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
     @Override
     public MaxMessageHandle newHandle() {
       return new MaxMessageHandle() {
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-          return receiveBuffer.clear().retain();
+          return RECEIVE_BUFFER.get().clear().retain();
         }
 
         @Override
         public int guess() {
-          return receiveBuffer.capacity();
+          return FrameBuffers.MAX_READ_BYTES;
         }
       };
     }

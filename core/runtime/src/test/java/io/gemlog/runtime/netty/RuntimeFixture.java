@@ -35,6 +35,15 @@ final class RuntimeFixture implements AutoCloseable {
     runtime = new NettyRuntime("test-loop", failures::add, credentials, settings);
   }
 
+  RuntimeFixture(Transport transport, Settings settings) {
+    runtime =
+        new NettyRuntime("test-loop", failures::add, transport, null, settings, new SharedPort());
+  }
+
+  RuntimeFixture(RuntimeFixture first, Settings settings) {
+    runtime = first.runtime.startSibling("test-sibling", failures::add, settings);
+  }
+
   static Address findFreeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Address("127.0.0.1", socket.getLocalPort());

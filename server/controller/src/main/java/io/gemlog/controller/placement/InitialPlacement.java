@@ -29,8 +29,9 @@ final class InitialPlacement {
     for (int shard = 0; shard < shardCount; shard++) {
       layout.setTarget(shard, 0, ring.get(shard * stride % ring.size()));
     }
+    int serverCount = layout.groupAvailablePartitions().size();
     for (int index = 1;
-        index < Math.min(ShardConfiguration.REPLICATION_FACTOR, ring.size());
+        index < Math.min(ShardConfiguration.REPLICATION_FACTOR, serverCount);
         index++) {
       for (int shard = 0; shard < shardCount; shard++) {
         List<Server> chosen = layout.getTargets(shard);
@@ -39,7 +40,9 @@ final class InitialPlacement {
         for (int offset = -NEIGHBOR_DISTANCE; offset <= NEIGHBOR_DISTANCE; offset++) {
           neighbors.add(ring.get(Math.floorMod(center + offset, ring.size())));
         }
-        layout.setTarget(shard, index, chooseServer(neighbors, chosen));
+        boolean hasNeighbor =
+            neighbors.stream().anyMatch(server -> !server.sharesServerWith(chosen));
+        layout.setTarget(shard, index, chooseServer(hasNeighbor ? neighbors : ring, chosen));
         if (layout.hasAvoidableConflict(layout.getTargets(shard))) {
           layout.setTarget(shard, index, chooseServer(ring, chosen));
         }
@@ -49,7 +52,7 @@ final class InitialPlacement {
 
   private static Server chooseServer(List<Server> candidates, List<Server> chosen) {
     return candidates.stream()
-        .filter(server -> !chosen.contains(server))
+        .filter(server -> !server.sharesServerWith(chosen))
         .min(
             Comparator.<Server>comparingInt(server -> server.getConflictCost(chosen))
                 .thenComparingInt(server -> server.replicaCount)
@@ -60,12 +63,19 @@ final class InitialPlacement {
   private static List<Server> createRing(List<Server> servers) {
     return interleaveGroups(
         groupServers(servers, server -> server.zone).stream()
-            .map(zone -> interleaveGroups(groupServers(zone, server -> server.host)))
+            .map(InitialPlacement::interleaveHosts)
             .toList());
   }
 
-  private static List<List<Server>> groupServers(
-      List<Server> servers, Function<Server, String> key) {
+  private static List<Server> interleaveHosts(List<Server> zone) {
+    return interleaveGroups(
+        groupServers(zone, server -> server.host).stream()
+            .map(host -> interleaveGroups(groupServers(host, Server::getServerId)))
+            .toList());
+  }
+
+  private static <K extends Comparable<K>> List<List<Server>> groupServers(
+      List<Server> servers, Function<Server, K> key) {
     return List.copyOf(
         servers.stream()
             .collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.controller.state.Command.Assignment;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.ArrayList;
@@ -12,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A working copy of every shard's targets, which one round of planning edits. */
 final class Layout {
@@ -63,6 +66,14 @@ final class Layout {
     return available;
   }
 
+  /** Returns the available partitions of each server that has any. */
+  List<List<Server>> groupAvailablePartitions() {
+    return List.copyOf(
+        available.stream()
+            .collect(Collectors.groupingBy(Server::getServerId, TreeMap::new, Collectors.toList()))
+            .values());
+  }
+
   boolean hasZonePerReplica() {
     return zoneCount == ShardConfiguration.REPLICATION_FACTOR;
   }
@@ -78,6 +89,20 @@ final class Layout {
       others.remove(index);
     }
     return others;
+  }
+
+  /**
+   * Returns whether {@code server} would be new at {@code index}, and no other target's sibling.
+   */
+  boolean acceptsTarget(int shard, int index, Server server) {
+    List<Server> current = targets.get(shard);
+    for (int other = 0; other < current.size(); other++) {
+      int otherId = current.get(other).id;
+      if (other == index ? otherId == server.id : Partitions.isSameServer(otherId, server.id)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isChanged(int shard) {

@@ -71,7 +71,11 @@ public final class Planner {
   public @Nullable Supplier<List<Assignment>> prepareInitialPlacement(
       ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
     Layout layout = new Layout(view, shardCount, availability);
-    if (layout.getAvailableServers().size() < Math.max(1, minServerCount)) {
+    long completeCount =
+        layout.groupAvailablePartitions().stream()
+            .filter(partitions -> partitions.size() >= partitions.getFirst().getPartitionCount())
+            .count();
+    if (completeCount < Math.max(1, minServerCount)) {
       return null;
     }
     return () -> {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ final class ReplicaPlanner {
     Server returned = layout.getServer(replacement.absentServerId());
     if (index < 0
         || shard.findMember(replacement.learnerId()) != null
-        || shard.targets().contains(returned.id)) {
+        || !layout.acceptsTarget(shard.shard(), index, returned)) {
       replacements.remove(shard.shard());
     } else if (returned.isAvailable()) {
       replacements.remove(shard.shard());
@@ -75,8 +76,9 @@ final class ReplicaPlanner {
     for (int index = 0; index < targets.size() && !shard.lacksCopies(); index++) {
       if (targets.get(index).hasLowDisk() && shard.findMember(targets.get(index).id) == null) {
         for (Member member : shard.members()) {
-          if (!shard.targets().contains(member.serverId())) {
-            layout.setTarget(shard.shard(), index, layout.getServer(member.serverId()));
+          Server former = layout.getServer(member.serverId());
+          if (layout.acceptsTarget(shard.shard(), index, former)) {
+            layout.setTarget(shard.shard(), index, former);
             return true;
           }
         }
@@ -151,7 +153,7 @@ final class ReplicaPlanner {
     Server best = null;
     long bestScore = Long.MAX_VALUE;
     for (Server server : layout.getAvailableServers()) {
-      if (!targets.contains(server) && (restoresCopy || !server.hasLowDisk())) {
+      if (acceptsTarget(configuration, index, server) && (restoresCopy || !server.hasLowDisk())) {
         long score =
             combineRanks(
                 server.getConflictCost(others),
@@ -167,6 +169,14 @@ final class ReplicaPlanner {
     return best != null && best.learnerCount < maxLearners ? best : null;
   }
 
+  /** A replica joins in place of its sibling, which needs a primary on another server. */
+  private boolean acceptsTarget(ShardConfiguration configuration, int index, Server server) {
+    return layout.acceptsTarget(configuration.shard(), index, server)
+        && !(configuration.targets().size() == 1
+            && Partitions.areSiblings(configuration.getPrimary().serverId(), server.id)
+            && layout.getServer(configuration.getPrimary().serverId()).hasDisk);
+  }
+
   /** Moves replicas of {@code shards} from servers with many to the {@code receivers} with few. */
   void balanceReplicas(List<ShardConfiguration> shards, List<Server> receivers) {
     // If every shard has one replica in each zone, only the servers of a zone can be equal.
@@ -179,6 +189,12 @@ final class ReplicaPlanner {
                 toList()))
         .values()
         .forEach(group -> balanceGroup(shards, group));
+    // A server with few partitions may need a replica of every shard, which raises the mean.
+    for (List<Server> partitions : layout.groupAvailablePartitions()) {
+      if (partitions.size() > 1 && partitions.stream().noneMatch(Server::hasLowDisk)) {
+        balanceGroup(shards, partitions);
+      }
+    }
   }
 
   private void balanceGroup(List<ShardConfiguration> shards, List<Server> receivers) {
@@ -211,7 +227,8 @@ final class ReplicaPlanner {
       for (int index = 0; index < targets.size(); index++) {
         evaluationCount++;
         Server donor = targets.get(index);
-        if (donor.replicaCount <= donorThreshold || targets.contains(receiver)) {
+        if (donor.replicaCount <= donorThreshold
+            || !acceptsTarget(configuration, index, receiver)) {
           continue;
         }
         List<Server> others = layout.getOtherTargets(shard, index);

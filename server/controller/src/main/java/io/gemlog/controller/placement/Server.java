@@ -1,12 +1,13 @@
 package io.gemlog.controller.placement;
 
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A server within one {@link Layout}. */
+/** A server, or one of its partitions, within one {@link Layout}. */
 final class Server {
   /** Placement avoids giving a server more peers than this, since each costs heartbeats. */
   private static final int PEER_LIMIT = 32;
@@ -15,6 +16,10 @@ final class Server {
   final String zone;
   final String host;
   final Availability availability;
+
+  /** False if its disk is lost. */
+  final boolean hasDisk;
+
   private final ServerLocation location;
   int replicaCount;
   int learnerCount;
@@ -27,7 +32,26 @@ final class Server {
     this.zone = info.location().zone();
     this.host = zone + "/" + info.location().host();
     this.availability = availability;
+    this.hasDisk = info.hasDiskOf(info.toMember());
     this.location = info.location();
+  }
+
+  int getServerId() {
+    return Partitions.getServerId(id);
+  }
+
+  int getPartitionCount() {
+    return location.partitionCount();
+  }
+
+  /** Returns whether {@code others} include this partition or one of its siblings. */
+  boolean sharesServerWith(List<Server> others) {
+    for (Server other : others) {
+      if (Partitions.isSameServer(id, other.id)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isAvailable() {

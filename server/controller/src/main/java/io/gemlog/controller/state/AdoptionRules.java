@@ -18,7 +18,7 @@ public final class AdoptionRules {
   public static void fenceUncertainShards(
       ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
     ClusterView view = state.getView();
-    lostServerIds.forEach(id -> OperatorRules.declareLost(state, view.getServer(id).toMember()));
+    lostServerIds.forEach(id -> OperatorRules.declarePartitionLost(state, view.getServer(id)));
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardConfiguration adopted = view.getShard(shard);
       ShardDetails details = state.getShardDetails(shard);

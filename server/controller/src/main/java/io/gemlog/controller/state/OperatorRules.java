@@ -17,6 +17,7 @@ import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +32,19 @@ public final class OperatorRules {
     if (view.findServer(request.serverId()) == null) {
       return AdminResult.ofRefusal(name + " has never registered");
     }
-    ServerDetails details = state.getServerDetails(request.serverId());
+    List<Integer> partitionIds =
+        view.getPartitions(request.serverId()).stream().map(ServerInfo::id).toList();
     long shardCount =
         IntStream.range(0, view.getShardCount())
             .mapToObj(view::getShard)
-            .filter(shard -> shard.involvesServer(request.serverId()))
+            .filter(shard -> partitionIds.stream().anyMatch(shard::involvesServer))
             .count();
     boolean premature = request.drainState() == DrainState.DECOMMISSIONED && shardCount > 0;
-    details.drainState = premature ? DrainState.DRAINING : request.drainState();
-    publishDrainState(state, request.serverId());
+    for (int id : partitionIds) {
+      state.getServerDetails(id).drainState =
+          premature ? DrainState.DRAINING : request.drainState();
+      publishDrainState(state, id);
+    }
     if (premature) {
       return AdminResult.ofRetry(
           "%s is draining, and still has replicaCount=%d; each needs another server to move to"
@@ -69,7 +74,15 @@ public final class OperatorRules {
     if (server == null || server.incarnation() != member.incarnation()) {
       return AdminResult.ofRefusal(member + " is not the latest incarnation of " + name);
     }
-    if (server.hasDiskOf(member)) {
+    state
+        .getView()
+        .getPartitions(server.id())
+        .forEach(partition -> declarePartitionLost(state, partition));
+    return AdminResult.ofDone("the disk of " + name + " is declared lost");
+  }
+
+  static void declarePartitionLost(ClusterState state, ServerInfo server) {
+    if (server.hasDiskOf(server.toMember())) {
       // Should the disk return intact after all, it counts as if its server had been down.
       ServerDetails details = state.getServerDetails(server.id());
       AbsentDisk disk = AbsentDisk.of(server, details);
@@ -79,7 +92,6 @@ public final class OperatorRules {
       details.awaitedViewIndex = 0;
       state.publishServer(server.toLost());
     }
-    return AdminResult.ofDone("the disk of " + name + " is declared lost");
   }
 
   /** Returns why the shard cannot recover by itself, or null if it may. */
@@ -109,7 +121,7 @@ public final class OperatorRules {
           "shard=%d needs no salvage while %s may recover it: start them, or declare their disks lost"
               .formatted(
                   current.shard(),
-                  current.getHolders().stream().map(ServerInfo::formatId).toList()));
+                  current.getHolders().stream().map(ServerInfo::formatId).distinct().toList()));
     }
     state.publishChange(
         current.withFence(

@@ -3,6 +3,7 @@ package io.gemlog.controller.state;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.IncarnationRange;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ProcessStart;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.Register;
@@ -31,7 +32,18 @@ public final class ServerRules {
           request.disk().incarnation());
       return false;
     }
-    return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation());
+    return request.expectedIncarnation() == (previous == null ? 0 : previous.incarnation())
+        && isAnnounced(state, request);
+  }
+
+  /** Partition 0 decides where a server is, and which other partitions it has. */
+  private static boolean isAnnounced(ClusterState state, Register request) {
+    int partition = Partitions.getPartition(request.serverId());
+    ServerInfo first = state.getView().findServer(Partitions.getServerId(request.serverId()));
+    return partition == 0
+        || (first != null
+            && partition < first.location().partitionCount()
+            && first.location().address().equals(request.location().address().withPartition(0)));
   }
 
   static void applyRegistration(ClusterState state, Register request) {
@@ -91,6 +103,21 @@ public final class ServerRules {
       details.reportedIncarnation = disk.incarnation();
       details.reportedPosition = disk.logPosition();
       details.cleanIncarnation = disk.incarnation();
+    }
+    if (Partitions.getPartition(serverId) == 0) {
+      retireAbsentPartitions(state, request);
+    } else {
+      details.drainState = state.getServerDetails(Partitions.getServerId(serverId)).drainState;
+      OperatorRules.publishDrainState(state, serverId);
+    }
+  }
+
+  /** A server runs every partition that its disk has, so the others were on a replaced disk. */
+  private static void retireAbsentPartitions(ClusterState state, Register request) {
+    for (ServerInfo partition : state.getView().getPartitions(request.serverId())) {
+      if (Partitions.getPartition(partition.id()) >= request.location().partitionCount()) {
+        OperatorRules.declarePartitionLost(state, partition);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -189,7 +190,7 @@ final class ShardRules {
       return "proposer=" + proposer + " does not stay a member";
     }
     List<Member> copySet = proposal.getCopySet();
-    if (copySet.stream().map(Member::serverId).distinct().count() < copySet.size()) {
+    if (Partitions.countServers(copySet) < copySet.size()) {
       return "a server is named twice";
     }
     for (Member witness : proposal.witnesses()) {

@@ -16,6 +16,14 @@ public record Measurements(
     ServerStatistics statistics,
     LatencyHistogram commitLatency,
     @Nullable Instant certificateExpiry) {
+  /** Returns the measurements of a server, given these and those of another of its partitions. */
+  public Measurements combineWith(Measurements other) {
+    return new Measurements(
+        statistics.combineWith(other.statistics),
+        commitLatency.combineWith(other.commitLatency),
+        certificateExpiry);
+  }
+
   /** Formats the measurements in the Prometheus text format, version 0.0.4. */
   String formatForPrometheus() {
     StringBuilder text = new StringBuilder();

@@ -38,7 +38,8 @@ public final class Arbiter {
   /** Loads the file, blocking. A missing, corrupt or unreadable file results in a new identity. */
   public Arbiter(NodeContext node) {
     ArbiterId newId =
-        new ArbiterId(node.settings().get(NodeSettings.ID), node.loop().getRandom().nextLong());
+        new ArbiterId(
+            NodeSettings.getPartitionId(node.settings()), node.loop().getRandom().nextLong());
     state =
         requireNonNullElse(
             readLastState(node.disk()), new ArbiterState(newId, 0, LogEnd.NONE, false));

@@ -52,11 +52,13 @@ public final class ClusterClock {
     this.median = new Reading(loop.getClockMillis() - nowMillis, nowMillis);
   }
 
-  /** Records the wall clock that the node at {@code source} has just reported. */
+  /**
+   * Records the wall clock that the node at {@code source} has just reported. Siblings share one.
+   */
   public void addReading(Address source, long clockMillis) {
     long nowMillis = getMonotonicMillis();
     long localOffsetMillis = loop.getClockMillis() - nowMillis;
-    readings.put(source, new Reading(clockMillis - nowMillis, nowMillis));
+    readings.put(source.withPartition(0), new Reading(clockMillis - nowMillis, nowMillis));
     readings
         .entrySet()
         .removeIf(

@@ -19,7 +19,7 @@ public record Handshake(LongSupplier clock, String clusterId, int serverId) {
   public static Handshake of(NodeContext node, LongSupplier clock) {
     Settings settings = node.settings();
     return new Handshake(
-        clock, settings.get(NodeSettings.CLUSTER_ID), settings.get(NodeSettings.ID));
+        clock, settings.get(NodeSettings.CLUSTER_ID), NodeSettings.getPartitionId(settings));
   }
 
   public Hello createHello(long incarnation) {

@@ -57,7 +57,7 @@ public final class Registration {
       ViewStore viewStore,
       Consumer<Member> onReady) {
     Settings settings = node.settings();
-    Address address = settings.get(NodeSettings.ADDRESS);
+    Address address = NodeSettings.getAddress(settings);
     String host = settings.get(ReplicationSettings.HOST);
     this.loop = node.loop();
     this.storage = storage;
@@ -69,9 +69,10 @@ public final class Registration {
         new ServerLocation(
             address,
             settings.get(ReplicationSettings.ZONE),
-            host.isEmpty() ? address.host() : host);
+            host.isEmpty() ? address.host() : host,
+            settings.get(NodeSettings.PARTITIONS));
     this.processId = loop.getRandom().nextLong();
-    this.self = new Member(settings.get(NodeSettings.ID), 0);
+    this.self = new Member(NodeSettings.getPartitionId(settings), 0);
     views.addListener(_ -> onViewChanged());
     controllers.addLeaderListener(this::sendCommand);
     retryUntilReady();

@@ -65,7 +65,7 @@ public final class ViewStore {
     ViewFile.Contents originalFile = ViewFile.readContents(node.disk(), FILE_NAME);
     ViewFile.Contents copy = ViewFile.readContents(node.disk(), COPY_FILE_NAME);
     this.needsFirstView = !originalFile.hasIntactView() && !copy.hasIntactView();
-    int serverId = node.settings().get(NodeSettings.ID);
+    int serverId = NodeSettings.getPartitionId(node.settings());
     ViewFile.Contents original = log.extendContents(originalFile, serverId);
     ClusterView latest = selectLatestView(original, copy);
     long diskIncarnation = storage.getRecoveredState().incarnation();

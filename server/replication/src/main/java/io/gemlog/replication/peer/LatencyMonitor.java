@@ -159,7 +159,8 @@ final class LatencyMonitor {
         latency.resetDelay(nowNanos);
       }
       latency.setDistanceNanos(getDistanceNanos(peer));
-      long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, latency.getMeanNanos());
+      long ownMeanNanos = peers.getRepresentative(peer).getLatency().getMeanNanos();
+      long allowanceNanos = MEAN_FACTOR * getUpperQuartile(sortedMeans, ownMeanNanos);
       observationDue |=
           latency.evaluateDelay(
               nowNanos, elapsedNanos, settings.slowPeerDelayNanos() + allowanceNanos);
@@ -202,9 +203,9 @@ final class LatencyMonitor {
   }
 
   private long[] getSortedMeans() {
-    long[] means = new long[peers.getWatchedPeers().size()];
+    long[] means = new long[peers.getRepresentatives().size()];
     int index = 0;
-    for (Peer peer : peers.getWatchedPeers()) {
+    for (Peer peer : peers.getRepresentatives()) {
       means[index++] = peer.getLatency().getMeanNanos();
     }
     Arrays.sort(means);
@@ -213,6 +214,9 @@ final class LatencyMonitor {
 
   /** Returns the upper quartile of {@code sorted} without one element that is {@code excluded}. */
   private static long getUpperQuartile(long[] sorted, long excluded) {
+    if (sorted.length == 0) {
+      return 0;
+    }
     int index = sorted.length - 1 - (sorted.length + 1) / 4;
     index -= excluded >= sorted[index] ? 1 : 0;
     return index < 0 ? 0 : sorted[index];
@@ -225,7 +229,7 @@ final class LatencyMonitor {
     }
     long distanceNanos = Long.MAX_VALUE;
     int sampleCount = 0;
-    for (Peer peer : peers.getWatchedPeers()) {
+    for (Peer peer : peers.getRepresentatives()) {
       long roundTripNanos = peer.getLatency().getRoundTripNanos();
       if (roundTripNanos > 0 && peer.isConnected() && peer.getZone().equals(measured.getZone())) {
         distanceNanos = Math.min(distanceNanos, roundTripNanos);

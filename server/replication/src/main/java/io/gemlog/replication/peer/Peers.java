@@ -2,6 +2,7 @@ package io.gemlog.replication.peer;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
@@ -23,6 +24,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +84,12 @@ public final class Peers {
   private final Set<PeerLink> blockedLinks = new LinkedHashSet<>();
   private final Map<Member, SlowServer.Cause> slowCauses = new HashMap<>();
   private Set<Peer> watchedPeers = new LinkedHashSet<>();
+
+  /**
+   * One watched partition of each other server, by server id. Majorities are counted among these.
+   */
+  private final Map<Integer, Peer> representatives = new LinkedHashMap<>();
+
   private Set<Integer> sharingServerIds = Set.of();
   private @Nullable PeerLink fetchingLink;
   private long fetchDeadlineNanos;
@@ -186,7 +194,7 @@ public final class Peers {
   private int countLateReports() {
     List<Integer> ownIds = List.of(self.serverId());
     int count = 0;
-    for (Peer peer : watchedPeers) {
+    for (Peer peer : getRepresentatives()) {
       count += !peer.getLatency().isLate() && peer.reportsLateServer(ownIds) ? 1 : 0;
     }
     return count;
@@ -196,7 +204,7 @@ public final class Peers {
   private boolean isMajorityLate() {
     int peerCount = 0;
     int lateCount = 0;
-    for (Peer peer : watchedPeers) {
+    for (Peer peer : getRepresentatives()) {
       PeerStatus status = peer.getStatus();
       if (!isSpare(peer) || status != PeerStatus.FAILED) {
         peerCount++;
@@ -211,8 +219,8 @@ public final class Peers {
    * still sends probes can take requests, although its heartbeats fail.
    */
   public boolean areAllUnreachable() {
-    return !watchedPeers.isEmpty()
-        && watchedPeers.stream()
+    return !representatives.isEmpty()
+        && getRepresentatives().stream()
             .allMatch(peer -> isUnreachable(peer) && peer.probing.lastReceived == null);
   }
 
@@ -228,7 +236,7 @@ public final class Peers {
    */
   public boolean mayBecomeOnlyMember() {
     return connectivity.hasRecentReply(getNanoTime())
-        || countPeers(PeerStatus.FAILED) == watchedPeers.size();
+        || countPeers(PeerStatus.FAILED) == representatives.size();
   }
 
   /** Returns whether a stream that has been stalled for {@code stalledNanos} has failed. */
@@ -238,7 +246,7 @@ public final class Peers {
 
   public int countPeers(PeerStatus minStatus) {
     int count = 0;
-    for (Peer peer : watchedPeers) {
+    for (Peer peer : getRepresentatives()) {
       count += peer.getStatus().isAtLeast(minStatus) ? 1 : 0;
     }
     return count;
@@ -265,6 +273,7 @@ public final class Peers {
       if (peer != null && !info.isCurrent(peer.getMember())) {
         peersById.remove(info.id());
         watchedPeers.remove(peer);
+        representatives.values().remove(peer);
         peer.retire(node.loop().getNanoTime());
       }
     }
@@ -275,6 +284,7 @@ public final class Peers {
     sharingServerIds = serverIds;
     Set<Peer> previous = watchedPeers;
     watchedPeers = new LinkedHashSet<>();
+    representatives.clear();
     for (int serverId : serverIds) {
       watchServer(serverId, previous);
     }
@@ -287,7 +297,11 @@ public final class Peers {
       List<ServerInfo> servers = new ArrayList<>(views.getView().getServers());
       Collections.rotate(servers, -servers.indexOf(views.getView().getServer(self.serverId())));
       for (int index = 1; index < servers.size() && lacksSparePeers(); index++) {
-        watchServer(servers.get(index).id(), previous);
+        int id = servers.get(index).id();
+        if (!Partitions.isSameServer(id, self.serverId())
+            && !representatives.containsKey(Partitions.getServerId(id))) {
+          watchServer(id, previous);
+        }
       }
     }
     previous.forEach(Peer::disconnect);
@@ -302,9 +316,9 @@ public final class Peers {
   /** A drained server may have stopped for good. */
   private void updateClockSources() {
     Set<Address> sources = new HashSet<>(views.getView().getControllers());
-    for (Peer peer : watchedPeers) {
+    for (Peer peer : getRepresentatives()) {
       if (!views.getView().getServer(peer.getMember().serverId()).draining()) {
-        sources.add(peer.getAddress());
+        sources.add(peer.getAddress().withPartition(0));
       }
     }
     controllers.getClock().setExpectedSources(sources);
@@ -318,7 +332,13 @@ public final class Peers {
 
   private void watchServer(int serverId, Set<Peer> previous) {
     Peer peer = findLatestPeer(serverId);
-    if (peer != null && watchedPeers.add(peer) && !previous.remove(peer)) {
+    if (peer == null || !watchedPeers.add(peer)) {
+      return;
+    }
+    if (!Partitions.isSameServer(serverId, self.serverId())) {
+      representatives.putIfAbsent(Partitions.getServerId(serverId), peer);
+    }
+    if (!previous.remove(peer)) {
       peer.startWatching(node.loop().getNanoTime(), self.serverId() > serverId && !isSpare(peer));
     }
   }
@@ -329,10 +349,10 @@ public final class Peers {
    */
   private boolean lacksSparePeers() {
     int requiredCount = MIN_WATCHED_PEERS;
-    for (Peer peer : watchedPeers) {
+    for (Peer peer : getRepresentatives()) {
       requiredCount += peer.getStatus() == PeerStatus.FAILED ? 2 : canWitness(peer) ? 0 : 1;
     }
-    return watchedPeers.size() < Math.min(requiredCount, MAX_SEARCHED_PEERS);
+    return representatives.size() < Math.min(requiredCount, MAX_SEARCHED_PEERS);
   }
 
   /** Silence does not count until the peer has failed, since it may be this server's fault. */
@@ -398,10 +418,21 @@ public final class Peers {
       peer.disconnect();
     }
     watchedPeers.clear();
+    representatives.clear();
   }
 
   public Collection<Peer> getWatchedPeers() {
     return watchedPeers;
+  }
+
+  /** Returns one watched partition of each other server. */
+  Collection<Peer> getRepresentatives() {
+    return representatives.values();
+  }
+
+  /** Returns the representative of the server of {@code peer}, or {@code peer} if it has none. */
+  Peer getRepresentative(Peer peer) {
+    return representatives.getOrDefault(Partitions.getServerId(peer.getMember().serverId()), peer);
   }
 
   private void applyVerdicts(List<SlowServer> slowServers) {
@@ -428,7 +459,7 @@ public final class Peers {
     }
     if (changed) {
       onStatusChanged();
-    } else if (watchedPeers.size() + 1 < views.getView().getServerCount() && lacksSparePeers()) {
+    } else if (representatives.size() + 1 < views.getView().getServerCount() && lacksSparePeers()) {
       watchServers(sharingServerIds);
     }
     deliverHeldMessages();
@@ -498,7 +529,9 @@ public final class Peers {
   }
 
   void addClockReading(Peer peer, long clockMillis) {
-    controllers.getClock().addReading(peer.getAddress(), clockMillis);
+    if (!Partitions.isSameServer(peer.getMember().serverId(), self.serverId())) {
+      controllers.getClock().addReading(peer.getAddress(), clockMillis);
+    }
   }
 
   long getLocalClockMillis() {

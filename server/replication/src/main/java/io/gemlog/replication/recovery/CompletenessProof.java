@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -120,7 +121,7 @@ public record CompletenessProof(
   private boolean toleratesRollbackIn(List<Member> copySet) {
     List<Member> surviving = copySet.stream().filter(this::hasDiskOf).toList();
     return hasCommitsOf(copySet)
-        && (surviving.stream().map(Member::serverId).distinct().count() > 1
+        && (Partitions.countServers(surviving) > 1
             || surviving.stream().anyMatch(this::hasCompleteDiskOf)
             || (copySet.size() == 1 && requireNonNull(configuration.fence()).floorExact()));
   }
@@ -194,7 +195,11 @@ public record CompletenessProof(
   }
 
   private long countBounds(CommitBound bound) {
-    return inventories.values().stream().filter(inventory -> inventory.bound() == bound).count();
+    return inventories.entrySet().stream()
+        .filter(entry -> entry.getValue().bound() == bound)
+        .map(entry -> Partitions.getServerId(entry.getKey()))
+        .distinct()
+        .count();
   }
 
   private boolean hasDiskOf(Member member) {

@@ -16,6 +16,8 @@ import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -236,9 +238,7 @@ public final class FaultInjector implements AutoCloseable {
         .filter(shard -> nodes.containsAll(getMembers(shard)))
         .flatMap(shard -> shard.getCopySets().stream())
         .anyMatch(
-            copySet ->
-                copySet.stream()
-                    .allMatch(member -> nodes.contains(NodeId.ofServer(member.serverId()))));
+            copySet -> copySet.stream().allMatch(member -> nodes.contains(getNodeId(member))));
   }
 
   private static List<NodeId> getMembers(ClusterView view, String log) {
@@ -246,7 +246,11 @@ public final class FaultInjector implements AutoCloseable {
   }
 
   private static List<NodeId> getMembers(ShardConfiguration shard) {
-    return shard.members().stream().map(member -> NodeId.ofServer(member.serverId())).toList();
+    return shard.members().stream().map(FaultInjector::getNodeId).toList();
+  }
+
+  private static NodeId getNodeId(Member member) {
+    return NodeId.ofServer(Partitions.getServerId(member.serverId()));
   }
 
   private static Path getCopyDirectory(LocalNode node) {

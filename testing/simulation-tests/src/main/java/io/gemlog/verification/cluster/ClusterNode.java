@@ -5,11 +5,19 @@ import static io.gemlog.verification.history.Invariant.NO_UNEXPECTED_STOP;
 import io.gemlog.protocol.Address;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.server.DataServer;
+import io.gemlog.server.PartitionedServer;
+import io.gemlog.server.PartitionedServer.Partition;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +28,7 @@ public final class ClusterNode {
   private static final Duration DELAY_AFTER_FAILURE = Duration.ofMillis(500);
 
   static final int PORT = 7400;
+  public static final int MAX_PARTITION_COUNT = 4;
 
   private final Simulation simulation;
   private final SimulatedMachine machine;
@@ -75,6 +84,24 @@ public final class ClusterNode {
 
   public Settings getSettings() {
     return settings;
+  }
+
+  /** Returns the number of partitions of the next start, which includes those on the disk. */
+  public int getPartitionCount() {
+    int count = settings.get(NodeSettings.PARTITIONS);
+    for (int partition = count; partition < MAX_PARTITION_COUNT; partition++) {
+      String prefix = SimulatedDisk.getDirectoryPrefix(partition);
+      if (getDisk().listFiles().stream().anyMatch(path -> path.startsWith(prefix))) {
+        count = partition + 1;
+      }
+    }
+    return count;
+  }
+
+  /** Returns the settings with which {@code partition} would start. */
+  public Settings getPartitionSettings(int partition) {
+    return PartitionedServer.selectSettings(
+        settings.with(NodeSettings.PARTITIONS, getPartitionCount()), partition);
   }
 
   public Address getAddress() {
@@ -147,9 +174,21 @@ public final class ClusterNode {
       LOGGER.debug("Wiping the old disk of {}, which rebooted before it started", this);
       getDisk().wipe();
     }
-    if (machine.startNode(factory, settings).isRunning()) {
+    if (machine
+        .startNode(getPartitionCount() > 1 ? _ -> startPartitions() : factory, settings)
+        .isRunning()) {
       uncheckedRollbackNanos = Long.MAX_VALUE;
     }
+  }
+
+  private Node startPartitions() throws IOException {
+    SimulatedProcess process = machine.getProcess();
+    List<Partition> partitions = new ArrayList<>();
+    for (int partition = 0; partition < getPartitionCount(); partition++) {
+      Node node = factory.start(process.createContext(getPartitionSettings(partition)));
+      partitions.add(new Partition(process, (DataServer) node));
+    }
+    return new PartitionedServer(partitions);
   }
 
   private void onProcessEnded() {

@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.Message;
@@ -100,6 +101,12 @@ public final class ConfigurationMonitor implements SimulatedNetwork.MessageObser
         "%s was %s before",
         configuration,
         known);
+    CONFIGURATION_AGREEMENT.check(
+        Partitions.countServers(configuration.getCopySet()) == configuration.getCopyCount()
+            && configuration.targets().stream().map(Partitions::getServerId).distinct().count()
+                == configuration.targets().size(),
+        "%s names two partitions of one server",
+        configuration);
     Member primary =
         primariesByEpoch.computeIfAbsent(
             new ShardEpoch(shard, configuration.epoch()), _ -> configuration.getPrimary());

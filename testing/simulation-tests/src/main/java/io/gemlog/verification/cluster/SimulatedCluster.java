@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.controller.Controller;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
@@ -67,8 +68,9 @@ public final class SimulatedCluster {
     return nodes.subList(topology.controllerCount(), nodes.size());
   }
 
-  public ClusterNode getServer(int serverId) {
-    return getServers().get(serverId - 1);
+  /** Returns the server that has the partition with {@code id}. */
+  public ClusterNode getServer(int id) {
+    return getServers().get(Partitions.getServerId(id) - 1);
   }
 
   public ClusterNode getNode(SimulatedMachine machine) {

@@ -2,6 +2,7 @@ package io.gemlog.verification.cluster;
 
 import io.gemlog.controller.ControllerSettings;
 import io.gemlog.replication.ReplicationSettings;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.storage.StorageSettings;
@@ -34,7 +35,8 @@ public record Topology(
         Delay.ofMicros(20, choices.drawLogUniform(100, 20_000)),
         Delay.ofMicros(50, choices.drawLogUniform(200, 30_000)),
         choices.drawLogUniform(1 << 10, 1 << 20),
-        limitUnflushedBytes(drawReplicationSettings(choices, drawStorageSettings(choices))),
+        limitUnflushedBytes(drawReplicationSettings(choices, drawStorageSettings(choices)))
+            .with(NodeSettings.PARTITIONS, choices.drawElement(List.of(1, 1, 1, 1, 2, 3))),
         drawControllerSettings(choices));
   }
 

@@ -35,12 +35,19 @@ public record DiskImage(ClusterNode server, Simulation simulation, Storage stora
 
   /** Returns the image, or nothing if its recovery finds a bit that a fault has flipped. */
   public static Optional<DiskImage> open(ClusterNode server) {
+    return open(server, /* partition= */ 0);
+  }
+
+  /** Returns the same for one partition of {@code server}. */
+  public static Optional<DiskImage> open(ClusterNode server, int partition) {
     Simulation simulation = new Simulation(server.getId());
     SimulatedMachine machine = simulation.addMachine(server.toString());
     machine.getDisk().restoreSnapshot(server.getDisk().takeDurableSnapshot());
     Storage storage;
     try {
-      storage = DiskStorage.open(machine.startProcess().createContext(server.getSettings()));
+      storage =
+          DiskStorage.open(
+              machine.startProcess().createContext(server.getPartitionSettings(partition)));
     } catch (IOException e) {
       P1_DURABILITY.check(server.isCorrupted(), "%s cannot open its storage: %s", server, e);
       return Optional.empty();

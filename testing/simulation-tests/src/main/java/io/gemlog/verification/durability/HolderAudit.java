@@ -3,6 +3,7 @@ package io.gemlog.verification.durability;
 import static io.gemlog.verification.history.Invariant.P1_DURABILITY;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.Choices;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -28,16 +29,23 @@ public record HolderAudit(CopyLedger ledger, Predicate<Member> hasLostDisk) {
   }
 
   private void checkServer(ClusterNode server) {
-    List<AcknowledgedAppend> expected =
-        ledger.getAppends().stream().filter(append -> isIntactHolder(server, append)).toList();
-    if (!expected.isEmpty()) {
-      DiskImage.open(server).ifPresent(image -> checkImage(image, expected));
+    for (int partition = 0; partition < server.getPartitionCount(); partition++) {
+      checkPartition(server, partition);
     }
   }
 
-  private boolean isIntactHolder(ClusterNode server, AcknowledgedAppend append) {
+  private void checkPartition(ClusterNode server, int partition) {
+    int id = Partitions.getId(server.getId(), partition);
+    List<AcknowledgedAppend> expected =
+        ledger.getAppends().stream().filter(append -> isIntactHolder(id, append)).toList();
+    if (!expected.isEmpty()) {
+      DiskImage.open(server, partition).ifPresent(image -> checkImage(image, expected));
+    }
+  }
+
+  private boolean isIntactHolder(int id, AcknowledgedAppend append) {
     return ledger.listHolders(append).stream()
-        .anyMatch(holder -> holder.serverId() == server.getId() && !hasLostDisk.test(holder));
+        .anyMatch(holder -> holder.serverId() == id && !hasLostDisk.test(holder));
   }
 
   private static void checkImage(DiskImage image, List<AcknowledgedAppend> expected) {

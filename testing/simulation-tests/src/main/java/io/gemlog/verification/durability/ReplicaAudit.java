@@ -7,6 +7,7 @@ import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -25,15 +26,18 @@ public record ReplicaAudit(SimulatedCluster cluster, List<LogHistory> logs) {
   public void checkReplicas() {
     Map<LogHistory, Contents> salvagedContents = new HashMap<>();
     for (ClusterNode server : cluster.getServers()) {
-      DiskImage.open(server)
-          .ifPresent(image -> logs.forEach(log -> checkLog(image, log, salvagedContents)));
+      for (int partition = 0; partition < server.getPartitionCount(); partition++) {
+        int id = Partitions.getId(server.getId(), partition);
+        DiskImage.open(server, partition)
+            .ifPresent(image -> logs.forEach(log -> checkLog(image, id, log, salvagedContents)));
+      }
     }
   }
 
   private void checkLog(
-      DiskImage image, LogHistory log, Map<LogHistory, Contents> salvagedContents) {
+      DiskImage image, int id, LogHistory log, Map<LogHistory, Contents> salvagedContents) {
     ShardConfiguration shard = cluster.getMonitor().getShardOf(log.getName());
-    if (shard.findMember(image.server().getId()) == null) {
+    if (shard.findMember(id) == null) {
       return;
     }
     ShardStorage replica = image.openReplica(shard.shard());

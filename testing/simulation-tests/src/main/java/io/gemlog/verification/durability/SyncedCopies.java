@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.ClientMessage.Write;
@@ -38,7 +39,8 @@ final class SyncedCopies {
     /** Returns the members and witnesses of {@code configuration} that hold the append. */
     Stream<Member> selectHolders(ShardConfiguration configuration) {
       return Stream.concat(
-          configuration.members().stream().filter(member -> serverIds.contains(member.serverId())),
+          configuration.members().stream()
+              .filter(member -> serverIds.contains(Partitions.getServerId(member.serverId()))),
           configuration.witnesses().stream().filter(witnesses::contains).map(Witness::member));
     }
   }
@@ -77,10 +79,9 @@ final class SyncedCopies {
       SentAppend append = appendsByTag.get(tag);
       if (append != null) {
         append.current.serverIds.add(server.getId());
-        Witness witness = view.getShard(append.shard).findWitness(server.getId());
-        if (witness != null) {
-          append.current.witnesses.add(witness);
-        }
+        view.getShard(append.shard).witnesses().stream()
+            .filter(witness -> Partitions.isSameServer(witness.member().serverId(), server.getId()))
+            .forEach(append.current.witnesses::add);
       }
     }
   }

@@ -95,14 +95,18 @@ final class DiskFaults {
         continue;
       }
       Snapshot snapshot = server.getDisk().takeSnapshot();
-      ServerInfo info = context.cluster.getMonitor().getView().getServer(server.getId());
-      boolean intact = info.ready() && !budget.isLost(info.toMember());
+      List<ServerInfo> partitions =
+          context.cluster.getMonitor().getView().getPartitions(server.getId());
+      boolean intact =
+          partitions.stream().allMatch(info -> info.ready() && !budget.isLost(info.toMember()));
       processes.crashProcess(server);
       context.scheduleFault(
           delay,
           () -> {
             if (intact
-                && budget.isRollbackDetectable(info.toMember())
+                && partitions.stream()
+                    .map(ServerInfo::toMember)
+                    .allMatch(budget::isRollbackDetectable)
                 && budget.tryAcquire(server, Loss.EMPTY_DISK)) {
               LOGGER.debug("Rolling back the disk of {} to before a start", server);
               restoreSnapshot(server, snapshot, /* keepsArbiter= */ true);

@@ -81,6 +81,7 @@ public final class FaultInjector {
       addFault("a restart with a bare majority", 2, controllers::restartWithBareMajority);
       addFault("crash during a disk task", 4, processes::crashDuringDiskTask);
       addFault("clean restart", 2, processes::restartCleanly);
+      addFault("another number of partitions", 1, processes::resizeServer);
       addFault("clean restart of a group", 1, processes::restartGroupCleanly);
       addFault("pause", 4, processes::pauseProcess);
       addFault("a pause that may cause a suspension", 6, processes::pauseBriefly);

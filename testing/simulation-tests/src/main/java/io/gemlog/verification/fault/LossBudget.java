@@ -1,6 +1,7 @@
 package io.gemlog.verification.fault;
 
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
@@ -43,7 +44,7 @@ public final class LossBudget {
   private final boolean strandingPermitted;
   private final Map<Integer, Long> lostIncarnations = new HashMap<>();
 
-  private @Nullable Member oldDisk;
+  private List<Member> oldDisk = List.of();
   private final Set<ClusterNode> corruptServers = new HashSet<>();
   private @Nullable ClusterNode lossyController;
   private @Nullable ClusterNode firstOldNode;
@@ -85,7 +86,7 @@ public final class LossBudget {
    */
   boolean permitsFlipIn(ClusterNode node, String fileName) {
     return corruptServers.stream().allMatch(node::equals)
-        || !(fileName.startsWith("wal-") || fileName.startsWith(Arbiter.FILE_NAME));
+        || !(fileName.contains("wal-") || fileName.startsWith(Arbiter.FILE_NAME));
   }
 
   /** Returns whether the controllers will notice a rollback to a state of {@code earlier}. */
@@ -122,17 +123,18 @@ public final class LossBudget {
     if (corruptServers.contains(node) || corruptServers.size() == MAX_CORRUPT_SERVERS) {
       return corruptServers.contains(node);
     }
-    Member member = monitor.getView().getServer(node.getId()).toMember();
-    if (loss != Loss.EMPTY_DISK && oldDisk != null && isOutstanding(oldDisk)) {
+    List<Member> partitions =
+        monitor.getView().getPartitions(node.getId()).stream().map(ServerInfo::toMember).toList();
+    Member member = partitions.getFirst();
+    if (loss != Loss.EMPTY_DISK && hasOutstandingOldDisk()) {
       return false;
     }
     if (!monitor.getShards().stream().allMatch(shard -> permitsLoss(shard, member, loss))) {
       return false;
     }
-    lostIncarnations.put(
-        node.getId(), loss == Loss.BIT_FLIP ? Long.MAX_VALUE : member.incarnation());
+    partitions.forEach(lost -> lostIncarnations.put(lost.serverId(), lost.incarnation()));
     if (loss == Loss.OLD_DISK) {
-      oldDisk = member;
+      oldDisk = partitions;
     } else if (loss == Loss.BIT_FLIP) {
       corruptServers.add(node);
     }
@@ -154,19 +156,26 @@ public final class LossBudget {
   }
 
   private boolean isCorrupt(Member member) {
-    return corruptServers.stream().anyMatch(server -> server.getId() == member.serverId());
+    return corruptServers.stream()
+        .anyMatch(server -> Partitions.isSameServer(server.getId(), member.serverId()));
   }
 
   private boolean hasOtherIntactDisk(List<Member> members, Member faultyMember) {
     return members.stream()
-        .anyMatch(member -> member.serverId() != faultyMember.serverId() && !isLost(member));
+        .anyMatch(
+            member ->
+                !Partitions.isSameServer(member.serverId(), faultyMember.serverId())
+                    && !isLost(member));
   }
 
   private boolean permitsStranding(List<Member> copySet, Loss loss) {
     boolean detectable =
-        copySet.size() == 1
-            || (loss == Loss.EMPTY_DISK && (oldDisk == null || !isOutstanding(oldDisk)));
+        copySet.size() == 1 || (loss == Loss.EMPTY_DISK && !hasOutstandingOldDisk());
     return strandingPermitted && detectable;
+  }
+
+  private boolean hasOutstandingOldDisk() {
+    return oldDisk.stream().anyMatch(this::isOutstanding);
   }
 
   /** A loss is outstanding until its server has registered again and no shard relies on it. */
@@ -183,7 +192,8 @@ public final class LossBudget {
 
   /** Returns whether the disk has lost data since {@code member} started. */
   public boolean isLost(Member member) {
-    return member.incarnation() <= lostIncarnations.getOrDefault(member.serverId(), 0L);
+    return isCorrupt(member)
+        || member.incarnation() <= lostIncarnations.getOrDefault(member.serverId(), 0L);
   }
 
   /** A delayed {@code declare-lost} may name a later incarnation than the one that was acquired. */

@@ -1,5 +1,6 @@
 package io.gemlog.verification.fault;
 
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.NoisyHost;
 import io.gemlog.simulation.SimulatedClock;
@@ -41,6 +42,15 @@ record ProcessFaults(FaultContext context) {
     if (faultyNode.getMachine().isRunning()) {
       faultyNode.setDowntime(context.drawDuration());
       faultyNode.getMachine().stopNode();
+    }
+  }
+
+  /** Restarts a server with another number of cores. Only an empty disk gets fewer partitions. */
+  void resizeServer(ClusterNode faultyNode) {
+    if (faultyNode.isServer()) {
+      int count = context.choices.drawInt(1, ClusterNode.MAX_PARTITION_COUNT);
+      faultyNode.setSettings(faultyNode.getSettings().with(NodeSettings.PARTITIONS, count));
+      restartCleanly(faultyNode);
     }
   }
 

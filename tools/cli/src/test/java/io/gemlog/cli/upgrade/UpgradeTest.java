@@ -11,6 +11,7 @@ import io.gemlog.cli.DirectoryFiles;
 import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.cluster.Polling;
 import io.gemlog.protocol.Address;
@@ -50,7 +51,10 @@ final class UpgradeTest {
         LocalCluster.create(
             directory,
             ClusterLayout.onFreePorts(4, 3).withShardCount(16),
-            EarlierRelease.createLaunchOptions());
+            // Half of the servers gain partitions, to which their replicas move under the load.
+            EarlierRelease.createLaunchOptions()
+                .putEnvironmentVariable(NodeId.ofServer(1), "GEMLOG_PARTITIONS", "3")
+                .putEnvironmentVariable(NodeId.ofServer(2), "GEMLOG_PARTITIONS", "2"));
   }
 
   @AfterEach

@@ -1,0 +1,55 @@
+package io.gemlog.cli;
+
+import static io.gemlog.protocol.Checks.checkArgument;
+
+import io.gemlog.protocol.cluster.Partitions;
+import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.Settings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** How many partitions a server runs, and where their files are. See journal/partitions.md. */
+final class PartitionLayout {
+  /** The second core is for the partition's workers, the collector and the HTTP API. */
+  private static final int CORES_PER_PARTITION = 2;
+
+  private static final long MIN_HEAP_BYTES_PER_PARTITION = 1 << 30;
+  private static final int MAX_AUTOMATIC_COUNT = 16;
+
+  private PartitionLayout() {}
+
+  /** Partition 0 has the data directory itself, so a directory of an earlier release is one. */
+  static Path getDirectory(Path dataDirectory, int partition) {
+    return partition == 0 ? dataDirectory : dataDirectory.resolve("partition-" + partition);
+  }
+
+  static int countStoredPartitions(Path dataDirectory) {
+    int count = Partitions.MAX_COUNT;
+    while (count > 1 && !Files.exists(getDirectory(dataDirectory, count - 1))) {
+      count--;
+    }
+    return count;
+  }
+
+  /** Returns {@code settings} with the count to run, which includes every stored partition. */
+  static Settings resolveCount(Settings settings, int coreCount, long heapBytes) {
+    int maxCount =
+        settings.get(NodeSettings.ID) > Partitions.MAX_SERVER_ID ? 1 : Partitions.MAX_COUNT;
+    int count =
+        settings.isAutomatic(NodeSettings.PARTITIONS)
+            ? Math.clamp(
+                Math.min(coreCount / CORES_PER_PARTITION, heapBytes / MIN_HEAP_BYTES_PER_PARTITION),
+                1,
+                Math.min(maxCount, MAX_AUTOMATIC_COUNT))
+            : settings.get(NodeSettings.PARTITIONS);
+    checkArgument(
+        count <= maxCount,
+        "partitions=%d exceeds the limit of %d for id=%d",
+        count,
+        maxCount,
+        settings.get(NodeSettings.ID));
+    return settings.with(
+        NodeSettings.PARTITIONS,
+        Math.max(count, countStoredPartitions(settings.get(NodeProcess.DATA_DIRECTORY))));
+  }
+}
