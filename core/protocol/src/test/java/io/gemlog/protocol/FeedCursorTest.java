@@ -27,7 +27,7 @@ final class FeedCursorTest {
     long[] processIds = random.longs(shardCount / 40 + 1, 0, 1L << 32).toArray();
     List<FeedPosition> positions = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
-      long epoch = 20 + random.nextInt(3);
+      long epoch = 20L + random.nextInt(3);
       long branchId = epoch << 32 | processIds[random.nextInt(processIds.length)];
       var mark = new HistoryMark(branchId, epoch + random.nextInt(2), random.nextInt(1 << 30));
       positions.add(
