@@ -37,9 +37,12 @@ test("a token's scope applies to each log of a connection", async () => {
     (await client.read("own/a", { since: 0, last: 1 })).entries,
   ).toHaveLength(1);
   expect(await client.list("own/")).toEqual(["own/a"]);
+  expect((await client.readChanges("own/")).changes).toHaveLength(1);
   for (const call of [
     () => client.read("foreign/a", { since: 0, limit: 0 }),
     () => client.list("foreign/"),
+    () => client.readChanges("own"),
+    () => client.followChanges("").next(),
     () => client.delete("own/a"),
     () => client.closeLog("own/a"),
   ]) {

@@ -1,5 +1,6 @@
 import type { Append } from "./append-queue.js";
 import { AppendQueues } from "./append-queues.js";
+import { ChangeFollower, createChangesRequest } from "./changes.js";
 import type { Connection } from "./connection.js";
 import { Connector } from "./connector.js";
 import {
@@ -47,6 +48,8 @@ import { TokenCache } from "./token-cache.js";
 import type {
   AppendData,
   AppendOptions,
+  ChangePage,
+  ChangesOptions,
   ClientOptions,
   ClientStatus,
   EntryRange,
@@ -214,6 +217,26 @@ export class GemlogClient {
       options,
     );
     return JSON.parse(decodeText(response.body)) as string[];
+  }
+
+  /** Returns the next page of the logs under `prefix` that have changed, without waiting for a change. */
+  async readChanges(
+    prefix: string,
+    options?: ChangesOptions,
+  ): Promise<ChangePage> {
+    const request = createChangesRequest("readChanges", prefix, options);
+    const response = await this.sendRead(request, options);
+    return JSON.parse(decodeText(response.body)) as ChangePage;
+  }
+
+  /** Yields the pages of {@link readChanges} as the changes commit, until the loop ends or an error. It counts as a subscription. */
+  followChanges(
+    prefix: string,
+    options?: ChangesOptions,
+  ): AsyncGenerator<ChangePage> {
+    return new ChangeFollower(this.requester, prefix, options).followChanges(
+      this.subscriptions,
+    );
   }
 
   private sendRead(

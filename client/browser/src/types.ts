@@ -65,6 +65,30 @@ export interface ListOptions extends Pick<RequestOptions, "signal"> {
   limit?: number;
 }
 
+export interface ChangesOptions extends Pick<RequestOptions, "signal"> {
+  /** That of the previous page, or `"now"` to skip the existing logs. The code `history-changed` asks for a new start. */
+  cursor?: string;
+  /** Only part `index`, counted from 0, of `count` parts of the logs. */
+  partition?: { index: number; count: number };
+  /** At most so many changes in a page, up to 10,000. */
+  limit?: number;
+}
+
+/** The state of a log after one or more changes. */
+export interface ChangedLog extends EntryRange, Pick<Page, "createdAfter"> {
+  log: string;
+  deleted: boolean;
+}
+
+export interface ChangePage {
+  /** At most one for each log. A later page may repeat a change. */
+  changes: ChangedLog[];
+  /** Store it once the changes have been processed. */
+  cursor: string;
+  /** Whether the pages so far cover every change that was acknowledged before the call. */
+  upToDate: boolean;
+}
+
 export interface EntryRange {
   firstEntryNumber: number;
   lastEntryNumber: number;

@@ -40,6 +40,7 @@ public final class GemlogCommand {
           "snapshot",
           "delete",
           "list",
+          "changes",
           "admin",
           "backup",
           "dump",
@@ -131,6 +132,7 @@ public final class GemlogCommand {
       case "trim" -> new TrimCommand();
       case "delete" -> new DeleteCommand();
       case "list" -> new ListCommand();
+      case "changes" -> new ChangesCommand();
       case "admin" -> new AdminCommand();
       case "backup" -> new BackupCommand();
       case "token" -> new TokenCommand();

@@ -182,11 +182,11 @@ final class ReadCommand extends LogCommand {
 
   private void followLog(GemlogClient client, EntryPrinter printer, LogCursor start)
       throws IOException, InterruptedException {
-    EntryQueue queue = new EntryQueue();
+    SubscriberQueue<Entry> queue = SubscriberQueue.ofEntries();
     client.subscribeAfter(log, start).subscribe(queue);
     while (true) {
       printer.flush();
-      for (Entry entry : queue.takeEntries()) {
+      for (Entry entry : queue.takeItems()) {
         if (printedCount.get() > 0 || entry.timestampMillis() >= sinceMillis) {
           printer.printEntry(entry);
           printedCount.incrementAndGet();

@@ -2,6 +2,8 @@ package io.gemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import io.gemlog.client.GemlogClient;
 import java.net.http.HttpClient;
 import java.util.ArrayList;
@@ -77,6 +79,19 @@ final class ListingAcceptanceTest {
                 .assertSuccess()
                 .lines())
         .containsExactly(NAMES.get(5), NAMES.get(6));
+  }
+
+  @Test
+  void changesCommandContinuesFromItsCursorFile(@TempDir Path directory) {
+    String cursorOption = "--cursor-file=" + directory.resolve("cursor");
+    assertThat(CLUSTER.runCommand("changes", cursorOption).assertSuccess().lines().toList())
+        .hasSize(NAMES.size() + 1)
+        .contains(NAMES.getLast() + "\t1");
+    CLUSTER.runCommand("append", "other", "data").assertSuccess();
+    assertThat(CLUSTER.runCommand("changes", cursorOption, "--json").assertSuccess().lines())
+        .containsExactly(
+            "{\"log\":\"other\",\"firstEntryNumber\":1,\"lastEntryNumber\":2,\"createdAfter\":0,\"deleted\":false}");
+    assertThat(CLUSTER.runCommand("changes", cursorOption).assertSuccess()).isEmpty();
   }
 
   private static List<String> parseNames(String json) {

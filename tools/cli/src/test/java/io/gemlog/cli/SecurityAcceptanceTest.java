@@ -76,7 +76,7 @@ final class SecurityAcceptanceTest {
   void appendsAndSubscriptionSurviveFailover() throws Exception {
     List<byte[]> largeBatch = List.of(new byte[1 << 20], new byte[1 << 20]);
     try (GemlogClient client = createBuilder().token(issueToken(HOUR, READ, APPEND)).build()) {
-      EntryQueue entries = subscribe(client, log);
+      SubscriberQueue<Entry> entries = subscribe(client, log);
       assertThat(client.appendBatch(log, largeBatch).join().copyCount()).isEqualTo(3);
 
       LocalNode primary = CLUSTER.getMembers(log).getFirst();
@@ -87,7 +87,7 @@ final class SecurityAcceptanceTest {
       assertThat(client.appendIf(log, 3, DATA).join().copyCount()).isEqualTo(3);
       List<Entry> delivered = new ArrayList<>();
       while (delivered.size() < 4) {
-        delivered.addAll(entries.takeEntries());
+        delivered.addAll(entries.takeItems());
       }
       assertThat(delivered).extracting(Entry::number).containsExactly(1L, 2L, 3L, 4L);
     }
@@ -142,7 +142,7 @@ final class SecurityAcceptanceTest {
           manager.appendBatchIf(log, WriteCondition.NONE, List.of(DATA), properties), "append");
       assertForbidden(reader.append(log, DATA), "operation=append");
       assertForbidden(reader.list(""), "prefix=\"\"");
-      assertThatThrownBy(subscribe(reader, "other")::takeEntries)
+      assertThatThrownBy(subscribe(reader, "other")::takeItems)
           .hasMessageContaining("operation=read");
 
       assertThat(writer.append(log, DATA).join().lastEntryNumber()).isEqualTo(1);
@@ -171,8 +171,8 @@ final class SecurityAcceptanceTest {
   void expiryEndsSubscription() throws Exception {
     String token = issueToken(Duration.ofSeconds(3), READ);
     try (GemlogClient client = createBuilder().token(token).build()) {
-      EntryQueue entries = subscribe(client, log);
-      assertThatThrownBy(entries::takeEntries).hasMessageContaining("expired at");
+      SubscriberQueue<Entry> entries = subscribe(client, log);
+      assertThatThrownBy(entries::takeItems).hasMessageContaining("expired at");
       assertForbidden(client.read(log, 1, 1), "expired at");
     }
   }
@@ -182,11 +182,11 @@ final class SecurityAcceptanceTest {
     Duration lifetime = Duration.ofSeconds(3);
     ClientBuilder builder = createBuilder().tokenSupplier(() -> issueToken(lifetime, READ, APPEND));
     try (GemlogClient client = builder.build()) {
-      EntryQueue entries = subscribe(client, log);
+      SubscriberQueue<Entry> entries = subscribe(client, log);
       Instant end = Instant.now().plus(lifetime).plusSeconds(2);
       for (long number = 1; Instant.now().isBefore(end); number++) {
         assertThat(client.append(log, DATA).join().lastEntryNumber()).isEqualTo(number);
-        assertThat(entries.takeEntries()).extracting(Entry::number).containsExactly(number);
+        assertThat(entries.takeItems()).extracting(Entry::number).containsExactly(number);
       }
     }
   }
@@ -204,13 +204,13 @@ final class SecurityAcceptanceTest {
     try (RawConnection session = connect(getServerAddress(), oldToken);
         GemlogClient client = createBuilder().token(oldToken).build()) {
       session.receive(Hello.class);
-      EntryQueue entries = subscribe(client, log);
+      SubscriberQueue<Entry> entries = subscribe(client, log);
       assertThat(client.getLastEntryNumber(log).join()).isZero();
 
       CommandResult.runCommand("token", "remove-key", oldKeyId, keyFile).assertSuccess();
 
       assertThat(session.receive(Refusal.class).message()).contains("key id");
-      assertThatThrownBy(entries::takeEntries).hasMessageContaining("key id");
+      assertThatThrownBy(entries::takeItems).hasMessageContaining("key id");
     }
     assertThat(CLUSTER.runCommand("append", log, "a").assertSuccess()).isEqualTo("1\n");
     for (LocalNode node : CLUSTER.getCluster().getNodes()) {
@@ -309,8 +309,8 @@ final class SecurityAcceptanceTest {
     }
   }
 
-  private static EntryQueue subscribe(GemlogClient client, String log) {
-    EntryQueue entries = new EntryQueue();
+  private static SubscriberQueue<Entry> subscribe(GemlogClient client, String log) {
+    SubscriberQueue<Entry> entries = SubscriberQueue.ofEntries();
     client.subscribe(log, 1).subscribe(entries);
     return entries;
   }

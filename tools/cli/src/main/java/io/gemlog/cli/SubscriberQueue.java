@@ -2,6 +2,7 @@ package io.gemlog.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.ToIntFunction;
 import io.gemlog.protocol.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,23 +10,32 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Flow;
 import org.jspecify.annotations.Nullable;
 
-/** Hands the entries of a subscription from the client's event loop to a thread that may block. */
-final class EntryQueue implements Flow.Subscriber<Entry> {
-  private static final int MAX_QUEUED_ENTRIES = 64;
+/** Hands the items of a subscription from the client's event loop to a thread that may block. */
+final class SubscriberQueue<T> implements Flow.Subscriber<T> {
+  private static final int MAX_QUEUED_ITEMS = 64;
   private static final int MAX_QUEUED_BYTES = 1 << 20;
 
-  private List<Entry> entries = new ArrayList<>();
+  private final ToIntFunction<T> sizeBytes;
+  private List<T> items = new ArrayList<>();
   private long queuedBytes;
   private Flow.@Nullable Subscription subscription;
   private @Nullable Throwable failure;
 
+  SubscriberQueue(ToIntFunction<T> sizeBytes) {
+    this.sizeBytes = sizeBytes;
+  }
+
+  static SubscriberQueue<Entry> ofEntries() {
+    return new SubscriberQueue<>(entry -> entry.data().length);
+  }
+
   /**
-   * Waits for at least one entry.
+   * Waits for at least one item.
    *
-   * @throws CompletionException if the subscription failed, once every earlier entry has been taken
+   * @throws CompletionException if the subscription failed, once every earlier item has been taken
    */
-  synchronized List<Entry> takeEntries() throws InterruptedException {
-    while (entries.isEmpty()) {
+  synchronized List<T> takeItems() throws InterruptedException {
+    while (items.isEmpty()) {
       if (failure != null) {
         throw new CompletionException(failure);
       }
@@ -34,14 +44,14 @@ final class EntryQueue implements Flow.Subscriber<Entry> {
     if (isFull()) {
       requireNonNull(subscription).request(1);
     }
-    List<Entry> taken = entries;
-    entries = new ArrayList<>();
+    List<T> taken = items;
+    items = new ArrayList<>();
     queuedBytes = 0;
     return taken;
   }
 
   private boolean isFull() {
-    return entries.size() >= MAX_QUEUED_ENTRIES || queuedBytes >= MAX_QUEUED_BYTES;
+    return items.size() >= MAX_QUEUED_ITEMS || queuedBytes >= MAX_QUEUED_BYTES;
   }
 
   @Override
@@ -51,9 +61,9 @@ final class EntryQueue implements Flow.Subscriber<Entry> {
   }
 
   @Override
-  public synchronized void onNext(Entry entry) {
-    entries.add(entry);
-    queuedBytes += entry.data().length;
+  public synchronized void onNext(T item) {
+    items.add(item);
+    queuedBytes += sizeBytes.applyAsInt(item);
     if (!isFull()) {
       requireNonNull(subscription).request(1);
     }
@@ -68,6 +78,6 @@ final class EntryQueue implements Flow.Subscriber<Entry> {
 
   @Override
   public void onComplete() {
-    onError(new IllegalStateException("the subscription completed, but a log has no end"));
+    onError(new IllegalStateException("the subscription completed, but it has no end"));
   }
 }

@@ -9,14 +9,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
-final class EntryQueueTest {
+final class SubscriberQueueTest {
   private long demand;
 
   @ParameterizedTest
   @CsvSource({"1, 64", "5000000, 1"})
   void queueIsLimitedByCountAndBytes(int entryBytes, int expectedCount)
       throws InterruptedException {
-    EntryQueue queue = new EntryQueue();
+    SubscriberQueue<Entry> queue = SubscriberQueue.ofEntries();
     Entry entry = new Entry(1, 0, new byte[entryBytes]);
     queue.onSubscribe(
         new Flow.Subscription() {
@@ -33,7 +33,7 @@ final class EntryQueueTest {
       for (; demand > 0; demand--) {
         queue.onNext(entry);
       }
-      assertThat(queue.takeEntries()).extracting(Entry::number).hasSize(expectedCount);
+      assertThat(queue.takeItems()).extracting(Entry::number).hasSize(expectedCount);
     }
   }
 }
