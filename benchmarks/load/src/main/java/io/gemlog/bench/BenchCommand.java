@@ -3,6 +3,7 @@ package io.gemlog.bench;
 import static io.gemlog.protocol.Checks.checkArgument;
 import static io.gemlog.protocol.Checks.checkState;
 
+import io.gemlog.bench.feed.FeedMonitor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gemlog.bench.cold.ColdReadBenchmark;
@@ -256,7 +257,8 @@ public final class BenchCommand implements Callable<Integer> {
       Workload workload, Partition partition, BenchCluster cluster, HostFacts host, Load load)
       throws IOException, InterruptedException {
     try (DiskUsage diskUsage = cluster.monitorDiskUsage();
-        SessionCluster sessionCluster = cluster.monitorSessions(workload)) {
+        SessionCluster sessionCluster = cluster.monitorSessions(workload);
+        FeedMonitor feed = monitorFeed(cluster)) {
       if (partition.index() == 0) {
         cluster.measureServers(load.getMetrics());
       }
@@ -265,7 +267,10 @@ public final class BenchCommand implements Callable<Integer> {
       load.warmUp(workload.rate(), workload.warmup());
       printProgress("measuring");
       RateSearch.Result search = options.search ? searchRates(load, workload) : null;
-      Measurement measurement = load.measure(workload.duration());
+      Measurement measurement =
+          feed == null
+              ? load.measure(workload.duration())
+              : feed.measureLoad(load, workload.duration());
       DiskUsage.Result usage = diskUsage == null ? null : diskUsage.takeSample();
       printProgress("verifying");
       RunResult result = load.verify(measurement, clientOptions.getTimeout());
@@ -273,8 +278,20 @@ public final class BenchCommand implements Callable<Integer> {
           new Report(workload.name(), host, result),
           usage,
           search,
+          feed == null ? null : feed.finishRun(clientOptions.getTimeout()),
           sessionCluster == null ? null : sessionCluster.getResult());
     }
+  }
+
+  private @Nullable FeedMonitor monitorFeed(BenchCluster cluster)
+      throws IOException, InterruptedException {
+    LocalCluster nodes = cluster.getLocalCluster();
+    return options.feedInterface == null
+        ? null
+        : new FeedMonitor(
+            options.feedInterface,
+            configureClient(cluster),
+            nodes == null ? null : nodes.getServer(1).getHttpUrl());
   }
 
   /** Leaves the load running at the rate that it found, which the summary then describes. */

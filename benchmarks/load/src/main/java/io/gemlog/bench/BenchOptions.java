@@ -87,6 +87,12 @@ final class BenchOptions {
       description = "Where a temporary cluster keeps its data. Default: java.io.tmpdir.")
   Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--feed",
+      paramLabel = "java|http",
+      description = "Also follow the change feed of all logs, and report its lag.")
+  @Nullable String feedInterface;
+
   @Option(names = "--secure", description = "Give a temporary cluster TLS and tokens.")
   boolean secure;
 
