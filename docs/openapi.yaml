@@ -372,6 +372,48 @@ paths:
             application/json:
               schema: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/changes:
+    parameters:
+      - name: prefix
+        in: query
+        schema: { type: string, default: "" }
+      - name: partition
+        in: query
+        description: Only part I, counted from 0, of N parts of the logs, as I/N.
+        schema: { type: string, pattern: "^[0-9]+/[0-9]+$", default: 0/1 }
+      - name: limit
+        in: query
+        description: The most changes in a page.
+        schema: { type: integer, minimum: 1, maximum: 10000, default: 10000 }
+      - name: live
+        in: query
+        description: Sends one event for each page, as the changes commit.
+        schema: { type: string, enum: [sse] }
+      - name: Last-Event-ID
+        in: header
+        description: With live=sse, it replaces the cursor.
+        schema: { type: string }
+    get:
+      operationId: readChanges
+      summary: Read which logs under a prefix have changed, as changes.md specifies
+      parameters:
+        - name: cursor
+          in: query
+          description: That of the previous page, or "now". Without one, the feed begins with the existing logs.
+          schema: { type: string }
+      responses:
+        "200": { $ref: "#/components/responses/Changes" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: readChangesAfterLongCursor
+      summary: The same, with the cursor as the body
+      requestBody:
+        content:
+          text/plain:
+            schema: { type: string, maxLength: 4194304 }
+      responses:
+        "200": { $ref: "#/components/responses/Changes" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/presence/{name}:
     post:
       operationId: joinPresence
@@ -480,6 +522,29 @@ components:
         "*/*":
           schema: { type: string, format: binary }
   responses:
+    Changes:
+      description: One page. A cursor that a restore or a loss has invalidated gets 410 instead.
+      content:
+        text/event-stream:
+          schema: { type: string }
+        application/json:
+          schema:
+            type: object
+            required: [changes, cursor, upToDate]
+            properties:
+              changes:
+                type: array
+                items:
+                  type: object
+                  required: [log, firstEntryNumber, lastEntryNumber, createdAfter, deleted]
+                  properties:
+                    log: { type: string }
+                    firstEntryNumber: { $ref: "#/components/schemas/Number" }
+                    lastEntryNumber: { $ref: "#/components/schemas/Number" }
+                    createdAfter: { $ref: "#/components/schemas/Number" }
+                    deleted: { type: boolean }
+              cursor: { type: string }
+              upToDate: { type: boolean }
     Written:
       description: The write is durable.
       headers:

@@ -3,13 +3,13 @@ package io.gemlog.bench;
 import static io.gemlog.protocol.Checks.checkArgument;
 import static io.gemlog.protocol.Checks.checkState;
 
-import io.gemlog.bench.feed.FeedMonitor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gemlog.bench.cold.ColdReadBenchmark;
 import io.gemlog.bench.driver.GemlogDriver;
 import io.gemlog.bench.failure.FailureBenchmark;
 import io.gemlog.bench.failure.FailureReport;
+import io.gemlog.bench.feed.FeedMonitor;
 import io.gemlog.bench.host.DiskUsage;
 import io.gemlog.bench.http.HttpBenchmark;
 import io.gemlog.bench.http.HttpWorkload;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.feed.FeedCursor;
 import io.gemlog.protocol.feed.FeedPosition;

@@ -2,12 +2,12 @@ package io.gemlog.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.ToIntFunction;
 import io.gemlog.protocol.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Flow;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the items of a subscription from the client's event loop to a thread that may block. */

@@ -3,8 +3,8 @@ package io.gemlog.bench.feed;
 import static io.gemlog.protocol.Checks.checkArgument;
 import static io.gemlog.protocol.Checks.checkState;
 
-import io.gemlog.bench.result.Measurement;
 import io.gemlog.bench.load.Load;
+import io.gemlog.bench.result.Measurement;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.feed.ChangedLog;
@@ -106,7 +106,9 @@ public final class FeedMonitor implements AutoCloseable {
   private void appendProbe(long index) {
     String log = probePrefix + index;
     dueNanosByLog.put(log, startNanos + index * PROBE_INTERVAL_NANOS);
-    writer.append(log, new byte[1]).whenComplete((_, cause) -> failure = cause == null ? failure : cause);
+    writer
+        .append(log, new byte[1])
+        .whenComplete((_, cause) -> failure = cause == null ? failure : cause);
   }
 
   /**
