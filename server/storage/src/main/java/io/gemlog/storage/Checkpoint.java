@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that recovery needs besides the write-ahead log after the image's position.
@@ -122,6 +123,14 @@ record Checkpoint(
       }
     }
     return new Checkpoint(image, updated, indexFiles, propertyRuns);
+  }
+
+  Checkpoint addIndexFile(@Nullable IndexFile file) {
+    return new Checkpoint(
+        image,
+        runs,
+        Stream.concat(indexFiles.stream(), Stream.ofNullable(file)).toList(),
+        propertyRuns);
   }
 
   /** Replaces the oldest {@code inputCount} index files. */

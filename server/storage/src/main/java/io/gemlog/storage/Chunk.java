@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangeRange;
 import java.io.IOException;
@@ -28,6 +29,14 @@ record Chunk(Run run, Run.Section section, int index) {
   /** Returns the last key of the previous chunk, or null if there is none. */
   @Nullable ChangeKey findPreviousKey() {
     return index == 0 ? null : section.chunks().get(index - 1).lastKey().toChangeKey();
+  }
+
+  /** Returns a range that includes every name of this chunk. */
+  HashRange getHashRange() {
+    ChangeKey previous = findPreviousKey();
+    return new HashRange(
+        previous == null ? section.firstHash() >>> Integer.SIZE : previous.name().getRoutingHash(),
+        getSummary().lastKey().name().getRoutingHash() + 1);
   }
 
   /** Returns a range that includes every change of this chunk. */

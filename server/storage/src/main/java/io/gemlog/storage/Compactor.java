@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges runs, rewrites runs with obsolete changes, and merges index files. It drops only what the
@@ -40,6 +41,7 @@ final class Compactor {
   private final Store store;
   private final SpaceMonitor space;
   private final Workers workers;
+  private final IndexPurger purger;
   private final MergePolicy policy;
   private final long maxRunBytes;
   private final long blockBytes;
@@ -53,7 +55,8 @@ final class Compactor {
   /** Every second rewrite is the oldest, so that new garbage cannot starve an erasure. */
   private boolean oldestIsNext;
 
-  Compactor(Store store, SpaceMonitor space, Settings settings) {
+  Compactor(Store store, SpaceMonitor space, IndexPurger purger, Settings settings) {
+    this.purger = purger;
     this.store = store;
     this.space = space;
     workers = store.workers;
@@ -152,14 +155,18 @@ final class Compactor {
     List<Run> inputs = selected.inputs();
     compacting = true;
     rewriteIsNext = inputs.size() > 1;
-    RunMerge merge = new RunMerge(checkpoint, inputs, selected.outputLevel(), workers);
+    RunMerge merge =
+        new RunMerge(checkpoint, inputs, selected.outputLevel(), workers, purger.createCollector());
     workers.submitTask(
         workers.maintenance,
         "compacting runs",
         () -> merge.writeOutput(store.directory, blockBytes),
         outcome -> {
           switch (outcome) {
-            case RunMerge.Outcome.Written(Run output) -> installRun(inputs, output);
+            case RunMerge.Outcome.Written written -> {
+              installRun(inputs, written.output(), written.removals());
+              purger.removeLogs(merge.droppedLogs());
+            }
             case RunMerge.Outcome.Damaged(DamagedChunkException damage) -> {
               store.reportDamage(damage);
               finishCompaction();
@@ -177,13 +184,13 @@ final class Compactor {
     }
   }
 
-  private void installRun(List<Run> inputs, Run output) {
+  private void installRun(List<Run> inputs, Run output, @Nullable IndexFile removals) {
     if (output.footer().getReplicaIds().isEmpty()) {
       store.deleteFiles(List.of(output.name()));
     }
     // The next compaction may need the space of these inputs.
     store.updateCheckpoint(
-        latest -> latest.replaceRuns(inputs, output),
+        latest -> latest.replaceRuns(inputs, output).addIndexFile(removals),
         () -> store.runAfterDeletions(this::finishCompaction));
   }
 

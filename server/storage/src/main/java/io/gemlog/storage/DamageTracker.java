@@ -1,5 +1,9 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +24,12 @@ final class DamageTracker {
 
   /** Holds a chunk until a checkpoint covers its repair or the drop of its replica. */
   private final Map<ChunkId, Chunk> damaged = new LinkedHashMap<>();
+
+  /**
+   * The shards that have repaired their part of a damaged chunk, which stays until their siblings
+   * have too. After a restart, they repair it again.
+   */
+  private final Map<ChunkId, List<HashRange>> repairedRanges = new HashMap<>();
 
   /** Replaced on each change, because workers read it. */
   private Set<ChunkId> repaired;
@@ -48,11 +58,31 @@ final class DamageTracker {
     return damaged.isEmpty();
   }
 
-  List<Chunk> getUnrepairedChunks(long replicaId) {
-    return damaged.values().stream()
-        .filter(chunk -> chunk.section().replicaId() == replicaId)
-        .filter(chunk -> !repaired.contains(chunk.getId()))
-        .toList();
+  List<Chunk> getUnrepairedChunks(ShardLogs logs) {
+    return damaged.values().stream().filter(chunk -> needsRepair(chunk, logs)).toList();
+  }
+
+  private boolean needsRepair(Chunk chunk, ShardLogs logs) {
+    return chunk.section().replicaId() == logs.replicaId
+        && !repaired.contains(chunk.getId())
+        && chunk.getHashRange().overlaps(logs.getRange())
+        && !isRepairedBy(chunk.getId(), logs);
+  }
+
+  /** The range of a shard is within or outside each earlier range. */
+  private boolean isRepairedBy(ChunkId chunkId, ShardLogs logs) {
+    return repairedRanges.getOrDefault(chunkId, List.of()).stream()
+        .anyMatch(logs.getRange()::overlaps);
+  }
+
+  /** Returns the chunks that the queries of {@code logs} skip. */
+  Set<ChunkId> getRepairedChunks(ShardLogs logs) {
+    if (repairedRanges.isEmpty()) {
+      return repaired;
+    }
+    Set<ChunkId> chunkIds = new HashSet<>(repaired);
+    repairedRanges.keySet().stream().filter(id -> isRepairedBy(id, logs)).forEach(chunkIds::add);
+    return chunkIds;
   }
 
   Set<ChunkId> getRepairedChunks() {
@@ -63,10 +93,30 @@ final class DamageTracker {
     return repairCount;
   }
 
-  void markRepaired(Chunk chunk) {
-    repairCount++;
-    repaired = new LinkedHashSet<>(repaired);
-    repaired.add(chunk.getId());
+  /** Records that {@code logs} no longer needs {@code chunk}. {@link #retireChunks} must follow. */
+  void markRepaired(Chunk chunk, ShardLogs logs) {
+    repairedRanges.computeIfAbsent(chunk.getId(), _ -> new ArrayList<>()).add(logs.getRange());
+  }
+
+  /**
+   * Counts each damaged chunk of the replica id of {@code logs} as repaired if none of its shards
+   * needs it. Returns whether there was one, which the next checkpoint then records.
+   */
+  boolean retireChunks(ShardLogs logs) {
+    List<ShardLogs> owners = logs.getOwners();
+    List<ChunkId> chunkIds =
+        damaged.values().stream()
+            .filter(chunk -> chunk.section().replicaId() == logs.replicaId && !owners.isEmpty())
+            .filter(chunk -> owners.stream().noneMatch(owner -> needsRepair(chunk, owner)))
+            .map(Chunk::getId)
+            .filter(id -> !repaired.contains(id))
+            .toList();
+    if (!chunkIds.isEmpty()) {
+      repairCount += chunkIds.size();
+      repaired = new LinkedHashSet<>(repaired);
+      repaired.addAll(chunkIds);
+    }
+    return !chunkIds.isEmpty();
   }
 
   /** Removes the chunks that a new durable checkpoint has made irrelevant. */
@@ -80,6 +130,7 @@ final class DamageTracker {
                 !fileNames.contains(chunk.run().name())
                     || !replicaIds.contains(chunk.section().replicaId())
                     || checkpoint.image().repairedChunks().contains(chunk.getId()));
+    repairedRanges.keySet().retainAll(damaged.keySet());
     repaired = new LinkedHashSet<>(repaired);
     repaired.removeIf(id -> !fileNames.contains(id.runName()));
   }

@@ -27,6 +27,13 @@ final class DamagedChunkException extends Exception {
         : key.compareTo(previousKey) <= 0;
   }
 
+  /** Returns a lower bound of the routing hashes of the changes from the damage on. */
+  long getMinRoutingHash() {
+    return previousKey == null
+        ? chunk.section().firstHash() >>> Integer.SIZE
+        : previousKey.name().getRoutingHash();
+  }
+
   String getReason() {
     return String.valueOf(getMessage());
   }

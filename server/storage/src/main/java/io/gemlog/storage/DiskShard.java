@@ -268,7 +268,7 @@ final class DiskShard implements ShardStorage {
     // Every replica asks at every heartbeat, and the streams were a tenth of an idle server's CPU.
     return damage.isEmpty()
         ? List.of()
-        : damage.getUnrepairedChunks(getReplicaId()).stream()
+        : damage.getUnrepairedChunks(state.logs).stream()
             .map(chunk -> new DamagedRange(chunk.getId(), chunk.getRange()))
             .toList();
   }
@@ -289,7 +289,7 @@ final class DiskShard implements ShardStorage {
     ShardLogs logs = getAppliedState().logs;
     List<ChunkId> chunkIds = ranges.stream().map(DamagedRange::chunkId).toList();
     List<Chunk> chunks =
-        damage.getUnrepairedChunks(getReplicaId()).stream()
+        damage.getUnrepairedChunks(state.logs).stream()
             .filter(chunk -> chunkIds.contains(chunk.getId()))
             .toList();
     queries.submitListing(
@@ -308,12 +308,14 @@ final class DiskShard implements ShardStorage {
   /** Bypasses the write-ahead log: one checkpoint adds the changes and retires the chunk. */
   @Override
   public void repairRange(DamagedRange range, List<StoredChange> changes) {
-    for (Chunk chunk : damage.getUnrepairedChunks(getReplicaId())) {
+    for (Chunk chunk : damage.getUnrepairedChunks(state.logs)) {
       if (chunk.getId().equals(range.chunkId())) {
         restoreChanges(changes);
         maxCopiedSequence = Math.max(maxCopiedSequence, range.range().throughSequence());
-        damage.markRepaired(chunk);
-        groupCommit.requestCheckpoint();
+        damage.markRepaired(chunk, state.logs);
+        if (damage.retireChunks(state.logs)) {
+          groupCommit.requestCheckpoint();
+        }
       }
     }
   }
@@ -322,8 +324,11 @@ final class DiskShard implements ShardStorage {
     return state.shard;
   }
 
-  long getReplicaId() {
-    return state.logs.replicaId;
+  /** Takes over what {@code parent}, whose records this replica has copied, knows of them. */
+  void inheritProgress(DiskShard parent) {
+    submittedSequence = durableSequence = parent.durableSequence;
+    maxCopiedSequence = parent.maxCopiedSequence;
+    markChanged();
   }
 
   boolean isDropped() {
@@ -367,7 +372,7 @@ final class DiskShard implements ShardStorage {
     }
   }
 
-  private void logCommit() {
+  void logCommit() {
     if (loggedCommitSequence < getCommitSequence()) {
       loggedCommitSequence = getCommitSequence();
       groupCommit.logCommit(state.shard, loggedCommitSequence);

@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.IndexSpace;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.NodeContext;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +92,8 @@ public final class DiskStorage implements Storage {
     WalSegments segments =
         new WalSegments(directory, workers, space, settings, recovery.segments());
     wal = new WriteAheadLog(context.loop(), workers, segments, marker, image);
-    Compactor compactor = new Compactor(store, space, settings);
+    Compactor compactor =
+        new Compactor(store, space, new IndexPurger(context.loop(), state), settings);
     Flusher flusher = new Flusher(context, state, memtables, store, segments, compactor);
     groupCommit =
         new GroupCommit(
@@ -170,6 +174,10 @@ public final class DiskStorage implements Storage {
 
   @Override
   public ShardStorage openShard(int shard) {
+    return openDiskShard(shard);
+  }
+
+  private DiskShard openDiskShard(int shard) {
     DiskShard storage = shards.get(shard);
     if (storage == null) {
       storage =
@@ -195,15 +203,61 @@ public final class DiskStorage implements Storage {
   @Override
   public void dropShard(int shard) {
     groupCommit.beginEntry(WalEntryType.DROP_SHARD).writeVarLong(shard);
+    ShardLogs logs = state.hasShard(shard) ? state.openShard(shard).logs : null;
     state.dropShard(shard);
-    DiskShard dropped = shards.remove(shard);
-    if (dropped != null) {
-      nameCache.removeReplica(dropped.getReplicaId());
+    shards.remove(shard);
+    if (logs != null) {
+      nameCache.removeReplica(logs);
+      retireChunks(logs);
     }
     reclaimer.markShardDropped();
     if (!state.hasShards()) {
       // A drained server is likely to be switched off before its next scheduled pass.
       eraser.requestPass();
+    }
+  }
+
+  @Override
+  public ShardMap getShardMap() {
+    return state.getShardMap();
+  }
+
+  @Override
+  public List<Integer> applyShardMap(ShardMap map, IntPredicate needsReplica) {
+    ShardMap previous = getShardMap();
+    if (map.equals(previous) || !(map.hasSplits() || previous.hasSplits())) {
+      return List.of();
+    }
+    int keptCount = Math.max(map.countCommonShards(previous), map.getInitialCount());
+    List<Integer> children =
+        IntStream.range(keptCount, map.getShardCount())
+            .filter(child -> state.hasShard(map.getAncestor(child, keptCount)))
+            .filter(needsReplica)
+            .boxed()
+            .toList();
+    groupCommit.applyQueue.applyRecords();
+    for (int parent : map.listParents(keptCount)) {
+      if (state.hasShard(parent)) {
+        // A replay must copy the same commit point, and apply the same commits to the whole range.
+        openDiskShard(parent).logCommit();
+        nameCache.removeReplica(state.openShard(parent).logs);
+      }
+    }
+    SplitEntry entry = new SplitEntry(keptCount, map.listParents(keptCount), children);
+    entry.writeTo(groupCommit.beginEntry(WalEntryType.SPLIT));
+    state.applySplits(entry);
+    for (int child : children) {
+      openDiskShard(child).inheritProgress(openDiskShard(map.getAncestor(child, keptCount)));
+    }
+    if (!store.damage.isEmpty()) {
+      state.getShards().forEach(shard -> retireChunks(state.openShard(shard).logs));
+    }
+    return children;
+  }
+
+  private void retireChunks(ShardLogs logs) {
+    if (store.damage.retireChunks(logs)) {
+      groupCommit.requestCheckpoint();
     }
   }
 
@@ -310,9 +364,12 @@ public final class DiskStorage implements Storage {
 
   private void reportDamagedReplica(long replicaId) {
     for (int shard : state.getShards()) {
-      if (listener != null && state.openShard(shard).logs.replicaId == replicaId) {
-        listener.onShardDamaged(shard);
-        return;
+      ShardLogs logs = state.openShard(shard).logs;
+      if (logs.replicaId == replicaId) {
+        retireChunks(logs);
+        if (listener != null && !store.damage.getUnrepairedChunks(logs).isEmpty()) {
+          listener.onShardDamaged(shard);
+        }
       }
     }
   }

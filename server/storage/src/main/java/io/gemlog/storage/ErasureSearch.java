@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.LogName;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,7 +25,8 @@ final class ErasureSearch {
         runsByName.put(run.name(), run);
       }
     }
-    for (long replicaId : replicaIds) {
+    for (Map.Entry<Long, LiveRanges> replica : checkpoint.image().getLiveRanges().entrySet()) {
+      long replicaId = replica.getKey();
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       resets.getUnreadableRuns().forEach(run -> runsByName.put(run.name(), run));
       Iterable<LogName> names = resets.getSortedNames();
@@ -33,7 +35,8 @@ final class ErasureSearch {
         if (section != null
             && !runsByName.containsKey(run.name())
             && !isStopping.getAsBoolean()
-            && mayHaveRemovedData(run, section, resets, names)) {
+            && (mayHaveDroppedShard(run, section, replica.getValue())
+                || mayHaveRemovedData(run, section, resets, names))) {
           runsByName.put(run.name(), run);
         }
       }
@@ -48,6 +51,21 @@ final class ErasureSearch {
   /** Returns false if another search must follow the rewrite of the runs that this one found. */
   boolean isComplete() {
     return complete;
+  }
+
+  private static boolean mayHaveDroppedShard(Run run, Run.Section section, LiveRanges ranges) {
+    RunCursor cursor = new RunCursor(run, section, RunCursor.Options.forSeeks(Set.of()));
+    try {
+      for (HashRange gap : ranges.listGapsIn(section)) {
+        EncodedChange change = cursor.seek(key -> key.name().getRoutingHash() < gap.start());
+        if (change != null && gap.containsName(change.key().name())) {
+          return true;
+        }
+      }
+      return false;
+    } catch (DamagedChunkException _) {
+      return true;
+    }
   }
 
   private static boolean mayHaveRemovedData(

@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -42,7 +43,8 @@ final class GarbageEstimator {
     int maxSampledChunks = (int) (SAMPLES_PER_FRACTION / minObsoleteFraction);
     Set<ChunkId> repairedChunks = Set.copyOf(checkpoint.image().repairedChunks());
     double[] liveBytes = new double[runs.size()];
-    for (long replicaId : checkpoint.image().getReplicaIds()) {
+    for (Map.Entry<Long, LiveRanges> replica : checkpoint.image().getLiveRanges().entrySet()) {
+      long replicaId = replica.getKey();
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       for (int index = 0; index < runs.size(); index++) {
         Run.Section section = runs.get(index).footer().findSection(replicaId);
@@ -50,7 +52,12 @@ final class GarbageEstimator {
           liveBytes[index] +=
               (section.sizeBytes() - sumRepairedBytes(runs.get(index), section, repairedChunks))
                   * estimateLiveFraction(
-                      runs.get(index), section, resets, maxSampledChunks, detectsTombstones);
+                      runs.get(index),
+                      section,
+                      replica.getValue(),
+                      resets,
+                      maxSampledChunks,
+                      detectsTombstones);
           liveBytes[index] -=
               new PartialTrimEstimator(runs.get(index), section, resets)
                   .estimateTrimmedBytes(maxSampledChunks);
@@ -78,10 +85,11 @@ final class GarbageEstimator {
   private static double estimateLiveFraction(
       Run run,
       Run.Section section,
+      LiveRanges ranges,
       ResetTable resets,
       int maxSampledChunks,
       boolean detectsTombstones) {
-    if (resets.isEmpty()) {
+    if (resets.isEmpty() && ranges.listGapsIn(section).isEmpty()) {
       return 1;
     }
     double sampledBytes = 0;
@@ -92,7 +100,8 @@ final class GarbageEstimator {
         for (Summary block : new Chunk(run, section, index).readDirectory(/* cached= */ true)) {
           sampledBytes += block.extent().length();
           liveBytes +=
-              isRemovable(block.lastKey(), run, section, resets, detectsTombstones)
+              !ranges.containsName(block.lastKey().name())
+                      || isRemovable(block.lastKey(), run, section, resets, detectsTombstones)
                   ? 0
                   : block.extent().length();
         }

@@ -16,7 +16,9 @@ import java.util.TreeMap;
  * @param sections the updates by replica id
  */
 record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Section> sections) {
-  /** The updates of one replica, after which it has {@code logCount} logs. */
+  /**
+   * The updates of one replica, after which it has {@code logCount} logs. That is 0 for removals.
+   */
   record Section(int logCount, Extent updates) {}
 
   /** Writes a new index file. Owned by one worker. */
@@ -61,9 +63,8 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
       throws IOException {
     List<IndexFile> sources =
         files.stream().filter(source -> source.sections.containsKey(replicaId)).toList();
-    if (!sources.isEmpty()) {
-      index.reserveCapacity(sources.getLast().getSection(replicaId).logCount);
-    }
+    index.reserveCapacity(
+        sources.stream().mapToInt(source -> source.getSection(replicaId).logCount).max().orElse(0));
     for (IndexFile source : sources) {
       index.applyUpdates(
           new ByteReader(

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of a log's slot in the {@link LogIndex}, as an index file stores them.
  *
- * @param sequence of the log's last change, or 0 if there is nothing to update
+ * @param sequence of the log's last change. With 0, it updates nothing in a memtable, and removes
+ *     the log in an index file
  * @param changesProperties whether the change belongs in the {@link PropertyRuns}
  * @param summary of the properties, or null if it is unchanged
  */

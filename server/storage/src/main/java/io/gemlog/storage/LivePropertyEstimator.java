@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.LogChange;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,7 +17,7 @@ final class LivePropertyEstimator {
 
   static long estimateLiveBytes(Checkpoint checkpoint) throws DamagedChunkException {
     List<Run> runs = checkpoint.propertyRuns().runs();
-    Set<Long> replicaIds = checkpoint.image().getReplicaIds();
+    Map<Long, LiveRanges> liveRanges = checkpoint.image().getLiveRanges();
     double liveBytes = PropertyRuns.sumSizes(runs);
     long bytesPerSample = PropertyRuns.sumSizes(runs) / SAMPLE_COUNT;
     long unsampledBytes = 0;
@@ -28,8 +29,9 @@ final class LivePropertyEstimator {
         offset = summary.extent().getEndOffset();
         if (unsampledBytes >= bytesPerSample) {
           long replicaId = chunk.section().replicaId();
+          LiveRanges ranges = liveRanges.get(replicaId);
           double liveFraction =
-              replicaIds.contains(replicaId)
+              ranges != null && ranges.containsName(summary.lastKey().name())
                   ? readLiveFraction(runs, replicaId, summary.lastKey().name())
                   : 0;
           liveBytes -= unsampledBytes * (1 - liveFraction);

@@ -185,6 +185,42 @@ final class LogIndex {
     putEntryNumbers(slot, state);
   }
 
+  /** Removes a log if the index has it, and shrinks a table that is less than 40% full. */
+  void removeLog(NameHasher.Fingerprint fingerprint) {
+    int freeSlot = findSlot(fingerprint);
+    if (getSequence(freeSlot) == 0) {
+      return;
+    }
+    if (!getSummary(freeSlot).isEmpty()) {
+      replaceSummary(freeSlot, LogProperties.EMPTY);
+    }
+    trimmedCreatedAfters.remove(fingerprint);
+    // Moves back each later log of the probe sequence that the free slot would hide.
+    for (int slot = getNextSlot(freeSlot); getSequence(slot) != 0; slot = getNextSlot(slot)) {
+      int homeSlot = getHomeSlot(words[slot + FINGERPRINT_HIGH]);
+      if (Math.floorMod(slot - homeSlot, words.length)
+          >= Math.floorMod(slot - freeSlot, words.length)) {
+        moveSlot(slot, freeSlot);
+        freeSlot = slot;
+      }
+    }
+    Arrays.fill(words, freeSlot, freeSlot + SLOT_WORDS, 0);
+    if (--logCount * 5L < capacity * 2L && capacity > MIN_CAPACITY) {
+      resizeTable(Math.max(MIN_CAPACITY, Math.toIntExact(logCount * 7L / 5 + 1)));
+    }
+  }
+
+  private void moveSlot(int source, int target) {
+    System.arraycopy(words, source, words, target, SLOT_WORDS);
+    if (highBits != null) {
+      highBits[target / SLOT_WORDS] = highBits[source / SLOT_WORDS];
+    }
+    if (summaries != null) {
+      summaries[target / SLOT_WORDS] = summaries[source / SLOT_WORDS];
+      summaries[source / SLOT_WORDS] = null;
+    }
+  }
+
   private void putEntryNumbers(int slot, LogState state) {
     long first = state.firstEntryNumber();
     long last = state.lastEntryNumber();
@@ -233,6 +269,10 @@ final class LogIndex {
   void applyUpdates(ByteReader reader) {
     while (reader.hasRemaining()) {
       IndexUpdate update = IndexUpdate.readFrom(reader);
+      if (update.sequence() == 0) {
+        removeLog(update.fingerprint());
+        continue;
+      }
       int slot = prepareSlot(update.fingerprint());
       putState(slot, update.fingerprint(), update.sequence(), update.toState(getSummary(slot)), 0);
     }

@@ -1,11 +1,18 @@
 package io.gemlog.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.gemlog.protocol.LogName;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Reads all changes of some runs at the pace of background work. Owned by one worker. */
+/**
+ * Reads the changes of some runs that a shard still holds, at the pace of background work. Owned by
+ * one worker.
+ */
 final class MergeScan {
   /** Merging a change takes about as long as copying this many bytes of its body. */
   private static final int HEADER_COST_BYTES = 32;
@@ -16,8 +23,12 @@ final class MergeScan {
   /** Receives the changes of a replica in key order. */
   interface Output {
     void addChange(EncodedChange change) throws IOException;
+
+    /** Receives the name of a change that is omitted, since its shard was dropped. */
+    default void omitChange(LogName name) {}
   }
 
+  private final Map<Long, LiveRanges> liveRanges;
   private final List<Run> inputs;
   private final Workers workers;
   private final DataDirectory directory;
@@ -26,6 +37,7 @@ final class MergeScan {
   private long uncheckedBytes;
 
   MergeScan(ServerImage image, List<Run> inputs, Workers workers, DataDirectory directory) {
+    liveRanges = image.getLiveRanges();
     this.inputs = inputs;
     this.workers = workers;
     this.directory = directory;
@@ -44,9 +56,14 @@ final class MergeScan {
 
   /** Returns false if it stopped early, because the disk lacks space or the storage is closing. */
   boolean readSection(long replicaId, Output output) throws IOException, DamagedChunkException {
+    LiveRanges ranges = requireNonNull(liveRanges.get(replicaId));
     ChangeCursor cursor = new MergingCursor(RunCursor.openCursors(inputs, replicaId, options));
     for (EncodedChange change = cursor.seekFirst(); change != null; change = cursor.next()) {
-      output.addChange(change);
+      if (ranges.containsName(change.key().name())) {
+        output.addChange(change);
+      } else {
+        output.omitChange(change.key().name());
+      }
       uncheckedBytes += change.length() + HEADER_COST_BYTES;
       if (uncheckedBytes >= BackgroundPacer.STEP_BYTES) {
         uncheckedBytes = 0;

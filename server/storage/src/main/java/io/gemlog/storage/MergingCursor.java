@@ -1,6 +1,5 @@
 package io.gemlog.storage;
 
-import io.gemlog.protocol.shard.ChangeKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +24,7 @@ final class MergingCursor implements ChangeCursor {
   }
 
   private final List<ChangeCursor> unpositioned;
-  private final @Nullable ChangeKey throughKey;
+  private final Predicate<DamagedChunkException> isIrrelevant;
 
   /** What has ended some of the cursors. */
   private final List<DamagedChunkException> deferredDamage = new ArrayList<>();
@@ -36,13 +35,16 @@ final class MergingCursor implements ChangeCursor {
   private final PriorityQueue<Head> otherHeads = new PriorityQueue<>();
 
   MergingCursor(List<? extends ChangeCursor> cursors) {
-    this(cursors, /* throughKey= */ null);
+    this(cursors, _ -> false);
   }
 
-  /** Ignores damage after {@code throughKey}, and so may omit changes after that key. */
-  MergingCursor(List<? extends ChangeCursor> cursors, @Nullable ChangeKey throughKey) {
+  /**
+   * Ignores the damage that {@code isIrrelevant} accepts, and so may omit changes from there on.
+   */
+  MergingCursor(
+      List<? extends ChangeCursor> cursors, Predicate<DamagedChunkException> isIrrelevant) {
     unpositioned = new ArrayList<>(cursors);
-    this.throughKey = throughKey;
+    this.isIrrelevant = isIrrelevant;
   }
 
   @Override
@@ -84,7 +86,7 @@ final class MergingCursor implements ChangeCursor {
     try {
       replaceLowest(move.moveCursor(cursor), cursor);
     } catch (DamagedChunkException e) {
-      if (throughKey == null || !e.startsAfter(throughKey)) {
+      if (!isIrrelevant.test(e)) {
         deferredDamage.add(e);
       }
       replaceLowest(null, cursor);

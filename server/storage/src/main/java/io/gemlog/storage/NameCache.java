@@ -22,7 +22,7 @@ final class NameCache {
 
   private final EventLoop loop;
   private final long capacityBytes;
-  private final Map<Long, CachedReplica> replicasById = new LinkedHashMap<>();
+  private final Map<ShardLogs, CachedReplica> replicasByLogs = new LinkedHashMap<>();
   private long sizeBytes;
 
   NameCache(EventLoop loop, long capacityBytes) {
@@ -32,7 +32,7 @@ final class NameCache {
 
   /** Implements {@link ShardStorage#findSortedLogsInMemory}. */
   NameRange.@Nullable Page findPage(ShardLogs logs, NameRange range) {
-    CachedReplica cached = replicasById.get(logs.replicaId);
+    CachedReplica cached = replicasByLogs.get(logs);
     return cached != null && cached.complete ? cached.names.findPage(range) : null;
   }
 
@@ -42,15 +42,15 @@ final class NameCache {
       ShardLogs logs,
       NameRange range,
       ShardStorage.Callback<NameRange.Page> callback) {
-    removeReplica(logs.replicaId);
+    removeReplica(logs);
     CachedReplica cached = new CachedReplica(range);
-    replicasById.put(logs.replicaId, cached);
+    replicasByLogs.put(logs, cached);
     logs.setExistenceListener(cached);
     new Scan(shard, logs, cached, range, callback).readNamesAfter(null);
   }
 
-  void removeReplica(long replicaId) {
-    CachedReplica cached = replicasById.remove(replicaId);
+  void removeReplica(ShardLogs logs) {
+    CachedReplica cached = replicasByLogs.remove(logs);
     if (cached != null) {
       cached.removed = true;
       sizeBytes -= cached.names.getSizeBytes();
@@ -61,7 +61,7 @@ final class NameCache {
   private void evictLeaves() {
     while (sizeBytes > capacityBytes) {
       Optional<SortedNames> largest =
-          replicasById.values().stream()
+          replicasByLogs.values().stream()
               .map(cached -> cached.names)
               .filter(SortedNames::canEvictLeaf)
               .max(Comparator.comparingLong(SortedNames::getSizeBytes));
@@ -124,7 +124,7 @@ final class NameCache {
         }
       }
       if (cached.removed) {
-        callback.onUnavailable("the shard was dropped, or is being scanned again");
+        callback.onUnavailable("the shard was dropped or split, or is being scanned again");
       } else if (end < names.size()) {
         loop.schedule(0, () -> addSlice(names, end));
       } else if (names.size() == SCAN_PAGE_NAMES) {

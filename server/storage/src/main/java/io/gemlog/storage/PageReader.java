@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
@@ -27,7 +28,7 @@ final class PageReader {
   private static final int MAX_SPARE_BUFFERS = 8;
   private static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record ScanKey(long replicaId, ChangeRange range) {}
+  private record ScanKey(long replicaId, HashRange names, ChangeRange range) {}
 
   /** {@code releaseCount} is that of the {@link ReadTracker} when the scan was opened. */
   private record IdleScan(ChangeScan scan, long releaseCount) {}
@@ -54,8 +55,9 @@ final class PageReader {
   void readPage(
       ShardLogs logs, ChangeRange range, int maxBytes, ShardStorage.Callback<ChangePage> callback) {
     long releaseCount = store.reads.getReleaseCount();
+    HashRange names = logs.getRange();
     Function<ShardView, ChangeScan> scanSource =
-        findScanSource(new ScanKey(logs.replicaId, range), releaseCount);
+        findScanSource(new ScanKey(logs.replicaId, names, range), releaseCount);
     queries.submitQuery(
         store.workers.transfer,
         logs,
@@ -70,7 +72,7 @@ final class PageReader {
               if (result.page().last()) {
                 closeScan(scan);
               } else {
-                ScanKey key = new ScanKey(logs.replicaId, scan.getRemainingRange());
+                ScanKey key = new ScanKey(logs.replicaId, names, scan.getRemainingRange());
                 idleScans.put(key, new IdleScan(scan, releaseCount));
               }
               recordPageRead();
@@ -102,7 +104,8 @@ final class PageReader {
               new ArrayList<>(RunCursor.openCursors(view.runs(), view.replicaId(), options));
           view.getUnflushedBuffers()
               .forEach(buffer -> cursors.add(new BufferCursor(buffer, _ -> true)));
-          return new ChangeScan(new MergingCursor(cursors), range, buffers).readPage(maxBytes);
+          return new ChangeScan(view.mergeCursors(cursors, /* throughKey= */ null), range, buffers)
+              .readPage(maxBytes);
         },
         callback);
   }
@@ -113,7 +116,7 @@ final class PageReader {
       List<StoredChange> changes,
       ShardStorage.Callback<List<StoredChange>> callback) {
     MissingChangeSearch search =
-        new MissingChangeSearch(changes, store.damage.getUnrepairedChunks(logs.replicaId));
+        new MissingChangeSearch(changes, store.damage.getUnrepairedChunks(logs));
     queries.submitQuery(
         store.workers.transfer,
         logs,

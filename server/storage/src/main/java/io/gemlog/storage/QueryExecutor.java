@@ -48,9 +48,10 @@ final class QueryExecutor {
     ShardView view =
         new ShardView(
             logs.replicaId,
+            logs.getRange(),
             logs.snapshotBuffers(),
             store.getCheckpoint().runs(),
-            store.damage.getRepairedChunks(),
+            store.damage.getRepairedChunks(logs),
             store.directories);
     store.workers.submitTask(
         worker,

@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.runtime.DiskFile;
 import io.gemlog.runtime.Settings;
@@ -50,7 +51,8 @@ record Recovery(
       directory.replaceFile(DataDirectory.IDENTITY, identity::writeTo);
       DiskState disk = new DiskState(identity.diskId(), 0, 0, false, damaged);
       ServerImage image =
-          new ServerImage(disk, 0, 0, List.of(), List.of(), new BranchTable(), List.of());
+          new ServerImage(
+              disk, 0, 0, List.of(), List.of(), new BranchTable(), List.of(), ShardMap.EMPTY);
       return recoverFrom(
           new Checkpoint(image, List.of(), List.of(), PropertyRuns.EMPTY),
           identity,

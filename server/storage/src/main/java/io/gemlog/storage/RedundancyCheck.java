@@ -73,14 +73,17 @@ record RedundancyCheck(
     ResetTable resets = ResetTable.load(view.runs(), view.replicaId());
     Set<ChunkId> skippedChunks = new HashSet<>(view.repairedChunks());
     damagedChunks.forEach(chunk -> skippedChunks.add(chunk.getId()));
-    ChangeCursor cursor = view.skipChunks(skippedChunks).openFullCursor();
+    ChangeCursor cursor = view.skipChunks(skippedChunks).includeSiblings().openFullCursor();
     int logCount = 0;
-    for (EncodedChange change = cursor.seekFirst(); change != null; logCount++) {
+    for (EncodedChange change = cursor.seekFirst(); change != null; ) {
       Replay replay = new Replay(change.key().name());
       for (; change != null && change.key().name().equals(replay.name); change = cursor.next()) {
         replay.applyChange(change.key().sequence(), change.decodeChange());
       }
-      if (mayBeDamaged(replay.name)
+      // The index also has the siblings' logs, and may have removed those of a dropped sibling.
+      logCount += index.getSequence(index.findSlot(fingerprints.apply(replay.name))) > 0 ? 1 : 0;
+      if (view.range().containsName(replay.name)
+          && mayBeDamaged(replay.name)
           && !(matchesIndex(replay, index, view) && replay.includesResets(resets))) {
         return false;
       }

@@ -1,13 +1,21 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.LogName;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One compaction: copies the changes of some runs that are not obsolete. Runs on a worker. */
-record RunMerge(Checkpoint checkpoint, List<Run> inputs, int outputLevel, Workers workers) {
+record RunMerge(
+    Checkpoint checkpoint,
+    List<Run> inputs,
+    int outputLevel,
+    Workers workers,
+    DroppedLogs droppedLogs) {
   /** How a merge ended. Only a written run leaves a file. */
   sealed interface Outcome {
-    record Written(Run output) implements Outcome {}
+    /** {@code removals} takes the {@link DroppedLogs} out of the stored index. */
+    record Written(Run output, @Nullable IndexFile removals) implements Outcome {}
 
     record Damaged(DamagedChunkException damage) implements Outcome {}
 
@@ -39,12 +47,20 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, int outputLevel, Worker
     for (long replicaId : checkpoint.image().getReplicaIds()) {
       ResetTable resets = ResetTable.load(checkpoint.runs(), replicaId);
       MergeScan.Output output =
-          change -> {
-            if (resets.isObsolete(change.key(), change.entryCount() > 0)) {
-              tombstones.addObsoleteChange(change);
-            } else {
-              tombstones.writeTombstones();
-              writer.addChange(resets.removeTrimmedEntries(change));
+          new MergeScan.Output() {
+            @Override
+            public void addChange(EncodedChange change) throws IOException {
+              if (resets.isObsolete(change.key(), change.entryCount() > 0)) {
+                tombstones.addObsoleteChange(change);
+              } else {
+                tombstones.writeTombstones();
+                writer.addChange(resets.removeTrimmedEntries(change));
+              }
+            }
+
+            @Override
+            public void omitChange(LogName name) {
+              droppedLogs.addLog(replicaId, name);
             }
           };
       if (!scan.readSection(replicaId, output)) {
@@ -53,6 +69,7 @@ record RunMerge(Checkpoint checkpoint, List<Run> inputs, int outputLevel, Worker
       tombstones.writeTombstones();
       writer.finishSection(replicaId);
     }
-    return new Outcome.Written(writer.finishRun(outputLevel));
+    return new Outcome.Written(
+        writer.finishRun(outputLevel), droppedLogs.writeIndexFile(directory));
   }
 }

@@ -1,10 +1,14 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -15,6 +19,7 @@ import java.util.stream.Collectors;
  * @param repairedChunks the damaged chunks whose changes are stored again elsewhere
  * @param branches a copy that nothing changes, which the {@link Checkpoint} stores at its end
  * @param viewFrames those of {@link Storage#writeViewFrame}, which follow {@code branches}
+ * @param shardMap the splits that the replicas have undergone, which follow those
  */
 record ServerImage(
     DiskState disk,
@@ -23,12 +28,30 @@ record ServerImage(
     List<ShardImage> shards,
     List<ChunkId> repairedChunks,
     BranchTable branches,
-    List<byte[]> viewFrames) {
+    List<byte[]> viewFrames,
+    ShardMap shardMap) {
 
   SortedSet<Long> getReplicaIds() {
     return shards.stream()
         .map(ShardImage::replicaId)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the names that a shard still holds, for each of {@link #getReplicaIds}. */
+  SortedMap<Long, LiveRanges> getLiveRanges() {
+    return shards.stream()
+        .collect(
+            Collectors.groupingBy(
+                ShardImage::replicaId,
+                TreeMap::new,
+                Collectors.mapping(
+                    shard -> getRange(shardMap, shard.shard()),
+                    Collectors.collectingAndThen(Collectors.toList(), LiveRanges::of))));
+  }
+
+  /** A key that the map lacks, such as that of a witness's segment, holds any name. */
+  static HashRange getRange(ShardMap map, int shard) {
+    return shard < map.getShardCount() ? map.getRange(shard) : HashRange.ALL;
   }
 
   ServerImage withoutContents() {
@@ -37,7 +60,7 @@ record ServerImage(
 
   ServerImage withShards(List<ShardImage> replacement) {
     return new ServerImage(
-        disk, walNonce, lastReplicaId, replacement, repairedChunks, branches, viewFrames);
+        disk, walNonce, lastReplicaId, replacement, repairedChunks, branches, viewFrames, shardMap);
   }
 
   /** Returns this image with the fields that {@link #writeTrailer} has written. */
@@ -49,12 +72,14 @@ record ServerImage(
         shards,
         repairedChunks,
         BranchTable.readFrom(reader),
-        reader.readList(ByteReader::readBytes));
+        reader.readList(ByteReader::readBytes),
+        ShardMap.readFrom(reader));
   }
 
   void writeTrailer(ByteWriter writer) {
     branches.writeTo(writer);
     writer.writeList(viewFrames, (frame, output) -> output.writeBytes(frame));
+    shardMap.writeTo(writer);
   }
 
   void writeTo(ByteWriter writer) {
@@ -71,6 +96,7 @@ record ServerImage(
         reader.readList(ShardImage::readFrom),
         reader.readList(ChunkId::readFrom),
         new BranchTable(),
-        List.of());
+        List.of(),
+        ShardMap.EMPTY);
   }
 }

@@ -1,13 +1,17 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.cluster.DiskState;
+import io.gemlog.protocol.cluster.ShardMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the write-ahead log changes. Owned by the loop. */
 final class ServerState {
@@ -17,6 +21,7 @@ final class ServerState {
   final ViewFrames viewFrames;
   private final Memtables memtables;
   private final SortedMap<Integer, ShardState> shards = new TreeMap<>();
+  private ShardMap shardMap;
   private long lastReplicaId;
   private long incarnation;
   private boolean cleanShutdown;
@@ -35,10 +40,48 @@ final class ServerState {
     incarnation = image.disk().incarnation();
     cleanShutdown = image.disk().cleanShutdown();
     damaged = image.disk().damaged();
+    shardMap = image.shardMap();
+    Map<Long, ShardLogs> logsByReplicaId = new HashMap<>();
     for (ShardImage shard : image.shards()) {
-      LogIndex index = IndexFile.loadIndex(checkpoint.indexFiles(), shard.replicaId());
-      shards.put(shard.shard(), createShard(shard, index));
+      ShardLogs sibling = logsByReplicaId.get(shard.replicaId());
+      ShardState loaded =
+          sibling == null
+              ? createShard(shard, IndexFile.loadIndex(checkpoint.indexFiles(), shard.replicaId()))
+              : new ShardState(shard, new ShardLogs(sibling, getRange(shard.shard())), memtables);
+      logsByReplicaId.put(shard.replicaId(), loaded.logs);
+      shards.put(shard.shard(), loaded);
     }
+  }
+
+  ShardMap getShardMap() {
+    return shardMap;
+  }
+
+  boolean hasShard(int shard) {
+    return shards.containsKey(shard);
+  }
+
+  /** Returns the logs of any shard that has {@code replicaId}, or null. */
+  @Nullable ShardLogs findLogs(long replicaId) {
+    return shards.values().stream()
+        .map(shard -> shard.logs)
+        .filter(logs -> logs.replicaId == replicaId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Narrows the replicas of the split shards, and adds those of their children. */
+  void applySplits(SplitEntry entry) {
+    shardMap = shardMap.replaceSplits(entry.keptCount(), entry.parents());
+    shards.forEach((shard, replica) -> replica.logs.setRange(getRange(shard)));
+    for (int child : entry.keptChildren()) {
+      ShardState ancestor = openShard(shardMap.getAncestor(child, entry.keptCount()));
+      shards.put(child, ancestor.createChild(child, getRange(child)));
+    }
+  }
+
+  private HashRange getRange(int shard) {
+    return ServerImage.getRange(shardMap, shard);
   }
 
   List<Integer> getShards() {
@@ -89,7 +132,8 @@ final class ServerState {
             shards.values().stream().map(ShardState::takeImageWithoutSessions).toList(),
             repairedChunks,
             new BranchTable(branches),
-            viewFrames.getFrames());
+            viewFrames.getFrames(),
+            shardMap);
     return new ImageCapture(
         image, shards.values().stream().map(shard -> shard.getSessions().beginSnapshot()).toList());
   }
@@ -98,14 +142,21 @@ final class ServerState {
   Map<Long, IndexCompactor.Replacement> encodeIndexes(Set<Long> replicaIds) {
     return shards.values().stream()
         .map(shard -> shard.logs)
-        .filter(logs -> replicaIds.contains(logs.replicaId))
+        .filter(
+            logs -> replicaIds.contains(logs.replicaId) && logs.equals(logs.getOwners().getFirst()))
         .collect(Collectors.toMap(logs -> logs.replicaId, ShardLogs::encodeIndex));
   }
 
   private ShardState createShard(ShardImage image, LogIndex index) {
     return new ShardState(
         image,
-        new ShardLogs(image.replicaId(), index, identity.hasher(), memtables, logMemory),
+        new ShardLogs(
+            image.replicaId(),
+            getRange(image.shard()),
+            index,
+            identity.hasher(),
+            memtables,
+            logMemory),
         memtables);
   }
 }

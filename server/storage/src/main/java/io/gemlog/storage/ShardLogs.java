@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -13,10 +14,15 @@ import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.StoredChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The logs of one replica in memory: their index and their recent changes. Owned by the loop. */
+/**
+ * The logs of one replica in memory: their index and their recent changes. The replicas that splits
+ * have made of one replica keep its id, and so share its index, its buffers and its sections of the
+ * runs. Each changes and scans only the names in its own hash range. Owned by the loop.
+ */
 final class ShardLogs {
   /**
    * Each change costs dependent cache misses. Beyond this many, a worker is cheaper for the loop.
@@ -36,26 +42,53 @@ final class ShardLogs {
   private final LogIndex index;
   private final NameHasher hasher;
   private final Memtables memtables;
-  private @Nullable ChangeBuffer newestBuffer;
+  private final SharedLogs shared;
+  private HashRange range;
 
-  /** Continues the numbers of the changes once no buffer is left. */
-  private long nextChangeNumber = 1;
-
-  /** The highest sequence in a buffer that has left memory since the start. */
-  private long maxEvictedSequence;
-
-  private long chargedIndexBytes;
   private @Nullable ExistenceListener existenceListener;
   private boolean dropped;
 
   ShardLogs(
-      long replicaId, LogIndex index, NameHasher hasher, Memtables memtables, LogMemory memory) {
+      long replicaId,
+      HashRange range,
+      LogIndex index,
+      NameHasher hasher,
+      Memtables memtables,
+      LogMemory memory) {
     this.replicaId = replicaId;
     this.index = index;
     this.hasher = hasher;
     this.memtables = memtables;
     this.memory = memory;
-    chargeIndex(index.estimateHeapBytes());
+    this.range = range;
+    shared = new SharedLogs();
+    shared.owners.add(this);
+    chargeIndex();
+  }
+
+  /** Shares the data of {@code sibling}, which must no longer hold the names in {@code range}. */
+  ShardLogs(ShardLogs sibling, HashRange range) {
+    replicaId = sibling.replicaId;
+    index = sibling.index;
+    hasher = sibling.hasher;
+    memtables = sibling.memtables;
+    memory = sibling.memory;
+    this.range = range;
+    shared = sibling.shared;
+    shared.owners.add(this);
+  }
+
+  HashRange getRange() {
+    return range;
+  }
+
+  void setRange(HashRange range) {
+    this.range = range;
+  }
+
+  /** Returns the logs with this replica id that are not dropped. */
+  List<ShardLogs> getOwners() {
+    return Collections.unmodifiableList(shared.owners);
   }
 
   void setExistenceListener(ExistenceListener listener) {
@@ -68,7 +101,8 @@ final class ShardLogs {
 
   void markDropped() {
     dropped = true;
-    chargeIndex(0);
+    shared.owners.remove(this);
+    chargeIndex();
   }
 
   LogState getState(LogName name) {
@@ -120,8 +154,14 @@ final class ShardLogs {
         || !(summary.isEmpty() || summary.equals(previous.properties()));
   }
 
-  /** Applies a committed change, unless the log already has it. */
+  /**
+   * Applies a committed change, unless the log already has it. One from before a split may belong
+   * to a sibling, which decides by itself whether that record commits.
+   */
   void applyChange(long sequence, LogChange change) {
+    if (!range.containsName(change.name())) {
+      return;
+    }
     NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(change.name());
     int slot = index.prepareSlot(fingerprint);
     long previousSequence = index.getSequence(slot);
@@ -147,7 +187,7 @@ final class ShardLogs {
       existenceListener.onExistenceChanged(change.name(), state.exists());
     }
     if (previousSequence == 0 || summaryChanged || state.createdAfter() > 0) {
-      chargeIndex(dropped ? 0 : index.estimateHeapBytes());
+      chargeIndex();
     }
   }
 
@@ -171,13 +211,23 @@ final class ShardLogs {
     return cached == null ? state : state.withProperties(cached);
   }
 
-  private void chargeIndex(long heapBytes) {
-    memory.index().addBytes(heapBytes - chargedIndexBytes);
-    chargedIndexBytes = heapBytes;
+  /** Removes a log of a dropped sibling from the shared index. */
+  void removeLog(NameHasher.Fingerprint fingerprint) {
+    index.removeLog(fingerprint);
+    chargeIndex();
+  }
+
+  private void chargeIndex() {
+    long heapBytes = shared.owners.isEmpty() ? 0 : index.estimateHeapBytes();
+    memory.index().addBytes(heapBytes - shared.chargedIndexBytes);
+    shared.chargedIndexBytes = heapBytes;
   }
 
   /** Stores another copy of a change that has been applied before. */
   void restoreChange(StoredChange stored) {
+    if (!range.containsName(stored.change().name())) {
+      return;
+    }
     ChangeBuffer buffer = getActiveBuffer();
     buffer.addChange(
         stored.sequence(),
@@ -249,13 +299,13 @@ final class ShardLogs {
   }
 
   ChangeSearch.@Nullable Page searchTail(ChangeSearch search) {
-    return search.searchTail(newestBuffer, maxEvictedSequence);
+    return search.searchTail(shared.newestBuffer, shared.maxEvictedSequence);
   }
 
   /** Returns the changes in memory, newest first. */
   List<ChangeBuffer.Snapshot> snapshotBuffers() {
     List<ChangeBuffer.Snapshot> snapshots = new ArrayList<>();
-    for (ChangeBuffer buffer = newestBuffer; buffer != null; buffer = buffer.older) {
+    for (ChangeBuffer buffer = shared.newestBuffer; buffer != null; buffer = buffer.older) {
       snapshots.add(buffer.takeSnapshot());
     }
     return snapshots;
@@ -277,13 +327,13 @@ final class ShardLogs {
 
   int prefetchNextRow() {
     return index.getLogCount()
-        + (newestBuffer == null
+        + (shared.newestBuffer == null
             ? 0
-            : newestBuffer.getPreviousPointer(newestBuffer.getNextPointer() - 1));
+            : shared.newestBuffer.getPreviousPointer(shared.newestBuffer.getNextPointer() - 1));
   }
 
   @Nullable ChangeBuffer findBuffer(int pointer) {
-    ChangeBuffer buffer = newestBuffer;
+    ChangeBuffer buffer = shared.newestBuffer;
     while (buffer != null && !buffer.containsPointer(pointer)) {
       buffer = buffer.older;
     }
@@ -292,16 +342,17 @@ final class ShardLogs {
 
   void removeOldestBuffer() {
     ChangeBuffer newer = null;
-    for (ChangeBuffer buffer = requireNonNull(newestBuffer);
+    for (ChangeBuffer buffer = requireNonNull(shared.newestBuffer);
         buffer.older != null;
         buffer = buffer.older) {
       newer = buffer;
     }
-    ChangeBuffer oldest = newer == null ? newestBuffer : requireNonNull(newer.older);
-    maxEvictedSequence = Math.max(maxEvictedSequence, oldest.takeSnapshot().maxSequence());
+    ChangeBuffer oldest = newer == null ? shared.newestBuffer : requireNonNull(newer.older);
+    shared.maxEvictedSequence =
+        Math.max(shared.maxEvictedSequence, oldest.takeSnapshot().maxSequence());
     if (newer == null) {
-      nextChangeNumber = newestBuffer.getNextNumber();
-      newestBuffer = null;
+      shared.nextChangeNumber = shared.newestBuffer.getNextNumber();
+      shared.newestBuffer = null;
     } else {
       newer.older = null;
     }
@@ -313,11 +364,14 @@ final class ShardLogs {
 
   private ChangeBuffer getActiveBuffer() {
     Memtable active = memtables.getActive();
-    if (newestBuffer == null || !newestBuffer.memtable.equals(active)) {
-      long firstNumber = newestBuffer == null ? nextChangeNumber : newestBuffer.getNextNumber();
-      newestBuffer = new ChangeBuffer(active, this, newestBuffer, firstNumber);
-      active.addBuffer(replicaId, newestBuffer);
+    if (shared.newestBuffer == null || !shared.newestBuffer.memtable.equals(active)) {
+      long firstNumber =
+          shared.newestBuffer == null
+              ? shared.nextChangeNumber
+              : shared.newestBuffer.getNextNumber();
+      shared.newestBuffer = new ChangeBuffer(active, this, shared.newestBuffer, firstNumber);
+      active.addBuffer(replicaId, shared.newestBuffer);
     }
-    return newestBuffer;
+    return shared.newestBuffer;
   }
 }

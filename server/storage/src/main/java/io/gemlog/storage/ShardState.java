@@ -2,7 +2,7 @@ package io.gemlog.storage;
 
 import static io.gemlog.protocol.Checks.checkState;
 
-import java.util.List;
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
@@ -10,6 +10,7 @@ import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +60,21 @@ final class ShardState {
     chargeSessions();
   }
 
+  /** Returns a replica of {@code child} with the same records, sessions and transfer. */
+  ShardState createChild(int child, HashRange range) {
+    return new ShardState(
+        new ShardImage(child, logs.replicaId, takeSnapshot(), transfer, suffix.copyRecords()),
+        new ShardLogs(logs, range),
+        memtables);
+  }
+
   void swapLogs(ShardState other) {
     ShardLogs previous = logs;
     logs = other.logs;
     other.logs = previous;
+    HashRange range = previous.getRange();
+    previous.setRange(logs.getRange());
+    logs.setRange(range);
     orderedAfterSequence = commitSequence;
     other.orderedAfterSequence = other.commitSequence;
   }
@@ -177,7 +189,8 @@ final class ShardState {
     for (StoredChange stored : page.changes()) {
       logs.applyChange(stored.sequence(), stored.change());
     }
-    orderedAfterSequence = Math.max(orderedAfterSequence, transfer.snapshot().position().sequence());
+    orderedAfterSequence =
+        Math.max(orderedAfterSequence, transfer.snapshot().position().sequence());
     if (page.last()) {
       return installSnapshot(transfer.snapshot());
     }

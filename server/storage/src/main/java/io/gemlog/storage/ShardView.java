@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import static io.gemlog.storage.RunCursor.Options.NO_SCAN;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangeRange;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored changes of one replica at one instant. Its queries run on a worker.
  *
+ * @param range the names of the shard. The buffers and runs may also have those of its siblings
  * @param buffers the changes in memory, newest first; the runs repeat those that are flushed
  * @param runs oldest first
  */
 record ShardView(
     long replicaId,
+    HashRange range,
     List<ChangeBuffer.Snapshot> buffers,
     List<Run> runs,
     Set<ChunkId> repairedChunks,
@@ -58,7 +61,12 @@ record ShardView(
 
   /** Returns a view whose cursors skip {@code chunks}, as if they had been repaired. */
   ShardView skipChunks(Set<ChunkId> chunks) {
-    return new ShardView(replicaId, buffers, runs, chunks, directories);
+    return new ShardView(replicaId, range, buffers, runs, chunks, directories);
+  }
+
+  /** Returns a view whose cursors also yield the changes of the shard's siblings. */
+  ShardView includeSiblings() {
+    return new ShardView(replicaId, HashRange.ALL, buffers, runs, repairedChunks, directories);
   }
 
   ChangeCursor openFullCursor() {
@@ -83,19 +91,19 @@ record ShardView(
         NO_SCAN);
   }
 
-  ChangeScan openScan(ChangeRange range, ChangeScan.Buffers scanBuffers) {
-    ChangeKey afterKey = range.afterKey();
-    ChangeKey throughKey = range.throughKey();
+  ChangeScan openScan(ChangeRange changes, ChangeScan.Buffers scanBuffers) {
+    ChangeKey afterKey = changes.afterKey();
+    ChangeKey throughKey = changes.throughKey();
     int runCount =
         (int) runs.stream().filter(run -> run.footer().findSection(replicaId) != null).count();
     ChangeCursor cursor =
         openCursorFrom(
             afterKey == null ? null : afterKey.name(),
             throughKey,
-            new SequenceRange(range.afterSequence(), range.throughSequence()),
+            new SequenceRange(changes.afterSequence(), changes.throughSequence()),
             scanBuffers.blocks(),
             Math.ceilDiv(SCAN_READ_BYTES, Math.max(1, runCount)));
-    return new ChangeScan(cursor, range, scanBuffers);
+    return new ChangeScan(cursor, changes, scanBuffers);
   }
 
   /** Returns the first {@code maxNames} names with {@code prefix}, including deleted logs. */
@@ -148,7 +156,10 @@ record ShardView(
     List<ChangeCursor> cursors = new ArrayList<>();
     for (ChangeBuffer.Snapshot buffer : getUnflushedBuffers()) {
       if (sequences.overlaps(buffer.minSequence(), buffer.maxSequence())) {
-        cursors.add(new BufferCursor(buffer, hashFilter));
+        cursors.add(
+            new BufferCursor(
+                buffer,
+                hash -> range.containsHash(hash >>> Integer.SIZE) && hashFilter.test(hash)));
       }
     }
     Predicate<Summary> filter =
@@ -156,6 +167,17 @@ record ShardView(
     RunCursor.Options options =
         new RunCursor.Options(repairedChunks, filter, blockBuffers, scanReadBytes);
     cursors.addAll(RunCursor.openCursors(runs.reversed(), replicaId, options));
-    return new MergingCursor(cursors, throughKey);
+    return mergeCursors(cursors, throughKey);
+  }
+
+  /** Returns the shard's changes in {@code cursors}. It may omit those after {@code throughKey}. */
+  ChangeCursor mergeCursors(List<ChangeCursor> cursors, @Nullable ChangeKey throughKey) {
+    ChangeCursor merged =
+        new MergingCursor(
+            cursors,
+            damage ->
+                damage.getMinRoutingHash() >= range.end()
+                    || (throughKey != null && damage.startsAfter(throughKey)));
+    return range.equals(HashRange.ALL) ? merged : new HashRangeCursor(merged, range);
   }
 }

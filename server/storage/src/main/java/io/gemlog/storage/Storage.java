@@ -3,9 +3,11 @@ package io.gemlog.storage;
 import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.IndexSpace;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.NodeFailureException;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The durable state of one data server. Only its event loop may call it, and no call blocks.
@@ -98,6 +100,19 @@ public interface Storage {
    * Neither may have committed a record since its last call for a transfer.
    */
   void swapLogs(int shard, int otherShard);
+
+  /** Returns the last map with splits that {@link #applyShardMap} got, or an empty one. */
+  ShardMap getShardMap();
+
+  /**
+   * Atomically applies the splits of {@code map} that this disk has not seen, without copying a
+   * log. The replica of a parent keeps only the logs of its new range. Each child for which {@code
+   * needsReplica} holds gets the logs of its own range, and the same records, positions, sessions
+   * and transfer. If {@code map} omits earlier splits, the disk must hold none of their shards.
+   *
+   * @return the children that got a replica
+   */
+  List<Integer> applyShardMap(ShardMap map, IntPredicate needsReplica);
 
   /** Runs {@code callback} after a sync, begun after this call, that covers all earlier changes. */
   void sync(Runnable callback);

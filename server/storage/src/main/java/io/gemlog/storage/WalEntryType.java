@@ -17,7 +17,8 @@ enum WalEntryType {
   CLEAN_SHUTDOWN,
   SWAP_LOGS,
   BRANCH,
-  VIEW_FRAME;
+  VIEW_FRAME,
+  SPLIT;
 
   private static final WalEntryType[] TYPES = values();
 
@@ -38,6 +39,7 @@ enum WalEntryType {
       case INCARNATION -> state.beginIncarnation(reader.readVarLong());
       case CLEAN_SHUTDOWN -> state.markCleanShutdown();
       case SWAP_LOGS -> readShard(reader, state).swapLogs(readShard(reader, state));
+      case SPLIT -> state.applySplits(SplitEntry.readFrom(reader));
       case BRANCH -> state.branches.readEntry(reader);
       case VIEW_FRAME -> state.viewFrames.readEntry(reader);
     }

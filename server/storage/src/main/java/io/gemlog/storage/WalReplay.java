@@ -130,7 +130,7 @@ final class WalReplay {
         WalEntryType.replayEntry(payload, state);
         afterEntry.run();
       }
-    } catch (IllegalStateException | IndexOutOfBoundsException e) {
+    } catch (IllegalStateException | IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IOException(
           "the write-ahead log is inconsistent at position=" + position + ": " + e.getMessage(), e);
     }

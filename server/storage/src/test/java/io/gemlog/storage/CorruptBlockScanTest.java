@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.shard.ChangeKey;
@@ -111,7 +112,8 @@ class CorruptBlockScanTest {
   }
 
   private static ShardView createView(Run... runs) {
-    return new ShardView(1, List.of(), List.of(runs), Set.of(), new DirectoryCache());
+    return new ShardView(
+        1, HashRange.ALL, List.of(), List.of(runs), Set.of(), new DirectoryCache());
   }
 
   /** Writes two changes to each block. */
