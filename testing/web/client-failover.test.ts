@@ -1,6 +1,9 @@
 import type { JSHandle } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { decodeMessage } from "../../client/browser/src/messages.js";
+import {
+  decodeMessage,
+  MessageKind,
+} from "../../client/browser/src/messages.js";
 import {
   startBrowser,
   startWorkload,
@@ -215,6 +218,62 @@ test(
       await cluster.waitUntilHealthy();
     }
     await checkHistories("paused", editors);
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
+test(
+  "another server tells a viewer of the pause of its own, and the viewer misses nothing",
+  async () => {
+    const tab = await openTab();
+    const messages: [MessageKind, number][] = [];
+    tab.on("websocket", (socket) => {
+      const recordMessage = ({ payload }: { payload: string | Buffer }) => {
+        const { kind, requestId } = decodeMessage(
+          new Uint8Array(payload as Buffer).buffer,
+        );
+        messages.push([kind, requestId]);
+      };
+      socket.on("framesent", recordMessage).on("framereceived", recordMessage);
+    });
+    const viewer = await tab.evaluateHandle((urls) => {
+      const client = new gemlog.GemlogClient({ urls });
+      const numbers: number[] = [];
+      client.subscribe("viewed", {
+        onPage: ({ entries }) =>
+          numbers.push(...entries.map(({ number }) => number)),
+        onError: console.error,
+      });
+      return { client, numbers };
+    }, urls);
+    const writer = openClient(urls[0]);
+    const expectedNumbers: number[] = [];
+    const appendEntry = async () => {
+      await writer.append("viewed", "edit");
+      expectedNumbers.push(expectedNumbers.length + 1);
+    };
+    await pollValue(async () => {
+      await appendEntry();
+      return messages.map(([kind]) => kind);
+    }).toContain(MessageKind.Watch);
+    const ownUrl = await viewer.evaluate(
+      ({ client }) => client.getStatus().url,
+    );
+    const serverIndex = urls.indexOf(ownUrl!);
+    await cluster.pauseServer(
+      (await cluster.getServers())[serverIndex],
+      async () => {
+        await pollValue(() => messages).toContainEqual([
+          MessageKind.Suspicion,
+          serverIndex + 1,
+        ]);
+      },
+    );
+    await appendEntry();
+    await pollValue(() => viewer.evaluate(({ numbers }) => numbers)).toEqual(
+      expectedNumbers,
+    );
+    await cluster.waitUntilHealthy();
   },
   TEST_TIMEOUT_MILLIS,
 );

@@ -52,7 +52,7 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-test("only a client that has written lately keeps a second socket", async () => {
+test("a client keeps a second socket for five minutes after a write", async () => {
   expect(other.countOpenSockets()).toBe(0);
   await appendWithin(100);
   expect(other.countOpenSockets()).toBe(1);
@@ -158,4 +158,72 @@ test("a client of a single server soon stops looking for another", async () => {
   }
   expect(own.sockets).toHaveLength(15);
   expect(own.countOpenSockets()).toBe(0);
+});
+
+/** Delivers an entry, and waits for the random delay of the second socket. */
+async function deliverEntry(): Promise<void> {
+  own.deliverEntry();
+  await vi.advanceTimersByTimeAsync(2100);
+}
+
+test("a viewer keeps a second socket for five minutes after a new entry", async () => {
+  await deliverEntry();
+  expect([...other.watches.values()]).toEqual([own.serverId]);
+  await vi.advanceTimersByTimeAsync(200_000);
+  await deliverEntry();
+  await vi.advanceTimersByTimeAsync(200_000);
+  expect(other.countOpenSockets()).toBe(1);
+  await vi.advanceTimersByTimeAsync(101_000);
+  expect(other.countOpenSockets()).toBe(0);
+});
+
+test.each([
+  [290, 1],
+  [310, 0],
+])(
+  "a viewer of a log whose last entry is %i s old has %i second sockets",
+  async (ageSeconds, expectedCount) => {
+    client.close();
+    own.storedEntryMillis = Date.now() - 1000 * ageSeconds;
+    await openClient(URLS);
+    await vi.advanceTimersByTimeAsync(2100);
+    expect(other.countOpenSockets()).toBe(expectedCount);
+  },
+);
+
+test("a viewer leaves a paused server that the cluster has removed", async () => {
+  await deliverEntry();
+  own.delayMillis = 10_000;
+  other.reportSuspicion(own.serverId);
+  await vi.advanceTimersByTimeAsync(25);
+  expect(countLiveReads(other)).toBe(1);
+  expect(other.sockets).toHaveLength(1);
+});
+
+test("after a crash, live reads resume at once, and presence after the failover", async () => {
+  client.presence("document");
+  await deliverEntry();
+  own.crash();
+  await vi.advanceTimersByTimeAsync(100);
+  expect(other.targets).toEqual([expect.stringContaining("live=sse")]);
+  await vi.advanceTimersByTimeAsync(205);
+  expect(other.targets).toContain("/v1/presence/document");
+});
+
+test("a viewer stays at a removed server that answers, and watches it again", async () => {
+  await deliverEntry();
+  other.reportSuspicion(own.serverId);
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(client.getStatus().url).toBe(URLS[0]);
+  expect([...other.watches.values()]).toEqual([own.serverId]);
+});
+
+test("servers of version 0.2.0 get no watch, and no second socket of a viewer", async () => {
+  client.close();
+  own.serverId = other.serverId = undefined;
+  await openClient(URLS);
+  await deliverEntry();
+  expect(other.countOpenSockets()).toBe(0);
+  await appendWithin(100);
+  expect([other.countOpenSockets(), other.watches.size]).toEqual([1, 0]);
 });

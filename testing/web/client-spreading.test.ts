@@ -51,6 +51,17 @@ test("the clients of a failed server spread over all others", async () => {
   );
 });
 
+test("a client waits for its first handshake with slow servers, and starts at most three", async () => {
+  const countSockets = () => servers.flatMap(({ sockets }) => sockets).length;
+  const initialCount = countSockets();
+  servers.forEach((server) => (server.handshakeMillis = 2000));
+  const client = new GemlogClient({ urls: URLS });
+  clients.push(client);
+  await vi.advanceTimersByTimeAsync(2010);
+  expect(client.getStatus().state).toBe("connected");
+  expect(countSockets() - initialCount).toBe(3);
+});
+
 test("the idle clients of a failed server reconnect over a second, and one that appends at once", async () => {
   await vi.advanceTimersByTimeAsync(31_000);
   const [writer, ...viewers] = clients.filter(

@@ -6,6 +6,8 @@ import {
 } from "../../client/browser/src/messages.js";
 import { FakeSocket } from "./fake-socket.js";
 
+const JOINED_CHUNK_BYTES = 9;
+
 /** Answers the WebSockets of the current test like a server whose logs are empty. */
 export class FakeServer {
   static readonly CONTROL_EVENT = `data:{"streamNextOffset":"${"0".repeat(16)}_${"0".repeat(16)}","upToDate":true}\n`;
@@ -14,18 +16,27 @@ export class FakeServer {
   readonly targets: string[] = [];
   /** The epoch and the sequence of each producer's request so far. */
   readonly writes: string[] = [];
+  /** The id of the server that each socket watches. */
+  readonly watches = new Map<FakeSocket, number>();
+  private readonly liveReadIds = new Map<FakeSocket, number>();
+  private entryCount = 0;
   private readonly instanceId = crypto.randomUUID();
   /** Applies to the answers to later messages. */
   delayMillis = 1;
+  handshakeMillis = 1;
+  /** The timestamp of an entry with which each read starts. */
+  storedEntryMillis?: number;
   writeStatus = 200;
   running = true;
   ready = true;
   answersRequests = true;
 
+  constructor(public serverId?: number) {}
+
   /** Replaces the global WebSocket, until `vi.unstubAllGlobals`. */
   static install(urls: string[]): FakeServer[] {
     const servers = new Map(
-      urls.map((url) => [new URL(url).host, new FakeServer()]),
+      urls.map((url, index) => [new URL(url).host, new FakeServer(index + 1)]),
     );
     vi.stubGlobal("WebSocket", function (url: string) {
       return servers.get(new URL(url).host)!.acceptSocket();
@@ -40,6 +51,32 @@ export class FakeServer {
   crash(): void {
     this.running = false;
     this.sockets.forEach((socket) => socket.onclose?.({ code: 1006 }));
+  }
+
+  /** Sends an empty entry to the latest live read of each socket. */
+  deliverEntry(): void {
+    const event = this.encodeDataEvent(0);
+    this.liveReadIds.forEach((requestId, socket) =>
+      socket.emitMessage(
+        MessageKind.ChunkEnd,
+        requestId,
+        undefined,
+        encodeText(event + FakeServer.CONTROL_EVENT),
+      ),
+    );
+  }
+
+  private encodeDataEvent(timestampMillis: number): string {
+    return `data:[{"number":${++this.entryCount},"timestampMillis":${timestampMillis},"base64":""}]\n`;
+  }
+
+  reportSuspicion(serverId?: number): void {
+    for (const [socket, watchedId] of this.watches) {
+      if (watchedId === serverId) {
+        this.watches.delete(socket);
+        socket.emitMessage(MessageKind.Suspicion, watchedId);
+      }
+    }
   }
 
   acceptSocket(): FakeSocket {
@@ -57,9 +94,10 @@ export class FakeServer {
         this.running
           ? socket.emitMessage(MessageKind.Hello, 0, {
               instanceId: this.instanceId,
+              serverId: this.serverId?.toString(),
             })
           : socket.onclose?.({ code: 1006 }),
-      1,
+      this.handshakeMillis,
     );
     return socket;
   }
@@ -71,6 +109,8 @@ export class FakeServer {
     const target = head?.[":path"];
     if (kind === MessageKind.Ping) {
       socket.emitMessage(MessageKind.Ping);
+    } else if (kind === MessageKind.Watch) {
+      this.watches.set(socket, requestId);
     } else if (head?.["producer-id"] && this.answersRequests) {
       socket.emitMessage(MessageKind.End, requestId, {
         ":status": String(this.writeStatus),
@@ -78,12 +118,28 @@ export class FakeServer {
       });
     } else if (target && this.answersRequests) {
       this.targets.push(target);
+      if (target.includes("live=sse")) {
+        this.liveReadIds.set(socket, requestId);
+      }
+      if (target.startsWith("/v1/presence/")) {
+        return socket.emitMessage(
+          MessageKind.ChunkEnd,
+          requestId,
+          { ":status": "200" },
+          new Uint8Array(JOINED_CHUNK_BYTES),
+        );
+      }
       const status = target === "/ready" && !this.ready ? "503" : "200";
       socket.emitMessage(
         target.includes("live=sse") ? MessageKind.ChunkEnd : MessageKind.End,
         requestId,
         { ":status": status },
-        encodeText(FakeServer.CONTROL_EVENT),
+        encodeText(
+          (this.storedEntryMillis === undefined
+            ? ""
+            : this.encodeDataEvent(this.storedEntryMillis)) +
+            FakeServer.CONTROL_EVENT,
+        ),
       );
     }
   }

@@ -11,13 +11,15 @@ import {
   type Message,
 } from "./messages.js";
 import { SendWindow } from "./send-window.js";
-import { raceAbort } from "./timing.js";
+import { raceAbort, sleep } from "./timing.js";
 
 /** Identifies the server's cluster and process. */
 export interface Hello {
   clusterTag?: string;
   bootstrapId?: string;
   instanceId?: string;
+  /** Absent if the server watches no others. */
+  serverId?: string;
 }
 
 /** Sends a chunk on an open request, and resolves when that has had its turn on the socket. */
@@ -35,6 +37,10 @@ interface OpenRequest {
 }
 
 const MAX_REQUEST_ID = 2 ** 32 - 1;
+/** In addition to two round trips. */
+const SUSPICION_TIMEOUT_MILLIS = 15;
+/** A slow link needs more than the delay of a hedge for more bytes. */
+const MAX_PUNCTUAL_BYTES = 4 << 10;
 
 /** One WebSocket, which carries any number of concurrent HTTP requests. */
 export class Connection implements MonitoredConnection {
@@ -55,8 +61,11 @@ export class Connection implements MonitoredConnection {
   private resolveHello?: (hello: Hello) => void;
   private lastRequestId = 0;
   private instanceId?: string;
+  private serverId?: number;
+  /** The connection whose server this one's server watches, until it reports a suspicion. */
+  private watched?: Connection;
   /** The messages received so far. */
-  inputCount = 0;
+  private inputCount = 0;
 
   constructor(
     readonly url: string,
@@ -169,16 +178,69 @@ export class Connection implements MonitoredConnection {
     );
   }
 
-  getBytesInTransit(): number {
-    return this.sendWindow.getBytesInTransit();
-  }
-
   getRoundTripMillis(): number {
     return this.monitor.getRoundTripMillis();
   }
 
   sharesServerWith(other: Connection): boolean {
     return this.instanceId === other.instanceId;
+  }
+
+  supportsWatches(): boolean {
+    return this.serverId !== undefined;
+  }
+
+  /** Closes `main` if the cluster removes its server, and that is silent to this client too. */
+  watchServer(main: Connection): void {
+    if (
+      this.watched !== main &&
+      this.supportsWatches() &&
+      main.serverId &&
+      main.isOpen()
+    ) {
+      this.watched = main;
+      this.sendWindow.sendMessage(
+        encodeMessage(MessageKind.Watch, main.serverId),
+      );
+    }
+  }
+
+  /** The cluster also removes a server for a short pause or a slow disk, which need no move. */
+  private async testWatchedServer(): Promise<void> {
+    const main = this.watched;
+    this.watched = undefined;
+    if (!main?.isOpen()) {
+      return;
+    }
+    if (!main.isBusy()) {
+      const isSilent = main.startSilenceTest();
+      await sleep(2 * main.getRoundTripMillis() + SUSPICION_TIMEOUT_MILLIS);
+      // A blocked page runs that timer before it receives the first pong, but not the second.
+      this.sendPing(() => {
+        if (isSilent()) {
+          main.close("the server is silent, and the cluster has removed it");
+        }
+      });
+    }
+    if (!this.watched) {
+      this.watchServer(main);
+    }
+  }
+
+  /** Sends a ping. The result tells whether the connection is open, and has had no input since. */
+  startSilenceTest(): () => boolean {
+    const { inputCount } = this;
+    this.sendPing(() => {});
+    return () => this.isOpen() && this.inputCount === inputCount;
+  }
+
+  /** Returns whether a ping would not be answered within about a round trip. */
+  isBusy(): boolean {
+    return (
+      !this.isOpen() ||
+      this.isTransferring() ||
+      this.sendWindow.getBytesInTransit() > MAX_PUNCTUAL_BYTES
+    );
   }
 
   findOldestUnansweredId(): number | undefined {
@@ -201,6 +263,7 @@ export class Connection implements MonitoredConnection {
     switch (message.kind) {
       case MessageKind.Hello:
         this.instanceId = message.head?.instanceId;
+        this.serverId = Number(message.head?.serverId) || undefined;
         this.monitor.start();
         return this.resolveHello?.(message.head ?? {});
       case MessageKind.Ping:
@@ -210,6 +273,8 @@ export class Connection implements MonitoredConnection {
         return this.sendWindow.handlePong();
       case MessageKind.Heartbeat:
         return;
+      case MessageKind.Suspicion:
+        return void this.testWatchedServer();
       case MessageKind.Draining:
         return this.closeGracefully("the server is stopping");
       default:

@@ -1,12 +1,24 @@
 import type { Connection, Hello } from "./connection.js";
-import { awaitServerInFirefox, dialServers, formatSocketUrl } from "./dial.js";
+import {
+  awaitServerInFirefox,
+  dialServers,
+  haveSeparateHosts,
+} from "./dial.js";
 import { checkInteger, RejectedError, toError } from "./errors.js";
 import { HomeServer } from "./home-server.js";
 import { Standby } from "./standby.js";
-import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
+import {
+  getBackoffMillis,
+  getFailoverDelayMillis,
+  raceAbort,
+  sleep,
+} from "./timing.js";
 import type { ClientStatus } from "./types.js";
 
-const FIRST_DIAL_TIMEOUT_MILLIS = 1000;
+/** A browser has one handshake at a time with a host and port, where a paused server blocks others. */
+const SHARED_HOST_DIAL_TIMEOUT_MILLIS = 1000;
+/** An overloaded server would otherwise complete only handshakes that have been abandoned. */
+const SEPARATE_HOSTS_DIAL_TIMEOUT_MILLIS = 4000;
 /** After many failures, Chromium delays a handshake by up to 5 s. */
 const MAX_DIAL_TIMEOUT_MILLIS = 8000;
 const FAILURES_BEFORE_POLLING = 3;
@@ -23,6 +35,7 @@ const MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
 export class Connector {
   /** In the order of the next attempts, which is random so that the clients of a failed server spread. */
   private urls: readonly string[];
+  private readonly firstDialTimeoutMillis: number;
   private readonly home: HomeServer;
   readonly standby: Standby;
   private connection?: Connection;
@@ -38,7 +51,9 @@ export class Connector {
     private readonly lifetime: AbortController,
   ) {
     checkInteger("urls.length", urls.length, 1);
-    urls.forEach(formatSocketUrl);
+    this.firstDialTimeoutMillis = haveSeparateHosts(urls)
+      ? SEPARATE_HOSTS_DIAL_TIMEOUT_MILLIS
+      : SHARED_HOST_DIAL_TIMEOUT_MILLIS;
     this.urls = shuffle(urls);
     this.home = new HomeServer(this.urls[0]!);
     this.standby = new Standby(
@@ -83,7 +98,7 @@ export class Connector {
     for (let failureCount = 0; !this.lifetime.signal.aborted;) {
       const timeoutFactor = this.getTimeoutFactor();
       const timeoutMillis = Math.min(
-        FIRST_DIAL_TIMEOUT_MILLIS * 2 ** failureCount,
+        this.firstDialTimeoutMillis * 2 ** failureCount,
         MAX_DIAL_TIMEOUT_MILLIS,
       );
       try {
@@ -121,6 +136,7 @@ export class Connector {
     this.waiters.forEach((resolve) => resolve(connection));
     this.onStatus({ state: "connected", url: connection.url });
     connection.recordActivity();
+    this.standby.findConnection(connection); // It now watches this server.
     const homeConnection = await this.home.awaitReturn(connection);
     if (homeConnection) {
       connection.closeGracefully("the client has returned to its first server");
@@ -136,7 +152,7 @@ export class Connector {
     const maxDelayMillis = connection.isActive()
       ? MAX_ACTIVE_DIAL_DELAY_MILLIS
       : MAX_IDLE_DIAL_DELAY_MILLIS;
-    await sleep(Math.random() * maxDelayMillis, dialDelay.signal);
+    await sleep(getFailoverDelayMillis(maxDelayMillis), dialDelay.signal);
   }
 
   private async dialStandby(main: Connection): Promise<Connection> {
@@ -145,7 +161,7 @@ export class Connector {
       otherUrls.length > 0 ? otherUrls : this.urls,
       {
         timeoutMillis:
-          FIRST_DIAL_TIMEOUT_MILLIS + 4 * main.getRoundTripMillis(),
+          this.firstDialTimeoutMillis + 4 * main.getRoundTripMillis(),
         timeoutFactor: this.getTimeoutFactor(),
         signal: this.lifetime.signal,
       },

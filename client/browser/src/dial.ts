@@ -2,8 +2,9 @@ import { Connection } from "./connection.js";
 import { RejectedError } from "./errors.js";
 import { raceAbort, sleep } from "./timing.js";
 
-/** It doubles with each late attempt, so that slow handshakes do not multiply on overloaded servers. */
 const FIRST_STAGGER_MILLIS = 100;
+/** Applies with each late attempt, so that slow handshakes do not multiply on overloaded servers. */
+const STAGGER_FACTOR = 4;
 const POLL_INTERVAL_MILLIS = 1000;
 const POLL_TIMEOUT_MILLIS = 4000;
 /** A page's content security policy may permit only the WebSocket. */
@@ -27,6 +28,12 @@ export function formatSocketUrl(url: string): string {
     );
   }
   return `${parsed.origin.replace("http", "ws")}${parsed.pathname.replace(/\/$/, "")}/v1/socket`;
+}
+
+/** Returns whether a handshake can reach another server while one with a paused server is open. */
+export function haveSeparateHosts(urls: readonly string[]): boolean {
+  const hosts = new Set(urls.map((url) => new URL(formatSocketUrl(url)).host));
+  return hosts.size > 1 && hosts.size === urls.length;
 }
 
 /** Safari has `URL.canParse` only from version 17. */
@@ -94,7 +101,8 @@ export async function dialServers(
       connections.push(connection);
       attempts.push(attempt);
       const openCount = connections.filter((other) => other.isOpen()).length;
-      const staggerMillis = FIRST_STAGGER_MILLIS * 2 ** (openCount - 1);
+      const staggerMillis =
+        FIRST_STAGGER_MILLIS * STAGGER_FACTOR ** (openCount - 1);
       const progress = [Promise.any(attempts), attempt, sleep(staggerMillis)];
       if (await Promise.race(progress).catch(() => undefined)) {
         break;

@@ -22,8 +22,6 @@ const MAX_PING_DELAY_MILLIS = 2000;
 const RESPONSE_TIME_HALF_LIFE_MILLIS = 2000;
 /** Beyond the round trip, a longer response time would delay a hedge past the monitor's verdict. */
 const MAX_QUEUEING_MILLIS = 250;
-/** A slow link needs more than the hedge's delay for more bytes. */
-const MAX_BYTES_IN_TRANSIT = 4 << 10;
 const MAX_HEDGE_BURST = 3;
 const ATTEMPTS_PER_HEDGE = 20;
 
@@ -79,7 +77,7 @@ export class Hedger {
       !(await settlesWithin(response, delayMillis));
       delayMillis *= 2
     ) {
-      if (this.testedConnection !== connection && !isBusy(connection)) {
+      if (this.testedConnection !== connection && !connection.isBusy()) {
         this.testedConnection = connection;
         const hedge = await this.hedgeIfSilent(attempt).finally(
           () => (this.testedConnection = undefined),
@@ -99,10 +97,7 @@ export class Hedger {
     isWrite,
     repeat,
   }: HedgedAttempt): Promise<{ response: PendingResponse } | undefined> {
-    const { inputCount } = connection;
-    const isSilent = () =>
-      connection.isOpen() && connection.inputCount === inputCount;
-    connection.sendPing(() => {});
+    const isSilent = connection.startSilenceTest();
     await settlesWithin(response, HEDGE_DELAY_MILLIS - PING_DELAY_MILLIS);
     if (isSilent() && isWrite) {
       await Promise.race([this.standby.openConnection(connection), response]);
@@ -141,14 +136,6 @@ export class Hedger {
     this.peakMillis = Math.max(this.getPeakMillis(), millis);
     this.peakTimeMillis = performance.now();
   }
-}
-
-function isBusy(connection: Connection): boolean {
-  return (
-    !connection.isOpen() ||
-    connection.isTransferring() ||
-    connection.getBytesInTransit() > MAX_BYTES_IN_TRANSIT
-  );
 }
 
 function settlesWithin(

@@ -3,6 +3,7 @@ import { parseEvents } from "./http-api.js";
 import { checkOptions } from "./options.js";
 import { createReadRequest } from "./read-request.js";
 import type { Requester } from "./requester.js";
+import { STANDBY_TIMEOUT_MILLIS } from "./standby.js";
 import { addAbortListener, sleep } from "./timing.js";
 import type { Connection } from "./connection.js";
 import type {
@@ -97,8 +98,12 @@ export class LogFollower {
       this.since = undefined;
     }
     // Every open tab renews its awareness state, so that is no sign of a user.
-    if (hasEntries && typeof this.log === "string") {
-      this.connection?.recordActivity();
+    if (hasEntries && typeof this.log === "string" && this.connection) {
+      this.connection.recordActivity();
+      const ageMillis = Date.now() - page.entries.at(-1)!.timestampMillis;
+      if (this.upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS) {
+        this.requester.connector.standby.recordDelivery(this.connection);
+      }
     }
     const flagsChanged =
       page.upToDate !== this.upToDate || page.closed !== this.logClosed;

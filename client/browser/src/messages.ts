@@ -11,6 +11,8 @@ export enum MessageKind {
   Hello,
   Draining,
   Heartbeat,
+  Watch,
+  Suspicion,
 }
 
 /** Headers, with the pseudo-headers `:method` and `:path`, or `:status`. */

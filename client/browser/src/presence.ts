@@ -27,6 +27,8 @@ const MIN_SEND_INTERVAL_MILLIS = 50;
 const ACKNOWLEDGMENT_BYTES = 16 << 10;
 /** A request that the server ends sooner is repeated after a backoff. */
 const MIN_REQUEST_MILLIS = 2000;
+/** Well below the second for which a server keeps the value of a closed socket. */
+const MAX_FAILOVER_DELAY_MILLIS = 300;
 const SECRET_BYTES = 8;
 
 /** One request that the server has accepted. */
@@ -115,6 +117,7 @@ export class PresenceSession implements Presence {
         createRequest: (connection) => this.createRequest(connection),
         onChunk: (chunk, sendChunk) =>
           this.runCallback(() => this.handleChunk(chunk, sendChunk)),
+        maxFailoverDelayMillis: MAX_FAILOVER_DELAY_MILLIS,
         signal,
       });
       this.handleLoss();

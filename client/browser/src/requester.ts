@@ -9,7 +9,12 @@ import {
   type HttpRequest,
   type HttpResponse,
 } from "./http-api.js";
-import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
+import {
+  getBackoffMillis,
+  getFailoverDelayMillis,
+  raceAbort,
+  sleep,
+} from "./timing.js";
 import type { TokenCache } from "./token-cache.js";
 
 const REFUSALS_BEFORE_FAILOVER = 4;
@@ -38,6 +43,8 @@ export interface Call {
   /** For a producer's request: whether two attempts may be in progress at once, which requires that they are equal. */
   hedging?: "repeat" | "ping";
   onChunk?: ChunkHandler;
+  /** Delays the repetition after a lost connection by a random time up to this. */
+  maxFailoverDelayMillis?: number;
 }
 
 /** Repeats requests through lost connections, overload and expired tokens. */
@@ -91,6 +98,11 @@ export class Requester {
       }
       if (connection.isOpen()) {
         await sleep(getBackoffMillis(failureCount++), call.signal);
+      } else if (call.maxFailoverDelayMillis) {
+        await sleep(
+          getFailoverDelayMillis(call.maxFailoverDelayMillis),
+          call.signal,
+        );
       }
     }
   }

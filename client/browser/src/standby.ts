@@ -1,30 +1,39 @@
 import type { Connection } from "./connection.js";
 import { addAbortListener } from "./timing.js";
 
-/** A client that has not written for this long closes its standby connection. */
-const IDLE_TIMEOUT_MILLIS = 300_000;
+/** A client that has neither written nor received a new entry for this long closes its standby connection. */
+export const STANDBY_TIMEOUT_MILLIS = 300_000;
 /** A balancer may lead several attempts to the server in use. */
 const ATTEMPTS_PER_ROUND = 3;
+/** One edit would otherwise make all viewers of a large room connect at once. */
+const MAX_VIEWER_DELAY_MILLIS = 2000;
 const FIRST_ROUND_INTERVAL_MILLIS = 1000;
 const MAX_ROUND_INTERVAL_MILLIS = 300_000;
 
 /** Returns a new connection, preferably to another server than that of `main`, or throws. */
 export type StandbyDialer = (main: Connection) => Promise<Connection>;
 
-/** The second connection of a client that writes. It leads to another server, and carries only hedges. */
+/**
+ * The second connection of a client that writes, or follows a log that changes. It leads to another
+ * server, which watches the first one, and carries only hedges.
+ */
 export class Standby {
   private connection?: Connection;
   private round?: Promise<void>;
   private nextRoundMillis = 0;
   private roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
-  private writeMillis = 0;
+  private usedMillis = 0;
+  private viewerTimer?: ReturnType<typeof setTimeout>;
   private idleTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly dial: StandbyDialer,
     private readonly lifetime: AbortSignal,
   ) {
-    addAbortListener(lifetime, () => this.closeConnection());
+    addAbortListener(lifetime, () => {
+      clearTimeout(this.viewerTimer);
+      this.closeConnection();
+    });
   }
 
   /** Returns the open connection, unless the client has since moved to its server. */
@@ -32,7 +41,11 @@ export class Standby {
     if (this.connection?.sharesServerWith(main)) {
       this.closeConnection();
     }
-    return this.connection?.isOpen() ? this.connection : undefined;
+    if (!this.connection?.isOpen()) {
+      return undefined;
+    }
+    this.connection.watchServer(main);
+    return this.connection;
   }
 
   /** Hands over the connection, to replace `main`. */
@@ -44,13 +57,28 @@ export class Standby {
     return connection;
   }
 
+  /** Records a new entry on `main`, and opens a connection after a random delay. */
+  recordDelivery(main: Connection): void {
+    this.usedMillis = performance.now();
+    if (
+      main.supportsWatches() &&
+      !this.findConnection(main) &&
+      this.usedMillis >= this.nextRoundMillis
+    ) {
+      this.viewerTimer ??= setTimeout(() => {
+        this.viewerTimer = undefined;
+        void this.openConnection(main);
+      }, Math.random() * MAX_VIEWER_DELAY_MILLIS);
+    }
+  }
+
   /** Records a write on `main`. Resolves once a connection is open, or none can be opened now. */
   async openConnection(main: Connection): Promise<void> {
-    this.writeMillis = performance.now();
+    this.usedMillis = performance.now();
     if (
       main.isOpen() &&
       !this.findConnection(main) &&
-      this.writeMillis >= this.nextRoundMillis
+      this.usedMillis >= this.nextRoundMillis
     ) {
       this.round ??= this.runRound(main).finally(
         () => (this.round = undefined),
@@ -82,7 +110,7 @@ export class Standby {
 
   private closeWhenIdle(): void {
     const delayMillis =
-      this.writeMillis + IDLE_TIMEOUT_MILLIS - performance.now();
+      this.usedMillis + STANDBY_TIMEOUT_MILLIS - performance.now();
     if (delayMillis > 0) {
       this.idleTimer = setTimeout(() => this.closeWhenIdle(), delayMillis);
     } else {

@@ -2,6 +2,8 @@ import { toError } from "./errors.js";
 
 const FIRST_BACKOFF_MILLIS = 25;
 const MAX_BACKOFF_MILLIS = 2000;
+/** The time in which the other servers complete a failover, and the saves that waited for it. */
+const FAILOVER_MILLIS = 150;
 
 /** Runs `listener` when `signal` aborts, or now if it has. The result removes the listener. */
 export function addAbortListener(
@@ -71,4 +73,9 @@ export function getBackoffMillis(failureCount: number): number {
     MAX_BACKOFF_MILLIS,
   );
   return (limitMillis * (1 + Math.random())) / 2;
+}
+
+/** Returns a random delay for work that would otherwise compete with the failover of a server. */
+export function getFailoverDelayMillis(maxMillis: number): number {
+  return FAILOVER_MILLIS + Math.random() * (maxMillis - FAILOVER_MILLIS);
 }

@@ -4,6 +4,7 @@ import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.netty.NettyRuntime;
@@ -11,6 +12,7 @@ import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -153,8 +155,17 @@ public final class ClientBuilder {
    * Closing the client leaves the loop running.
    */
   public GemlogClient build(EventLoop loop, Network network) {
-    return new DefaultClient(
-        new ClientEngine(loop, network, toOptions(/* shedsLoad= */ true)), timeout, () -> {});
+    return build(loop, network, delta -> {});
+  }
+
+  /**
+   * Creates a client like {@link #build(EventLoop, Network)}. From its first request on, {@code
+   * viewListener} gets each change of the cluster's view, on the loop.
+   */
+  public GemlogClient build(EventLoop loop, Network network, Consumer<ClusterDelta> viewListener) {
+    ClientEngine engine = new ClientEngine(loop, network, toOptions(/* shedsLoad= */ true));
+    engine.viewListener = viewListener;
+    return new DefaultClient(engine, timeout, () -> {});
   }
 
   ClientOptions toOptions(boolean shedsLoad) {

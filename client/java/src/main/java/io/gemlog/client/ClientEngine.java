@@ -12,6 +12,7 @@ import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,9 @@ final class ClientEngine implements ServerConnection.Listener {
   final Inbox inbox;
   final Router router;
   final RequestTimer timer;
+
+  /** Set before the first request. */
+  Consumer<ClusterDelta> viewListener = delta -> {};
 
   private final ClusterView view = new ClusterView();
   private final RequestTable table = new RequestTable();
@@ -143,6 +147,7 @@ final class ClientEngine implements ServerConnection.Listener {
     boolean bootstrapping = view.getShardCount() == 0;
     if (view.applyDelta(delta)) {
       router.handleViewChange(delta);
+      viewListener.accept(delta);
       if (bootstrapping && view.getShardCount() > 0) {
         follower.leaveBootstrap();
       }

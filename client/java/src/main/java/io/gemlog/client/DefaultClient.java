@@ -5,8 +5,6 @@ import static io.gemlog.protocol.Checks.checkWellFormed;
 import static io.gemlog.protocol.Limits.checkMinimum;
 import static java.util.Objects.requireNonNull;
 
-import io.gemlog.protocol.feed.FeedRequest;
-import io.gemlog.protocol.feed.FeedPage;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
@@ -19,6 +17,8 @@ import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.WriterFence;
+import io.gemlog.protocol.feed.FeedPage;
+import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;

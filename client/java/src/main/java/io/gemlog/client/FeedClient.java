@@ -11,8 +11,8 @@ import java.util.concurrent.Flow;
  * {@code read} on the whole prefix.
  *
  * <p>A cursor stays valid through failovers, splits and restarts. It is rejected with {@link
- * RejectedException.Reason#HISTORY_CHANGED} if it predates a restore or a loss. The consumer must then start again, and drop the logs that the new feed
- * does not list.
+ * RejectedException.Reason#HISTORY_CHANGED} if it predates a restore or a loss. The consumer must
+ * then start again, and drop the logs that the new feed does not list.
  */
 public interface FeedClient {
   /** Returns the number of shards, which sets the size of a cursor, or 0 until it is known. */

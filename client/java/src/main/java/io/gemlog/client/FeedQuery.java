@@ -1,7 +1,7 @@
 package io.gemlog.client;
 
-import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.FeedResult;
 import io.gemlog.protocol.message.ClientMessage.ReadFeed;
@@ -15,11 +15,7 @@ final class FeedQuery extends Query {
   private final FeedReader reader;
 
   FeedQuery(
-      FeedReader reader,
-      FeedRange range,
-      ReadFeed.Mode mode,
-      int maxChanges,
-      long deadlineNanos) {
+      FeedReader reader, FeedRange range, ReadFeed.Mode mode, int maxChanges, long deadlineNanos) {
     super(deadlineNanos);
     this.reader = reader;
     this.range = range;

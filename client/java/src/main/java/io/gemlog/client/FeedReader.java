@@ -2,9 +2,9 @@ package io.gemlog.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.feed.ChangedLog;
 import io.gemlog.protocol.feed.FeedCursor;
 import io.gemlog.protocol.feed.FeedPage;
@@ -117,8 +117,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
   private List<FeedPosition> decodeCursor() {
     boolean listsExisting = request.cursor().equals(FeedRequest.START);
     if (listsExisting || request.cursor().equals(FeedRequest.NOW)) {
-      return List.of(
-          FeedPosition.ofNewFeed(request.getPartitionRange(), listsExisting));
+      return List.of(FeedPosition.ofNewFeed(request.getPartitionRange(), listsExisting));
     }
     FeedCursor cursor = FeedCursor.parseCursor(request);
     if (cursor.getBootstrapId() != engine.router.bootstrapId) {

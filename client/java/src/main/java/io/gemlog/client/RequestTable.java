@@ -2,10 +2,10 @@ package io.gemlog.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gemlog.protocol.message.ClientMessage.FeedResult;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Delivery;
+import io.gemlog.protocol.message.ClientMessage.FeedResult;
 import io.gemlog.protocol.message.ClientMessage.ListResult;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;

@@ -1,5 +1,6 @@
 package io.gemlog.http;
 
+import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.http.operations.Measurements;
@@ -75,12 +76,13 @@ public final class HttpGateway {
             drain,
             runtime,
             number -> new NettyRuntime("gemlog-http-" + number, failureHandler, credentials),
-            (loop, memory) -> {
+            (loop, memory, watches) -> {
               Map<String, Route> routes = new TreeMap<>(operationsRoutes);
               routes.putAll(
                   new StreamApi(
-                          createClient(settings, loop),
-                          createClient(settings, loop),
+                          createClientBuilder(settings, loop)
+                              .build(loop, loop, watches::handleViewChange),
+                          createClientBuilder(settings, loop).build(loop, loop),
                           loop,
                           settings,
                           readerLimit,
@@ -101,13 +103,12 @@ public final class HttpGateway {
     return address;
   }
 
-  private static GemlogClient createClient(Settings settings, NettyRuntime runtime) {
+  private static ClientBuilder createClientBuilder(Settings settings, NettyRuntime runtime) {
     return GemlogClient.builder(List.of(redirectOwnAddress(settings, runtime)))
         .clusterId(settings.get(NodeSettings.CLUSTER_ID))
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
         .chainConditionalWrites(false)
-        .maxResultBytes(MAX_LISTING_BYTES)
-        .build(runtime, runtime);
+        .maxResultBytes(MAX_LISTING_BYTES);
   }
 }

@@ -15,6 +15,11 @@ record Endpoints(
   /** A base URL, with its address resolved in advance. */
   record Server(URI url, InetSocketAddress address) {}
 
+  boolean haveSeparateHosts() {
+    return servers.size() > 1
+        && servers.stream().map(Server::address).distinct().count() == servers.size();
+  }
+
   static Endpoints resolveAddresses(
       List<URI> urls, List<String> localHosts, ClientCredentials credentials) {
     return new Endpoints(

@@ -45,16 +45,18 @@ record LivePage(List<Entry> entries, String nextOffset, boolean upToDate) {
 
   private static Entry parseEntry(JsonParser parser) throws IOException {
     long number = 0;
+    long timestampMillis = 0;
     byte[] data = {};
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       switch (name) {
         case "number" -> number = parser.getLongValue();
+        case "timestampMillis" -> timestampMillis = parser.getLongValue();
         case "base64" -> data = parser.getBinaryValue();
         default -> parser.skipChildren();
       }
     }
-    return new Entry(number, /* timestampMillis= */ 0, data);
+    return new Entry(number, timestampMillis, data);
   }
 
   private static LivePage parseControlEvent(JsonParser parser, List<Entry> entries)

@@ -35,6 +35,7 @@ final class RetriedRequest {
   private Consumer<byte[]> chunkHandler = _ -> {};
   private Hedging hedging = Hedging.NONE;
   private @Nullable Attempt attempt;
+  private int maxFailoverDelayMillis;
   private int failureCount;
   private int refusalCount;
   private int unrejectedCount;
@@ -55,6 +56,11 @@ final class RetriedRequest {
 
   RetriedRequest setHedging(Hedging newHedging) {
     hedging = newHedging;
+    return this;
+  }
+
+  RetriedRequest setMaxFailoverDelayMillis(int millis) {
+    maxFailoverDelayMillis = millis;
     return this;
   }
 
@@ -147,6 +153,10 @@ final class RetriedRequest {
       if (socket.findLossReason() == null) {
         connector.scheduleTask(
             connector.sampleBackoffMillis(failureCount++), RetriedRequest.this::sendAttempt);
+      } else if (maxFailoverDelayMillis > 0) {
+        connector.scheduleTask(
+            connector.sampleFailoverDelayMillis(maxFailoverDelayMillis),
+            RetriedRequest.this::sendAttempt);
       } else {
         sendAttempt();
       }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class SocketPresence implements TabPresence {
   private static final long MIN_SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int ACKNOWLEDGMENT_BYTES = 16 << 10;
+  private static final int MAX_FAILOVER_DELAY_MILLIS = 300;
   private static final int REPETITION_DELAY_MILLIS = 25;
 
   // The types of chunks, from docs/presence.md.
@@ -56,6 +57,7 @@ final class SocketPresence implements TabPresence {
     request =
         client
             .createRetriedRequest(this::createRequest, (response, _) -> handleEnd(response))
+            .setMaxFailoverDelayMillis(MAX_FAILOVER_DELAY_MILLIS)
             .setChunkHandler(this::handleChunk);
     request.sendAttempt();
   }

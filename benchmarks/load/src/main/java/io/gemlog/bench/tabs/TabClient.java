@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 final class TabClient {
   private static final String AWARENESS_PARAMETER = "&awareness=default";
   private static final int MIN_READ_INTERVAL_MILLIS = 50;
+  private static final int STANDBY_TIMEOUT_MILLIS = 300_000;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_BATCH_ENTRIES = 10_000;
   private static final int PRODUCER_ID_BYTES = 15;
@@ -98,6 +99,7 @@ final class TabClient {
     private final Consumer<LivePage> pageHandler;
     private final String startPosition;
     private String nextOffset = "";
+    private boolean upToDate;
 
     Follower(String target, String startPosition, Consumer<LivePage> pageHandler) {
       this.target = target;
@@ -138,8 +140,10 @@ final class TabClient {
       }
       nextOffset = page.nextOffset();
       if (!page.entries().isEmpty() && !target.endsWith(AWARENESS_PARAMETER)) {
-        connector.recordActivity();
+        long ageMillis = loop.getClockMillis() - page.entries().getLast().timestampMillis();
+        connector.recordEntries(/* recent= */ upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS);
       }
+      upToDate = page.upToDate();
       pageHandler.accept(page);
     }
   }

@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  * the first server, which follows a failover by 30 s or more. Owned by the loop.
  */
 final class TabConnector {
-  private static final long FIRST_DIAL_TIMEOUT_MILLIS = 1000;
-  private static final int MAX_DIAL_TIMEOUT_DOUBLINGS = 3;
+  private static final long SHARED_HOST_DIAL_TIMEOUT_MILLIS = 1000;
+  private static final long SEPARATE_HOSTS_DIAL_TIMEOUT_MILLIS = 4000;
+  private static final double MAX_DIAL_TIMEOUT_MILLIS = 8000;
   private static final long MIN_DIAL_INTERVAL_MILLIS = 25;
+  private static final int FAILOVER_MILLIS = 150;
   private static final int MAX_ACTIVE_DIAL_DELAY_MILLIS = 300;
   private static final int MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
   private static final long FIRST_BACKOFF_MILLIS = 25;
@@ -70,9 +72,12 @@ final class TabConnector {
     }
   }
 
-  void recordActivity() {
+  void recordEntries(boolean recent) {
     if (socket != null) {
       socket.recordActivity();
+      if (recent) {
+        standby.recordDelivery(socket);
+      }
     }
   }
 
@@ -91,6 +96,10 @@ final class TabConnector {
     double limitMillis =
         Math.min(FIRST_BACKOFF_MILLIS * Math.pow(2, previousFailureCount), MAX_BACKOFF_MILLIS);
     return limitMillis * (1 + loop.getRandom().nextDouble()) / 2;
+  }
+
+  double sampleFailoverDelayMillis(int maxMillis) {
+    return loop.getRandom().nextDouble(FAILOVER_MILLIS, maxMillis);
   }
 
   void close() {
@@ -130,9 +139,18 @@ final class TabConnector {
     }
   }
 
+  private long getFirstDialTimeoutMillis() {
+    return context.endpoints.haveSeparateHosts()
+        ? SEPARATE_HOSTS_DIAL_TIMEOUT_MILLIS
+        : SHARED_HOST_DIAL_TIMEOUT_MILLIS;
+  }
+
   private void dialServers() {
     long timeoutMillis =
-        FIRST_DIAL_TIMEOUT_MILLIS << Math.min(failureCount, MAX_DIAL_TIMEOUT_DOUBLINGS);
+        (long)
+            Math.min(
+                Math.scalb((double) getFirstDialTimeoutMillis(), failureCount),
+                MAX_DIAL_TIMEOUT_MILLIS);
     dial = new TabDial(this, servers, timeoutMillis, this::handleDialResult);
   }
 
@@ -144,7 +162,7 @@ final class TabConnector {
           new TabDial(
               this,
               others.isEmpty() ? servers : others,
-              FIRST_DIAL_TIMEOUT_MILLIS + 4 * main.getRoundTripMillis(),
+              getFirstDialTimeoutMillis() + 4 * main.getRoundTripMillis(),
               resultHandler);
     }
   }
@@ -188,7 +206,7 @@ final class TabConnector {
       int lossCount = ++totalLossCount;
       int maxMillis = lost.isActive() ? MAX_ACTIVE_DIAL_DELAY_MILLIS : MAX_IDLE_DIAL_DELAY_MILLIS;
       scheduleTask(
-          loop.getRandom().nextDouble() * maxMillis,
+          sampleFailoverDelayMillis(maxMillis),
           () -> {
             if (lossCount == totalLossCount) {
               endDialDelay();

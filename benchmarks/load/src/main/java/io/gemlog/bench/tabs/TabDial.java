@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TabDial {
   private static final long FIRST_STAGGER_MILLIS = 100;
+  private static final int STAGGER_FACTOR = 4;
 
   private final TabConnector connector;
   private final List<Endpoints.Server> servers;
@@ -38,7 +39,7 @@ final class TabDial {
     attempts.add(attempt);
     long openCount = attempts.stream().filter(other -> other.findLossReason() == null).count();
     connector.scheduleTask(
-        FIRST_STAGGER_MILLIS * Math.pow(2, openCount - 1.0),
+        FIRST_STAGGER_MILLIS * Math.pow(STAGGER_FACTOR, openCount - 1.0),
         () -> {
           if (mayContinueAfter(attempt)) {
             startAttempt();

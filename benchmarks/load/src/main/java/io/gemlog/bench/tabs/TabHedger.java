@@ -1,5 +1,6 @@
 package io.gemlog.bench.tabs;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,6 @@ final class TabHedger {
   private static final int MAX_PING_DELAY_MILLIS = 2000;
   private static final double RESPONSE_TIME_HALF_LIFE_MILLIS = 2000;
   private static final int MAX_QUEUEING_MILLIS = 250;
-  private static final int MAX_BYTES_IN_TRANSIT = 4 << 10;
   private static final int ATTEMPTS_PER_HEDGE = 20;
   private static final int MAX_CREDIT = 3 * ATTEMPTS_PER_HEDGE;
 
@@ -37,7 +37,7 @@ final class TabHedger {
     private final TabSocket socket;
     private final Consumer<TabSocket> hedgeSender;
     private final long startMillis = connector.getMillis();
-    private long inputCount;
+    private BooleanSupplier silenceTest = () -> false;
     private boolean ended;
 
     /**
@@ -71,16 +71,12 @@ final class TabHedger {
     }
 
     private void testSilence(double nextDelayMillis) {
-      if (ended
-          || socket.equals(testedSocket)
-          || socket.findLossReason() != null
-          || socket.getBytesInTransit() > MAX_BYTES_IN_TRANSIT) {
+      if (ended || socket.equals(testedSocket) || socket.isBusy()) {
         scheduleTest(nextDelayMillis);
         return;
       }
       testedSocket = socket;
-      inputCount = socket.getInputCount();
-      socket.sendPing(() -> {});
+      silenceTest = socket.startSilenceTest();
       connector.scheduleTask(
           HEDGE_DELAY_MILLIS - PING_DELAY_MILLIS,
           () -> {
@@ -104,7 +100,7 @@ final class TabHedger {
     }
 
     private boolean isSilent() {
-      return socket.findLossReason() == null && socket.getInputCount() == inputCount;
+      return silenceTest.getAsBoolean();
     }
 
     void leaveIfSilent() {

@@ -1,5 +1,7 @@
 package io.gemlog.bench.tabs;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,11 @@ final class TabSocket {
   private static final int PING = 4;
   private static final int HELLO = 5;
   private static final int DRAINING = 6;
+  private static final int WATCH = 8;
+  private static final int SUSPICION = 9;
+
+  private static final int SUSPICION_TIMEOUT_MILLIS = 15;
+  private static final int MAX_PUNCTUAL_BYTES = 4 << 10;
 
   /** A request or a response. Its head has the pseudo-headers. */
   record Message(Map<String, String> head, byte[] body) {
@@ -70,12 +78,18 @@ final class TabSocket {
   final Endpoints.Server server;
   private final Consumer<TabSocket> helloHandler;
   private final Consumer<TabSocket> lossHandler;
+  private final NettyRuntime loop;
   private final WebSocketChannel channel;
   private final PingMonitor monitor;
   private final Map<Integer, OpenRequest> requests = new LinkedHashMap<>(4);
   private int lastRequestId;
   private long inputCount;
   private @Nullable String instanceId;
+
+  /** 0 if the server watches no others. */
+  private int serverId;
+
+  private @Nullable TabSocket watched;
 
   /** Why the socket takes no further request, or null. */
   private @Nullable String lossReason;
@@ -88,6 +102,7 @@ final class TabSocket {
       Consumer<TabSocket> helloHandler,
       Consumer<TabSocket> lossHandler) {
     this.server = server;
+    loop = runtime;
     this.helloHandler = helloHandler;
     this.lossHandler = lossHandler;
     monitor = new PingMonitor(runtime, this, timeoutFactor);
@@ -156,16 +171,61 @@ final class TabSocket {
     return monitor.getRoundTripMillis();
   }
 
-  long getBytesInTransit() {
-    return monitor.getBytesInTransit();
+  boolean isBusy() {
+    return lossReason != null || monitor.getBytesInTransit() > MAX_PUNCTUAL_BYTES;
   }
 
   boolean isActive() {
     return monitor.isActive();
   }
 
-  long getInputCount() {
-    return inputCount;
+  /** Sends a ping. The result tells whether the socket is open, and has had no input since. */
+  BooleanSupplier startSilenceTest() {
+    long initialInputCount = inputCount;
+    sendPing(() -> {});
+    return () -> lossReason == null && inputCount == initialInputCount;
+  }
+
+  boolean supportsWatches() {
+    return serverId != 0;
+  }
+
+  void watchServer(TabSocket main) {
+    if (!main.equals(watched)
+        && supportsWatches()
+        && main.supportsWatches()
+        && main.lossReason == null) {
+      watched = main;
+      sendMessage(WATCH, main.serverId, NO_BYTES, NO_BYTES, 0, 0);
+    }
+  }
+
+  private void testWatchedServer() {
+    TabSocket main = watched;
+    watched = null;
+    if (main == null) {
+      return;
+    }
+    if (main.isBusy()) {
+      watchServer(main);
+      return;
+    }
+    BooleanSupplier isSilent = main.startSilenceTest();
+    loop.schedule(
+        MILLISECONDS.toNanos(2 * main.getRoundTripMillis() + SUSPICION_TIMEOUT_MILLIS),
+        () -> {
+          if (lossReason == null) {
+            sendPing(
+                () -> {
+                  if (isSilent.getAsBoolean()) {
+                    main.close("the server is silent, and the cluster has removed it");
+                  }
+                });
+            if (watched == null) {
+              watchServer(main);
+            }
+          }
+        });
   }
 
   boolean sharesServerWith(TabSocket other) {
@@ -212,11 +272,14 @@ final class TabSocket {
     ByteBuf head = message.readSlice(message.readUnsignedShort());
     switch (kind) {
       case HELLO -> {
-        instanceId = parseHead(head).get("instanceId");
+        Map<String, String> hello = parseHead(head);
+        instanceId = hello.get("instanceId");
+        serverId = Integer.parseInt(hello.getOrDefault("serverId", "0"));
         monitor.start();
         helloHandler.accept(this);
       }
       case PING -> monitor.handlePong();
+      case SUSPICION -> testWatchedServer();
       case DRAINING -> reportLoss("the server is stopping");
       default -> handleResponsePart(kind, requestId, head, ByteBufUtil.getBytes(message));
     }

@@ -2,15 +2,17 @@ package io.gemlog.bench.tabs;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second socket of a tab that writes, like the browser client's Standby. It omits the close
- * after 5 minutes without a write. Owned by the loop.
+ * The second socket of a tab that writes or gets new entries, like the browser client's Standby. It
+ * omits the close after 5 minutes without either. Owned by the loop.
  */
 final class TabStandby {
   private static final int ATTEMPTS_PER_ROUND = 3;
+  private static final int MAX_VIEWER_DELAY_MILLIS = 2000;
   private static final long FIRST_ROUND_INTERVAL_MILLIS = 1000;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 300_000;
 
@@ -18,6 +20,7 @@ final class TabStandby {
   private final List<Runnable> waiters = new ArrayList<>(0);
   private @Nullable TabSocket socket;
   private boolean dialing;
+  private boolean dialDelayed;
   private long nextRoundMillis;
   private long roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
 
@@ -29,7 +32,25 @@ final class TabStandby {
     if (socket != null && (socket.findLossReason() != null || socket.sharesServerWith(main))) {
       close();
     }
+    if (socket != null) {
+      socket.watchServer(main);
+    }
     return socket;
+  }
+
+  void recordDelivery(TabSocket main) {
+    if (!dialDelayed
+        && main.supportsWatches()
+        && findSocket(main) == null
+        && connector.getMillis() >= nextRoundMillis) {
+      dialDelayed = true;
+      connector.scheduleTask(
+          ThreadLocalRandom.current().nextDouble(MAX_VIEWER_DELAY_MILLIS),
+          () -> {
+            dialDelayed = false;
+            openSocket(main, () -> {});
+          });
+    }
   }
 
   @Nullable TabSocket takeSocket(TabSocket main) {

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * #execute}.
  */
 public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
+  /** The TLS handshakes of more clients would keep a node from answering its peers. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 1;
+
   private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Transport transport;
@@ -232,7 +235,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       throws IOException {
     loop.checkCurrentThread();
     if (nodeSettings == null) {
-      listenForChannels(address, channel -> acceptConnection(channel, acceptor::apply));
+      listenForChannels(
+          address,
+          MAX_ACCEPTS_PER_ITERATION,
+          channel -> acceptConnection(channel, acceptor::apply));
       return;
     }
     AcceptedConnections connections = new AcceptedConnections(this, nodeSettings, credentials);
@@ -241,6 +247,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (address.partition() == 0) {
       listenForChannels(
           address,
+          MAX_ACCEPTS_PER_ITERATION,
           channel -> {
             NettyConnection connection = acceptConnection(channel, handlerFactory);
             if (partitionCount > 1 && connection.isOpen()) {
@@ -306,9 +313,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
    * Listens for any protocol, and returns the listener. {@code receiver} gets each channel before
    * it belongs to a loop.
    */
-  public Channel listenForChannels(Address address, Consumer<Channel> receiver) throws IOException {
+  public Channel listenForChannels(
+      Address address, int maxAcceptsPerIteration, Consumer<Channel> receiver) throws IOException {
     loop.checkCurrentThread();
-    return sockets.bindListener(address, new ConnectionAcceptor(loop, receiver));
+    return sockets.bindListener(
+        address, maxAcceptsPerIteration, new ConnectionAcceptor(loop, receiver));
   }
 
   /**

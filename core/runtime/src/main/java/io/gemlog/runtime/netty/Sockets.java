@@ -14,6 +14,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -95,10 +96,18 @@ final class Sockets {
     return registration;
   }
 
-  Channel bindListener(Address address, ChannelHandler handler) throws IOException {
+  Channel bindListener(Address address, int maxAcceptsPerIteration, ChannelHandler handler)
+      throws IOException {
     Channel channel = transport.createListenerChannel();
     // Lets a restarted node bind while its old connections are in TIME_WAIT.
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    // With epoll, Netty would otherwise take each accept for a short read, and stop after it.
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(maxAcceptsPerIteration));
     bindChannel(channel, "TCP", address, handler);
     return channel;
   }

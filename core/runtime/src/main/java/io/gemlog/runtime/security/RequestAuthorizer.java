@@ -2,7 +2,6 @@ package io.gemlog.runtime.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.AdminMessage;
@@ -12,6 +11,7 @@ import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.Read;
+import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.message.ClientMessage.ReadSnapshot;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;

@@ -2,11 +2,11 @@ package io.gemlog.http.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.gemlog.http.transport.Exchange;
-import io.gemlog.runtime.EventLoop;
 import io.gemlog.http.transport.Content;
+import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.runtime.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;

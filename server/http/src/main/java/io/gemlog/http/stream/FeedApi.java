@@ -68,7 +68,8 @@ final class FeedApi {
             exchange.discardBody();
           } else if (live) {
             new FeedEventStream(client, exchange, request, memory, readerLimit)
-                .start(operationTimeoutNanos, EventStream.drawLifetimeNanos(loop, sseLifetimeNanos));
+                .start(
+                    operationTimeoutNanos, EventStream.drawLifetimeNanos(loop, sseLifetimeNanos));
           } else {
             respondWithPage(exchange, request);
           }

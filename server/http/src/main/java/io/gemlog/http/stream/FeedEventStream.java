@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the change feed as server-sent events, one for each page. It requests a page once the
- * socket has accepted the previous one, so the changes of a slow client coalesce. Owned by the loop.
+ * socket has accepted the previous one, so the changes of a slow client coalesce. Owned by the
+ * loop.
  */
 final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

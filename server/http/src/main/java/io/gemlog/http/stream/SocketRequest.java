@@ -16,10 +16,12 @@ final class SocketRequest {
   private static final String INSTANCE_ID = Long.toHexString(new SecureRandom().nextLong());
 
   private final GemlogClient client;
+  private final int serverId;
   private final Exchange exchange;
   private final SocketHandshake handshake;
 
-  SocketRequest(GemlogClient client, Exchange exchange) {
+  SocketRequest(GemlogClient client, int serverId, Exchange exchange) {
+    this.serverId = serverId;
     this.client = client;
     this.exchange = exchange;
     this.handshake = new SocketHandshake(exchange);
@@ -34,6 +36,7 @@ final class SocketRequest {
               json.writeStartObject();
               json.writeStringField("clusterTag", exchange.getOffsets().getClusterTag());
               json.writeStringField("instanceId", INSTANCE_ID);
+              json.writeStringField("serverId", Integer.toString(serverId));
               if (bootstrapId != 0) {
                 json.writeStringField("bootstrapId", Long.toHexString(bootstrapId));
               }

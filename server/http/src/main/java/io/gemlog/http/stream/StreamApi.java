@@ -18,6 +18,7 @@ import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -52,6 +53,7 @@ public final class StreamApi {
   private final GemlogClient producerClient;
 
   private final EventLoop loop;
+  private final int serverId;
   private final ClusterDiscovery discovery;
   private final long operationTimeoutNanos;
   private final LiveReaders liveReaders;
@@ -86,6 +88,7 @@ public final class StreamApi {
     this.producerClient =
         client.withTimeout(Duration.ofNanos(PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
     this.loop = loop;
+    this.serverId = settings.get(NodeSettings.ID);
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
     this.presence = new PresenceApi(client, loop, settings, presenceMemory);
@@ -256,7 +259,9 @@ public final class StreamApi {
       case null -> new CompleteRead(cursor).start();
       case "long-poll" -> new LongPoll(liveReaders, cursor, longPollTimeoutNanos).start();
       case "sse" ->
-          new EventStream(liveReaders, cursor, EventStream.drawLifetimeNanos(loop, sseLifetimeNanos)).start();
+          new EventStream(
+                  liveReaders, cursor, EventStream.drawLifetimeNanos(loop, sseLifetimeNanos))
+              .start();
       default -> throw HttpError.ofInvalid("live=\"" + live + "\" is neither long-poll nor sse");
     }
   }
@@ -356,7 +361,9 @@ public final class StreamApi {
   private void openSocket(Exchange exchange) {
     checkMethod(exchange, HttpMethod.GET);
     discovery.runOnceKnown(
-        exchange, /* timeoutNanos= */ 0, new SocketRequest(client, exchange)::acceptSocket);
+        exchange,
+        /* timeoutNanos= */ 0,
+        new SocketRequest(client, serverId, exchange)::acceptSocket);
   }
 
   private static void checkMethod(Exchange exchange, HttpMethod expected) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /**
@@ -28,9 +27,21 @@ public final class HttpListener {
    */
   private static final int CONNECTIONS_PER_BUSY_WORKER = 1024;
 
+  /**
+   * With one, a busy loop accepted fewer connections than arrived, and answered only the handshakes
+   * that their tabs had abandoned. See journal/opening-storms.md.
+   */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 32;
+
+  /** Creates the routes of one loop. */
+  public interface RouteFactory {
+    /** A key is a path, or a prefix if it ends in "/" and is not the root. */
+    Map<String, Route> createRoutes(NettyRuntime loop, PageMemory memory, ServerWatches watches);
+  }
+
   private final NettyRuntime firstRuntime;
   private final IntFunction<NettyRuntime> runtimeFactory;
-  private final BiFunction<NettyRuntime, PageMemory, Map<String, Route>> routeFactory;
+  private final RouteFactory routeFactory;
   private final Settings settings;
   private final SharedLimits limits;
   private final int maxWorkerCount;
@@ -42,15 +53,13 @@ public final class HttpListener {
    * Creates the first worker.
    *
    * @param runtimeFactory starts the loop of a further worker, whose number is 2 or more
-   * @param routeFactory creates the routes of one loop. A key is a path, or a prefix if it ends in
-   *     "/" and is not the root
    */
   public HttpListener(
       Settings settings,
       Drain drain,
       NettyRuntime firstRuntime,
       IntFunction<NettyRuntime> runtimeFactory,
-      BiFunction<NettyRuntime, PageMemory, Map<String, Route>> routeFactory) {
+      RouteFactory routeFactory) {
     this.settings = settings;
     this.drain = drain;
     this.firstRuntime = firstRuntime;
@@ -69,7 +78,9 @@ public final class HttpListener {
     firstRuntime.execute(
         () -> {
           try {
-            bound.complete(firstRuntime.listenForChannels(address, this::acceptChannel));
+            bound.complete(
+                firstRuntime.listenForChannels(
+                    address, MAX_ACCEPTS_PER_ITERATION, this::acceptChannel));
           } catch (IOException e) {
             bound.completeExceptionally(e);
           }
@@ -110,8 +121,9 @@ public final class HttpListener {
 
   private HttpWorker addWorker(NettyRuntime runtime) {
     MemoryQueue memoryQueue = new MemoryQueue(runtime, limits.budget());
-    Map<String, Route> routes = routeFactory.apply(runtime, memoryQueue);
-    workers.add(new HttpWorker(runtime, settings, limits, memoryQueue, drain, routes));
+    ServerWatches watches = new ServerWatches(runtime);
+    Map<String, Route> routes = routeFactory.createRoutes(runtime, memoryQueue, watches);
+    workers.add(new HttpWorker(runtime, settings, limits, memoryQueue, watches, drain, routes));
     return workers.getLast();
   }
 }

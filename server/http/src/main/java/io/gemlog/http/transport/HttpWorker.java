@@ -52,6 +52,7 @@ final class HttpWorker {
   final HeadBudget headBudget;
   final MemoryQueue memoryQueue;
   final Transfers transfers;
+  final ServerWatches watches;
 
   /** The connections whose latest input ended within a request, least recent first. */
   final SequencedSet<Http1Connection> incompleteSenders = new LinkedHashSet<>();
@@ -91,6 +92,7 @@ final class HttpWorker {
       Settings settings,
       SharedLimits limits,
       MemoryQueue memoryQueue,
+      ServerWatches watches,
       Drain drain,
       Map<String, Route> routes) {
     this.credentials = runtime.getCredentials();
@@ -111,6 +113,7 @@ final class HttpWorker {
     this.budget = limits.budget();
     this.headBudget = limits.heads();
     this.memoryQueue = memoryQueue;
+    this.watches = watches;
     this.transfers = new Transfers(runtime, budget);
     this.offsets = new Offsets(settings.get(NodeSettings.CLUSTER_ID));
     this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));

@@ -104,7 +104,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
           exchange.notifyChunk(ByteBufUtil.getBytes(message.body()));
         }
       }
-      case HELLO, DRAINING, HEARTBEAT ->
+      case WATCH -> worker.watches.addWatch(this, /* serverId= */ message.requestId());
+      case HELLO, DRAINING, HEARTBEAT, SUSPICION ->
           throw new DecoderException("only a server may send kind=" + message.kind());
     }
   }
@@ -234,6 +235,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    worker.watches.removeWatch(this);
     List.copyOf(exchanges.keySet()).forEach(this::cancelExchange);
   }
 

@@ -35,7 +35,9 @@ record SocketMessage(Kind kind, int requestId, ByteBuf head, ByteBuf body) {
     PING,
     HELLO,
     DRAINING,
-    HEARTBEAT
+    HEARTBEAT,
+    WATCH,
+    SUSPICION
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());
