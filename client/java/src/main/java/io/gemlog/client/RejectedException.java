@@ -32,7 +32,13 @@ public sealed class RejectedException extends GemlogException
     /** A server of the log's shard has no room for the write. Trims and deletes still succeed. */
     STORAGE_FULL,
     /** A recovery or a restore may have replaced the entry before a cursor. */
-    HISTORY_CHANGED
+    HISTORY_CHANGED,
+    /** The write would exceed the logs or bytes of a quota. Trims and deletes still succeed. */
+    QUOTA_EXCEEDED,
+    /** The writes under a prefix are ahead of its quota's rate. Repeat the write after a delay. */
+    RATE_LIMITED,
+    /** The logs under a prefix of the name are being deleted. */
+    PREFIX_DELETING
   }
 
   private final Reason reason;

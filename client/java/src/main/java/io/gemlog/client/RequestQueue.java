@@ -138,6 +138,9 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
           case FORBIDDEN -> Reason.FORBIDDEN;
           case SEALED -> Reason.SEALED;
           case STORAGE_FULL -> Reason.STORAGE_FULL;
+          case QUOTA_EXCEEDED -> Reason.QUOTA_EXCEEDED;
+          case RATE_LIMITED -> Reason.RATE_LIMITED;
+          case PREFIX_DELETING -> Reason.PREFIX_DELETING;
           case SUPERSEDED, USE_BACKUP, ROLLED_BACK -> Reason.INCOMPATIBLE;
           case NOT_PRIMARY, INTERRUPTED, OVERLOADED, UNAVAILABLE, OUT_OF_ORDER, EXPIRED -> null;
         };

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write has at most one current attempt. Once an attempt is refused, the primary refuses those
  * behind it too, so the queue sends nothing until all have been answered, and then starts again
- * from its head.
+ * from its head. Only the refusal of a tenant rule lets them pass.
  *
  * <p>{@link WriteCredit} bounds the bytes of the current attempts. The other writes wait here,
  * where they delay no other shard.
@@ -172,7 +172,7 @@ final class WriteQueue extends RequestQueue {
   @Override
   void handleRefusal(Request request, Refusal refusal) {
     WriteRequest write = (WriteRequest) request;
-    if (!draining) {
+    if (!draining && !refusal.code().isTenantRefusal()) {
       draining = true;
       logsWithRefusedUpdates.clear();
       credit.recordFirstRefusal(attemptBytes);

@@ -124,6 +124,11 @@ public final class LogName implements Comparable<LogName> {
     return HashRange.computeIndex(getRoutingHash(), rangeCount);
   }
 
+  /** Returns a hash in which a client cannot cause collisions without knowing {@code seed}. */
+  public long computeSeededHash(long seed) {
+    return finishHash(bytes, 0, mixBits(seed) ^ beginHash(bytes, 0));
+  }
+
   /** This function is part of the wire and disk formats: it decides the shard and the key order. */
   private static long computeHash(byte[] bytes) {
     return finishHash(bytes, 0, beginHash(bytes, 0));

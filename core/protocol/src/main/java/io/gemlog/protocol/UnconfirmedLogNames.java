@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the logs in which a salvage stores the entries that it can neither prove nor refute. Such a
@@ -17,6 +18,7 @@ public final class UnconfirmedLogNames {
   private static final byte[] INFIX_BYTES = INFIX.getBytes(US_ASCII);
   private static final int DIGIT_COUNT = 2 * Long.BYTES;
   private static final int SUFFIX_BYTES = INFIX_BYTES.length + DIGIT_COUNT;
+  private static final int MAX_CHARACTER_BYTES = 4;
 
   private UnconfirmedLogNames() {}
 
@@ -74,6 +76,15 @@ public final class UnconfirmedLogNames {
       }
     }
     return stemBytes;
+  }
+
+  /** Returns the original log of {@code name}, or null if it has none or a truncated stem. */
+  public static @Nullable LogName findOriginal(LogName name) {
+    int stemBytes = getStemBytes(name);
+    return isUnconfirmedLog(name)
+            && stemBytes + SUFFIX_BYTES <= Limits.MAX_NAME_BYTES - MAX_CHARACTER_BYTES
+        ? LogName.wrap(Arrays.copyOf(name.getBytes(), stemBytes))
+        : null;
   }
 
   public static boolean isUnconfirmedLog(LogName name) {

@@ -1,6 +1,8 @@
 package io.gemlog.runtime;
 
+import io.gemlog.protocol.tenant.TenantRules;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** A running data server or controller. */
 public interface Node {
@@ -9,6 +11,14 @@ public interface Node {
    * this. After {@code onStopped} has run, the process may exit.
    */
   void stop(Runnable onStopped);
+
+  /**
+   * Returns the latest rules of the node, or null until a server has loaded them from the
+   * controllers. Any thread may call this.
+   */
+  default @Nullable TenantRules findTenantRules() {
+    return TenantRules.EMPTY;
+  }
 
   /** Starts one kind of node. */
   @FunctionalInterface

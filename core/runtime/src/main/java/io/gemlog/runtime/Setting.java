@@ -79,7 +79,7 @@ public record Setting<T>(
 
   /** Declares a size such as {@code 64MiB}, with a value in bytes. */
   public static Setting<Long> ofBytes(String name, String defaultValue, String description) {
-    return new Setting<>(name, defaultValue, description, text -> parseQuantity(text, SIZE_UNITS));
+    return new Setting<>(name, defaultValue, description, Setting::parseBytes);
   }
 
   /** Declares a duration at which 0 would stall the node or keep a core busy. */
@@ -106,6 +106,11 @@ public record Setting<T>(
   /** Parses a duration such as {@code 400ms}, or throws {@link IllegalArgumentException}. */
   public static long parseNanos(String text) {
     return parseQuantity(text, DURATION_UNITS);
+  }
+
+  /** Parses a size such as 64MiB, or throws {@link IllegalArgumentException}. */
+  public static long parseBytes(String text) {
+    return parseQuantity(text, SIZE_UNITS);
   }
 
   private static long checkPositive(long value) {

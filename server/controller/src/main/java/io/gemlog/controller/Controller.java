@@ -28,6 +28,10 @@ import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.protocol.message.TenantMessage;
+import io.gemlog.protocol.message.TenantMessage.FetchRules;
+import io.gemlog.protocol.message.TenantMessage.UsageReport;
+import io.gemlog.protocol.tenant.TenantRules;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.ConnectionRelay;
@@ -75,6 +79,10 @@ public final class Controller implements Node {
   /** The bootstrap id in the snapshot that the disk held at the start, or 0. */
   private final long storedBootstrapId;
 
+  /** Those of the stored log, until the applied state is as recent. Any thread may read them. */
+  private volatile TenantRules tenantRules;
+
+  private final long storedViewIndex;
   private long leaderTerm;
   private @Nullable Leader leader;
 
@@ -110,6 +118,8 @@ public final class Controller implements Node {
     } catch (RuntimeException e) {
       throw new IOException("the stored configuration log is malformed: " + e.getMessage(), e);
     }
+    tenantRules = stored.getState().getView().getTenantRules();
+    storedViewIndex = stored.getState().getView().getIndex();
     group.addAddresses(publisher.selectControllers(stored.getState().getView()));
     formation = new GroupFormation(context.loop(), group, this::sendToServers);
     placementWorker = context.disk().createWorker("placement", 1);
@@ -131,6 +141,11 @@ public final class Controller implements Node {
   @Override
   public void stop(Runnable onStopped) {
     group.stop(onStopped);
+  }
+
+  @Override
+  public TenantRules findTenantRules() {
+    return tenantRules;
   }
 
   private static Hello createHello(NodeContext context) {
@@ -156,7 +171,9 @@ public final class Controller implements Node {
 
   private void handleStateChange() {
     group.addAddresses(publisher.selectControllers(getView()));
-
+    if (getView().getIndex() >= storedViewIndex || leader != null) {
+      tenantRules = getView().getTenantRules();
+    }
     publisher.requestPush();
   }
 
@@ -214,7 +231,7 @@ public final class Controller implements Node {
     }
   }
 
-  private void handleAdminRequest(AdminMessage request, Connection connection) {
+  private void handleAdminRequest(Message request, Connection connection) {
     boolean rolledBack = leader != null && leader.isRolledBack();
     if (leader != null && !rolledBack) {
       leader.handleAdminRequest(request, connection);
@@ -223,7 +240,7 @@ public final class Controller implements Node {
     connection.send(
         switch (request) {
           case ForceRecovery recovery -> formation.handleForceRecovery(recovery, rolledBack);
-          case AdminMessage _ when rolledBack ->
+          case Message _ when rolledBack ->
               AdminResult.ofRefusal(
                   "the configuration log, at viewIndex=%d, is behind a server at viewIndex=%d: run `gemlog admin force-recovery`"
                       .formatted(getView().getIndex(), serverViewIndex));
@@ -300,7 +317,15 @@ public final class Controller implements Node {
           }
           group.getArbiterDirectory().handleState(arbiter, connection);
         }
-        case AdminMessage request -> handleAdminRequest(request, connection);
+        case UsageReport report when role == Role.SERVER -> {
+          if (leader != null) {
+            leader.handleUsageReport(report, connection);
+          }
+        }
+        case FetchRules _ -> connection.send(new ViewUpdate(getView().getDeltaAfter(0)));
+        case AdminMessage _, TenantMessage _ -> handleAdminRequest(message, connection);
+        case FetchView request when role == Role.CLIENT ->
+            publisher.handleClientFetch(request, connection);
         case FetchView request -> {
           // A server follows only a leader, whose bootstrap id this session has checked.
           if (role == Role.SERVER && request.follow()) {

@@ -7,11 +7,13 @@ import io.gemlog.controller.state.Command;
 import io.gemlog.controller.state.Command.Assignment;
 import io.gemlog.controller.state.Command.Barrier;
 import io.gemlog.controller.state.Command.Migrate;
+import io.gemlog.controller.state.Command.RemoveTenantRule;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.controller.state.Command.SetControllers;
 import io.gemlog.controller.state.Command.SetTargets;
 import io.gemlog.controller.state.RebootRules;
 import io.gemlog.controller.state.ServerRules;
+import io.gemlog.controller.tenant.TenantSupervisor;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerStatus;
@@ -34,7 +36,6 @@ import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
-import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import io.gemlog.protocol.message.ControlMessage.FetchRecoveries;
@@ -48,6 +49,10 @@ import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.protocol.message.TenantMessage;
+import io.gemlog.protocol.message.TenantMessage.ChangeRules;
+import io.gemlog.protocol.message.TenantMessage.GetPrefixStatus;
+import io.gemlog.protocol.message.TenantMessage.UsageReport;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
@@ -92,6 +97,7 @@ final class Leader {
   private final Planner planner;
   private final ArbiterManager arbiters;
   private final StatusReporter statuses;
+  private final TenantSupervisor tenants;
   private final Leadership leadership;
   private final DeferredTask placementTask;
 
@@ -128,6 +134,9 @@ final class Leader {
             loop.getRandom());
     arbiters = new ArbiterManager(group, state, liveness);
     statuses = new StatusReporter(loop, worker, state, liveness, group);
+    tenants =
+        new TenantSupervisor(
+            loop, state.getView(), rule -> commands.submitCommand(new RemoveTenantRule(rule)));
     leadership = new Leadership(group.getLeaderTerm());
     placementTask = new DeferredTask(loop, this::placeShards);
     reboots = new RebootGuard(context, group, state, commands, serverIdsByConnection);
@@ -150,6 +159,7 @@ final class Leader {
   void handleDisconnect(int serverId, Connection connection) {
     liveness.recordDisconnect(serverId, connection);
     registrations.handleDisconnect(connection);
+    tenants.handleDisconnect(connection);
   }
 
   void handlePong(Connection connection) {
@@ -196,7 +206,12 @@ final class Leader {
     }
   }
 
-  void handleAdminRequest(AdminMessage request, Connection connection) {
+  void handleUsageReport(UsageReport report, Connection connection) {
+    tenants.handleReport(report, connection);
+  }
+
+  /** Handles an {@link AdminMessage}, or an operator's {@link TenantMessage}. */
+  void handleAdminRequest(Message request, Connection connection) {
     if (adminCommandCounts.getOrDefault(connection, 0) >= MAX_ADMIN_COMMANDS_PER_CONNECTION) {
       connection.send(
           AdminResult.ofRetry(
@@ -239,6 +254,7 @@ final class Leader {
               reply -> reply.ifPresent(connection::send));
       case DeclareLost _,
           SetDrainState _,
+          ChangeRules _,
           ConfirmTime _,
           Reopen _,
           Salvage _,
@@ -249,8 +265,9 @@ final class Leader {
           submitRequest(request, connection);
       case RemoveController removal ->
           respondAfterBarrier(connection, () -> group.removeController(removal.controllerId()));
-      case AdminResult _, StatusResult _ ->
-          connection.send(AdminResult.ofRefusal("expected a request, not a result"));
+      case GetPrefixStatus query ->
+          respondAfterBarrier(connection, () -> tenants.getStatus(query.prefix()));
+      default -> connection.send(AdminResult.ofRefusal("expected a request, not a result"));
     }
   }
 
@@ -356,6 +373,7 @@ final class Leader {
     loop.schedule(ROUND_INTERVAL_NANOS, this::runRound);
     reboots.runRound();
     suspensions.runRound();
+    tenants.runRound();
     routineReports.values().forEach(report -> commands.submitCommand(new Request(report)));
     routineReports.clear();
     publishControllers();

@@ -56,6 +56,12 @@ final class ViewPublisher {
     this.configuredControllers = configuredControllers;
   }
 
+  /** Answers a client, which follows only servers. */
+  void handleClientFetch(FetchView request, Connection connection) {
+    ClusterDelta delta = createUpdate(views.get(), request.afterIndex()).delta();
+    connection.send(new ViewUpdate(delta.withoutRules()));
+  }
+
   void handleFetch(FetchView request, Connection connection) {
     ClusterView view = views.get();
     if (request.follow() && request.afterIndex() < view.getIndex()) {
@@ -92,7 +98,8 @@ final class ViewPublisher {
             selectControllers(view),
             delta.servers(),
             delta.shards(),
-            delta.splitParents()));
+            delta.splitParents(),
+            delta.ruleBuckets()));
   }
 
   void removeFollower(Connection connection) {

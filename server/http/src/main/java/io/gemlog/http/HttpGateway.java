@@ -5,6 +5,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.operations.OperationsApi;
+import io.gemlog.http.operations.TenantApi;
 import io.gemlog.http.presence.PresenceMemory;
 import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.stream.StreamApi;
@@ -68,6 +69,10 @@ public final class HttpGateway {
     Drain drain = new Drain(settings);
     Map<String, Route> operationsRoutes =
         new OperationsApi(admin, measurements, readiness, drain).createRoutes();
+    Duration operationTimeout = Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT));
+    operationsRoutes.putAll(
+        new TenantApi(new AdminClient(runtime, runtime, seeds, operationTimeout).getTenants())
+            .createRoutes());
     ReaderLimit readerLimit = new ReaderLimit(settings);
     PresenceMemory presenceMemory = new PresenceMemory(settings);
     HttpListener listener =

@@ -34,11 +34,15 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.protocol.message.TenantMessage.FetchRules;
 import io.gemlog.replication.Backup;
 import io.gemlog.replication.Replicator;
 import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: validates each request and routes it to the primary of its shard. */
@@ -59,6 +63,9 @@ final class ClientSession implements ConnectionHandler {
 
   private long pendingWriteBytes;
   private Runnable closeListener = () -> {};
+
+  /** The last write to each shard that a tenant rule has refused, or null if there was none. */
+  private @Nullable Map<Integer, Long> passedWriteIdsByShard;
 
   /** The previous message, if it was one of these. The token may have denied its request. */
   private @Nullable RequireHistory historyRequirement;
@@ -110,6 +117,7 @@ final class ClientSession implements ConnectionHandler {
           connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
       case Ping _ -> connection.send(new Pong(view.getIndex()));
       case FetchView fetch -> server.views().respondToFetch(connection, fetch);
+      case FetchRules _ -> connection.send(new ViewUpdate(view.getDeltaAfter(0)));
       case Goodbye _ -> close();
       default -> {
         connection.send(
@@ -346,6 +354,32 @@ final class ClientSession implements ConnectionHandler {
     server.metrics().add(Metric.OVERLOAD_REFUSALS_TOTAL, code == RefusalCode.OVERLOADED ? 1 : 0);
     long value = code == RefusalCode.NOT_PRIMARY ? view.getIndex() : 0;
     connection.send(new Refusal(write.requestId(), code, value, message));
+  }
+
+  /**
+   * Refuses a write whose predecessors {@code shard} has processed. After the refusal of a tenant
+   * rule its successors may follow, so that a client which several tenants share need not repeat
+   * them.
+   */
+  void refuseInOrder(int shard, Refusal refusal) {
+    if (!refusal.code().isTenantRefusal()) {
+      connection.send(refusal);
+      return;
+    }
+    server.metrics().add(Metric.TENANT_REFUSALS_TOTAL, 1);
+    if (passedWriteIdsByShard == null) {
+      passedWriteIdsByShard = new HashMap<>();
+    }
+    passedWriteIdsByShard.merge(shard, refusal.requestId(), Math::max);
+    connection.send(
+        getProtocolVersion() >= 3
+            ? refusal
+            : new Refusal(refusal.requestId(), RefusalCode.STORAGE_FULL, 0, refusal.message()));
+  }
+
+  /** Returns the last write to {@code shard} that its successors may pass, or 0. */
+  long getPassedWriteId(int shard) {
+    return passedWriteIdsByShard == null ? 0 : passedWriteIdsByShard.getOrDefault(shard, 0L);
   }
 
   void setCloseListener(Runnable listener) {

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.tenant.TenantRules;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.Replicator;
 import io.gemlog.replication.ServerMetrics;
@@ -61,6 +62,9 @@ public final class DataServer implements Node {
   /** Null until the server is ready, and again once it stops. */
   private @Nullable Replicator replicator;
 
+  /** Null until the server is ready: only then is its view known to be current. */
+  private volatile @Nullable TenantRules tenantRules;
+
   private DataServer(NodeContext node, Storage storage) {
     this.node = node;
     this.storage = storage;
@@ -71,6 +75,7 @@ public final class DataServer implements Node {
 
     this.controllers = new ControllerLink(node, views);
     this.shards = new ShardServices(node, storage, views.getView(), controllers, metrics);
+    views.addListener(_ -> updateTenantRules());
     this.viewStore = new ViewStore(node, views, controllers, storage);
     this.salvages = new SalvageFile(node);
     this.registration =
@@ -100,14 +105,27 @@ public final class DataServer implements Node {
         shards,
         readQuota,
         new RunningReads(node.loop(), node.settings()),
-        new ListingQueue(node.loop()),
+        shards.listings,
         new ErasureRequests(storage, views.getView(), registration::getSelf),
         metrics,
         this::getStatistics,
         () -> replicator);
   }
 
+  private void updateTenantRules() {
+    shards.tenants.updateRules();
+    if (tenantRules != null) {
+      tenantRules = views.getView().getTenantRules();
+    }
+  }
+
+  @Override
+  public @Nullable TenantRules findTenantRules() {
+    return tenantRules;
+  }
+
   private void startReplication(Member self) {
+    tenantRules = views.getView().getTenantRules();
     viewStore.startWriting(self);
     replicator = new Replicator(node, self, storage, salvages, views, controllers, metrics, shards);
   }

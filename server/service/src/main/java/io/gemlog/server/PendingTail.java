@@ -13,6 +13,7 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.Primary;
+import io.gemlog.server.tenant.ShardTenants;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
@@ -37,6 +38,7 @@ final class PendingTail {
   private final LogExpiry expiry;
   private final LogRetention retention;
   private final SnapshotSlots slots;
+  private final ShardTenants tenants;
 
   PendingTail(
       ShardServices services,
@@ -54,6 +56,7 @@ final class PendingTail {
             services.loop, services.clock, ttlRecorder, storage, services.admission.expiryTimers);
     this.retention = new LogRetention(primary, services.clock, this, expiry::postponeRetention);
     this.slots = new SnapshotSlots(storage, pendingLogs);
+    this.tenants = services.tenants.addShard(new PendingShard(services, primary, this));
   }
 
   SnapshotSlots getSlots() {
@@ -139,8 +142,10 @@ final class PendingTail {
     return pendingLogs.findOverload(name, state);
   }
 
-  /** The record that changes the log from {@code previous} to {@code state} must be the next. */
-  void recordChange(LogName name, LogState previous, LogState state, boolean resetTtl) {
+  /** The record of {@code change}, from {@code previous} to {@code state}, must be the next. */
+  void recordChange(LogChange change, LogState previous, LogState state, boolean resetTtl) {
+    LogName name = change.name();
+    tenants.recordChange(change, previous, state);
     ttlRecorder.prepareChange(state);
     if (!previous.exists()) {
       storeCreatedAfter(name, previous);
@@ -153,7 +158,12 @@ final class PendingTail {
   ShardRecord appendRecord(@Nullable Receipt receipt, Change change, List<LogChange> slotChanges) {
     ShardRecord record = primary.appendRecord(receipt, change, slotChanges);
     if (!slotChanges.isEmpty()) {
-      slots.recordChanges(record);
+      for (LogChange slotChange : slotChanges) {
+        LogState previous = slots.getState(slotChange.name());
+        LogState state = slotChange.applyTo(previous);
+        pendingLogs.putState(slotChange.name(), record.sequence(), state);
+        tenants.recordChange(slotChange, previous, state);
+      }
     }
     return record;
   }
@@ -176,8 +186,20 @@ final class PendingTail {
       return;
     }
     LOGGER.debug("Trimming log={} for its retention", name);
-    recordChange(name, state, reset.state(), /* resetTtl= */ false);
+    recordChange(reset, state, reset.state(), /* resetTtl= */ false);
     primary.appendRecord(null, LogChange.Trim.shortenReset(reset, state));
+  }
+
+  /** Deletes a log, if it exists, whatever its writer epoch. The shard must not be sealed. */
+  void appendDelete(LogName name) {
+    LogState state = getPendingState(name);
+    if (state.exists()) {
+      List<LogChange> slotDeletes = createSlotDeletes(name, state);
+      LogState deleted = isSealed(name) ? sealedLogs.getDeletedState(name) : state.toDeleted();
+      LogChange deletion = new LogChange.Reset(name, deleted);
+      recordChange(deletion, state, deletion.applyTo(state), /* resetTtl= */ false);
+      appendRecord(null, deletion, slotDeletes);
+    }
   }
 
   /** Must precede the record of a write that leaves its log in {@code state}. */
@@ -207,6 +229,7 @@ final class PendingTail {
         && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
       LOGGER.debug("Deleting the expired log={}", name);
       long sequence = appendRecord(null, deletion, createSlotDeletes(name, state)).sequence();
+      tenants.recordChange(deletion, state, deletion.applyTo(state));
       state = deletion.applyTo(state);
       pendingLogs.putState(name, sequence, state);
     }
@@ -251,6 +274,7 @@ final class PendingTail {
   }
 
   void releaseMemory() {
+    tenants.close();
     expiry.releaseTimers();
     pendingLogs.dropCommitted(Long.MAX_VALUE);
   }

@@ -11,6 +11,7 @@ import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
+import io.gemlog.server.tenant.TenantService;
 import io.gemlog.storage.Storage;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -27,6 +28,8 @@ final class ShardServices implements PrimaryListener.Factory {
   final WriteAdmission admission;
   final Quota subscriptionQuota;
   final PresenceRooms presence;
+  final ListingQueue listings;
+  final TenantService tenants;
 
   /** The open session in which each client last subscribed. */
   final Long2ObjectHashMap<ClientSession> subscribersByClientId = new Long2ObjectHashMap<>();
@@ -49,6 +52,8 @@ final class ShardServices implements PrimaryListener.Factory {
     this.metrics = metrics;
     this.subscriptionQuota = Quota.ofSubscriptions(node.settings());
     this.presence = new PresenceRooms(loop, subscriptionQuota);
+    this.listings = new ListingQueue(loop);
+    this.tenants = new TenantService(loop, view, controllers);
     this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);
   }
 

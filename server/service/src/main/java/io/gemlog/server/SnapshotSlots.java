@@ -3,7 +3,6 @@ package io.gemlog.server;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.LogChange;
-import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
@@ -56,12 +55,5 @@ final class SnapshotSlots {
       }
     }
     return deletes;
-  }
-
-  void recordChanges(ShardRecord record) {
-    for (LogChange change : record.slotChanges()) {
-      pendingLogs.putState(
-          change.name(), record.sequence(), change.applyTo(getState(change.name())));
-    }
   }
 }

@@ -127,10 +127,10 @@ final class WriteApplier {
       state = logChange.applyTo(previous);
       Refusal refusal = limits.findChangeRefusal(write, logChange, slotChanges, previous, state);
       if (refusal != null) {
-        session.send(refusal);
+        session.refuseInOrder(primary.getConfiguration().shard(), refusal);
         return false;
       }
-      tail.recordChange(name, previous, state, resetTtl);
+      tail.recordChange(logChange, previous, state, resetTtl);
     } else {
       tail.recordWriteWithoutChange(name, state, resetTtl);
     }

@@ -148,6 +148,7 @@ final class WriteExecutor {
     if (refusal == null
         && stage == Stage.NEW
         && write.previousId() > lastRequestId
+        && write.previousId() > session.getPassedWriteId(primary.getConfiguration().shard())
         && !heldWrites.containsRequest(clientId, write.previousId())) {
       refusal = limits.createOutOfOrderRefusal(write);
     }

@@ -85,20 +85,23 @@ final class WriteLimits {
   @Nullable Refusal findChangeRefusal(
       Write write, LogChange change, List<LogChange> slotChanges, LogState before, LogState after) {
     long requestId = write.requestId();
-    Refusal refusal = findExceededLimit(requestId, change, before, after);
-    if (refusal != null) {
+    // The fence of an absent log takes as much of the index as an append would.
+    LogChange growth =
+        !after.exists() && write.operation() instanceof WriteOperation.Fence
+            ? new LogChange.Append(write.name(), 1, 0, EntryBatch.EMPTY, after.properties())
+            : change;
+    Refusal refusal =
+        growth instanceof LogChange.Append append
+            ? services.tenants.getLimits().findRefusal(write, append, slotChanges, before)
+            : null;
+    if (refusal == null) {
+      refusal = findExceededLimit(requestId, growth, before, after);
+    }
+    if (refusal != null || slotChanges.isEmpty()) {
       return refusal;
     }
-    if (!slotChanges.isEmpty()) {
-      LogChange slotChange = slotChanges.getLast();
-      return findFullIndex(requestId, slotChange, tail.getSlots().getState(slotChange.name()));
-    }
-    if (!after.exists() && write.operation() instanceof WriteOperation.Fence) {
-      // The fence of an absent log takes as much of the index as an append would.
-      var append = new LogChange.Append(write.name(), 1, 0, EntryBatch.EMPTY, after.properties());
-      return findFullIndex(requestId, append, before);
-    }
-    return null;
+    LogChange slotChange = slotChanges.getLast();
+    return findFullIndex(requestId, slotChange, tail.getSlots().getState(slotChange.name()));
   }
 
   private @Nullable Refusal findExceededLimit(

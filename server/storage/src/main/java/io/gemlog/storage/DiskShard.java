@@ -214,6 +214,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public void advanceMeasurement(SizeMeasurement measurement, Callback<SizeMeasurement> callback) {
+    queries.submitListing(getAppliedState().logs, measurement::runStep, callback);
+  }
+
+  @Override
   public void readChanges(ChangeRange range, int maxBytes, Callback<ChangePage> callback) {
     pageReader.readPage(getAppliedState().logs, range, maxBytes, callback);
   }

@@ -123,6 +123,9 @@ public interface ShardStorage extends RecordLog {
    */
   void scanSortedLogs(NameRange range, Callback<NameRange.Page> callback);
 
+  /** Runs the next step of {@code measurement}, in turn with the scans of listings. */
+  void advanceMeasurement(SizeMeasurement measurement, Callback<SizeMeasurement> callback);
+
   /** Lists like {@link #listLogs}, and includes the names of deleted logs. */
   void listNames(
       String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback);

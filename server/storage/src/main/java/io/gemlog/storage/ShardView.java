@@ -59,6 +59,16 @@ record ShardView(
         NO_SCAN);
   }
 
+  /** Returns a cursor that yields at least the changes of the logs between two names. */
+  ChangeCursor openSeekCursor(LogName firstName, LogName lastName) {
+    return openCursorFrom(
+        firstName,
+        new ChangeKey(lastName, Long.MAX_VALUE),
+        new SequenceRange(0, Long.MAX_VALUE),
+        new BlockBuffers(),
+        NO_SCAN);
+  }
+
   /** Returns a view whose cursors skip {@code chunks}, as if they had been repaired. */
   ShardView skipChunks(Set<ChunkId> chunks) {
     return new ShardView(replicaId, range, buffers, runs, chunks, directories);

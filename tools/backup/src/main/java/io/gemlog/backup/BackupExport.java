@@ -2,8 +2,10 @@ package io.gemlog.backup;
 
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.NamePage;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.tenant.TenantRule;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -11,7 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a snapshot of a running cluster to a directory, fetching only the new entries. */
-public record BackupExport(BackupClient client, BackupDirectory directory, Progress progress) {
+public record BackupExport(
+    BackupClient client,
+    AdminConnector adminConnector,
+    BackupDirectory directory,
+    Progress progress) {
   public Snapshot exportCluster() throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
     // The files keep the ranges of bootstrap, whatever is split before or during an export.
@@ -42,9 +48,18 @@ public record BackupExport(BackupClient client, BackupDirectory directory, Progr
                   shards[shard].logCount(), shards[shard].dataBytes(), unusedNumbers[shard]));
       Snapshot snapshot =
           new Snapshot(
-              previous == null ? 1 : previous.number() + 1, cluster.clusterId(), List.of(shards));
+              previous == null ? 1 : previous.number() + 1,
+              cluster.clusterId(),
+              List.of(shards),
+              fetchRules());
       directory.commitSnapshot(snapshot);
       return snapshot;
+    }
+  }
+
+  private List<TenantRule> fetchRules() throws IOException {
+    try (AdminClient admin = adminConnector.connectAdmin()) {
+      return admin.getTenants().listRules().join();
     }
   }
 

@@ -11,6 +11,8 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.tenant.TenantCommand.ImportRules;
+import io.gemlog.protocol.tenant.TenantRule;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +25,6 @@ public record BackupRestore(
     AdminConnector adminConnector,
     BackupDirectory directory,
     Progress progress) {
-  /** Connects to the cluster's controllers. */
-  public interface AdminConnector {
-    AdminClient connectAdmin() throws IOException;
-  }
-
   /** A larger entry starts a write, which could otherwise exceed the limit of a batch. */
   private static final int MAX_BATCHED_ENTRY_BYTES = 1 << 20;
 
@@ -53,6 +50,17 @@ public record BackupRestore(
     progress.runShards(
         snapshot.shards().size(), shard -> restoreShard(snapshot, shard, reservedGapCount, budget));
     importLosses(snapshot);
+    importRules(snapshot.rules());
+  }
+
+  /** Follows the logs, which a quota could refuse. */
+  private void importRules(List<TenantRule> rules) throws IOException {
+    try (AdminClient admin = adminConnector.connectAdmin()) {
+      for (int start = 0; start < rules.size(); start += ImportRules.MAX_RULE_COUNT) {
+        int end = Math.min(start + ImportRules.MAX_RULE_COUNT, rules.size());
+        admin.getTenants().importRules(rules.subList(start, end)).join();
+      }
+    }
   }
 
   /** Follows the logs, which need unused names, and repeats until each primary has the change. */

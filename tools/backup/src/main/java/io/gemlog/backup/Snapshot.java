@@ -4,6 +4,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.tenant.TenantRule;
 import java.util.List;
 
 /**
@@ -11,9 +12,13 @@ import java.util.List;
  *
  * @param number counts the exports to a directory, from 1
  * @param shards by the number of each initial shard in the exported cluster, with its descendants
+ * @param rules the revocations and quotas
  */
-public record Snapshot(int number, String clusterId, List<Shard> shards) {
-  /** Version 2 added {@link Shard#unusedLastEntryNumber}, and 3 {@link LogState#createdAfter}. */
+public record Snapshot(int number, String clusterId, List<Shard> shards, List<TenantRule> rules) {
+  /**
+   * Version 2 added {@link Shard#unusedLastEntryNumber}, and 3 the rules and {@link
+   * LogState#createdAfter}.
+   */
   private static final int FORMAT_VERSION = 3;
 
   /**
@@ -52,6 +57,7 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
           output.writeVarLong(shard.logCount()).writeVarLong(shard.dataBytes());
           output.writeVarLong(shard.unusedLastEntryNumber());
         });
+    writer.writeList(rules, TenantRule::writeTo);
   }
 
   static Snapshot readFrom(ByteReader reader) {
@@ -68,6 +74,7 @@ public record Snapshot(int number, String clusterId, List<Shard> shards) {
                 new Shard(
                     input.readVarLong(),
                     input.readVarLong(),
-                    version == 1 ? 0 : input.readVarLong())));
+                    version == 1 ? 0 : input.readVarLong())),
+        version >= 3 ? reader.readList(TenantRule::readFrom) : List.of());
   }
 }

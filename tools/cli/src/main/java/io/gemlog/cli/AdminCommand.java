@@ -7,7 +7,6 @@ import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ServerInfo;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -33,6 +32,10 @@ import picocli.CommandLine.TypeConversionException;
       AdminCommand.UndrainCommand.class,
       AdminDecommissionCommand.class,
       AdminEraseCommand.class,
+      AdminTenantCommand.RevokeCommand.class,
+      AdminTenantCommand.ForgetRevocationsCommand.class,
+      AdminTenantCommand.QuotaCommand.class,
+      AdminTenantCommand.UsageCommand.class,
       AdminCommand.DeclareLostCommand.class,
       AdminCommand.ConfirmCursorResetCommand.class,
       AdminShardCommand.ReopenCommand.class,
@@ -46,13 +49,6 @@ final class AdminCommand {
   /** Requests one change, and prints the controllers' description of the result. */
   abstract static class ChangeCommand extends Subcommand {
     @Mixin final ClientOptions clientOptions = new ClientOptions();
-
-    /** Returns the limit of a long wait: {@code --timeout} if it is given, or else an hour. */
-    final Duration getWaitLimit() {
-      return getSpec().commandLine().getParseResult().hasMatchedOption("--timeout")
-          ? clientOptions.getTimeout()
-          : Duration.ofSeconds(StatusPoller.DEFAULT_LIMIT_SECONDS);
-    }
 
     /** Runs before the connection opens, and throws to cancel the change. */
     void prepareChange(StandardStreams streams) throws IOException {}

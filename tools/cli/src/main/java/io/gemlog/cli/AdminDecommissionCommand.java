@@ -35,13 +35,13 @@ final class AdminDecommissionCommand extends AdminCommand.ServerCommand {
 
     try {
       ClusterStatus drained =
-          new StatusPoller(admin, streams, getWaitLimit())
+          new StatusPoller(admin, streams, getWaitLimit(clientOptions))
               .waitUntil(
                   status -> countReplicas(admin, status) == 0,
                   status -> describeProgress(admin, status));
       String result = admin.decommission(serverId).join();
       if (isLive(drained)) {
-        admin.eraseRemovedData(List.of(serverId), getWaitLimit()).join();
+        admin.eraseRemovedData(List.of(serverId), getWaitLimit(clientOptions)).join();
       } else {
         streams.printDiagnostic(
             ServerInfo.formatId(serverId)

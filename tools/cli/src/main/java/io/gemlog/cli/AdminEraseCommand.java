@@ -29,6 +29,6 @@ final class AdminEraseCommand extends AdminCommand.ChangeCommand {
       }
       serverIds.add(server.info().id());
     }
-    return admin.eraseRemovedData(serverIds, getWaitLimit());
+    return admin.eraseRemovedData(serverIds, getWaitLimit(clientOptions));
   }
 }

@@ -81,7 +81,8 @@ final class BackupCommand {
     Snapshot runOperation(BackupDirectory directory, Progress progress, StandardStreams streams)
         throws IOException, InterruptedException {
       try (BackupClient client = connect()) {
-        return new BackupExport(client, directory, progress).exportCluster();
+        return new BackupExport(client, clientOptions::connectAdmin, directory, progress)
+            .exportCluster();
       }
     }
   }

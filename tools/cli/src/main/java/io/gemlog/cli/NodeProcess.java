@@ -199,9 +199,12 @@ final class NodeProcess {
     return new PartitionedServer(starts.stream().map(CompletableFuture::join).toList());
   }
 
-  /** Passes a server's time to {@code credentials}, from before its first connection. */
+  /** Passes the revocations and a server's time to {@code credentials}, before any connection. */
   private static Node shareClock(
       Node node, NettyRuntime runtime, @Nullable NodeCredentials credentials) {
+    if (credentials != null) {
+      credentials.setRuleSource(node::findTenantRules);
+    }
     if (node instanceof DataServer server && credentials != null) {
       credentials.setClockConfirmed(false);
       runtime.scheduleRepeatedly(

@@ -1,6 +1,8 @@
 package io.gemlog.cli;
 
+import io.gemlog.cluster.ClientOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,5 +41,12 @@ abstract class Subcommand implements Callable<Integer> {
     if (value < minimum) {
       throw createUsageError("%s=%d is less than %d".formatted(parameter, value, minimum));
     }
+  }
+
+  /** Returns the limit of a long wait: {@code --timeout} if it is given, or else an hour. */
+  final Duration getWaitLimit(ClientOptions clientOptions) {
+    return getSpec().commandLine().getParseResult().hasMatchedOption("--timeout")
+        ? clientOptions.getTimeout()
+        : Duration.ofSeconds(StatusPoller.DEFAULT_LIMIT_SECONDS);
   }
 }

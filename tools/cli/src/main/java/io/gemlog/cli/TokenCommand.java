@@ -2,6 +2,7 @@ package io.gemlog.cli;
 
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.security.AccessToken;
+import io.gemlog.runtime.security.Grant;
 import io.gemlog.runtime.security.Operation;
 import io.gemlog.runtime.security.SecretFiles;
 import io.gemlog.runtime.security.TokenKeys;
@@ -9,8 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -90,6 +95,8 @@ final class TokenCommand {
 
   @Command(name = "issue", description = "Print a signed access token.")
   static final class IssueCommand extends KeyFileCommand {
+    private static final Pattern GRANT_PATTERN = Pattern.compile("([a-z,]+):(log|prefix)=(.*)");
+
     @Option(
         names = "--subject",
         paramLabel = "NAME",
@@ -100,16 +107,29 @@ final class TokenCommand {
     @Option(
         names = "--operations",
         paramLabel = "OPERATION",
-        required = true,
         split = ",",
-        description = "Any of read, append, manage and admin.")
-    private List<String> operationNames;
+        description = "Any of read, append, manage and admin, for --prefix and --log.")
+    private List<String> operationNames = new ArrayList<>();
 
     @Option(
         names = "--prefix",
         paramLabel = "PREFIX",
         description = "Permit the logs whose names start with PREFIX; '' for all. Repeatable.")
-    private @Nullable List<String> prefixes;
+    private List<String> prefixes = new ArrayList<>();
+
+    @Option(
+        names = "--log",
+        paramLabel = "LOG",
+        description = "Permit the log with exactly this name. Repeatable.")
+    private List<String> logs = new ArrayList<>();
+
+    @Option(
+        names = "--grant",
+        paramLabel = "GRANT",
+        description =
+            "Permit other operations on a log or a prefix, as in read,append:log=doc/7 or"
+                + " read:prefix=doc/. Repeatable.")
+    private List<String> grantTexts = new ArrayList<>();
 
     @Option(
         names = "--lifetime",
@@ -132,12 +152,9 @@ final class TokenCommand {
     @Override
     void useKeyFile(StandardStreams streams) throws IOException {
       List<Operation> operations = operationNames.stream().map(Operation::parse).toList();
-      if (prefixes == null && !operations.stream().allMatch(Operation.ADMIN::equals)) {
-        throw createUsageError("--prefix is required; --prefix='' permits every log");
-      }
       AccessToken token =
           new AccessToken(
-              subject, operations, Objects.requireNonNullElse(prefixes, List.of()), getExpiry());
+              subject, operations, prefixes, getGrants(operations), Instant.now(), getExpiry());
       TokenKeys keys = TokenKeys.readFrom(keyFile);
       String text = keys.signToken(token, Objects.requireNonNullElse(keyId, keys.getNewestId()));
       if (outputFile == null) {
@@ -145,6 +162,37 @@ final class TokenCommand {
       } else {
         SecretFiles.writeSecret(outputFile, text + "\n");
       }
+    }
+
+    private List<Grant> getGrants(List<Operation> operations) {
+      List<Operation> logOperations =
+          operations.stream().filter(operation -> operation != Operation.ADMIN).toList();
+      boolean hasTargets = !prefixes.isEmpty() || !logs.isEmpty();
+      if (operations.isEmpty() && (hasTargets || grantTexts.isEmpty())) {
+        throw createUsageError("--operations is required, unless the token has only --grant");
+      }
+      if (!hasTargets && !logOperations.isEmpty()) {
+        throw createUsageError("--prefix is required, or --log; --prefix='' permits every log");
+      }
+      List<Grant> grants = new ArrayList<>();
+      if (!logs.isEmpty()) {
+        grants.add(new Grant(logs, List.of(), logOperations));
+      }
+      grantTexts.forEach(text -> grants.add(parseGrant(text)));
+      return grants;
+    }
+
+    private Grant parseGrant(String text) {
+      Matcher parts = GRANT_PATTERN.matcher(text);
+      if (!parts.matches()) {
+        throw createUsageError(
+            "--grant=" + text + " is neither OPERATIONS:log=LOG nor OPERATIONS:prefix=PREFIX");
+      }
+      List<Operation> operations =
+          Arrays.stream(parts.group(1).split(",", -1)).map(Operation::parse).toList();
+      return parts.group(2).equals("log")
+          ? Grant.ofLog(parts.group(3), operations)
+          : Grant.ofPrefix(parts.group(3), operations);
     }
 
     private Instant getExpiry() {

@@ -12,6 +12,10 @@ final class WriterEpochOption {
       description = "What `fence` printed. If the log has another epoch, exit with 3.")
   private long epoch = WriterFence.NO_EPOCH;
 
+  boolean isPresent() {
+    return epoch != WriterFence.NO_EPOCH;
+  }
+
   GemlogClient applyTo(GemlogClient client) {
     return client.withWriterEpoch(epoch);
   }

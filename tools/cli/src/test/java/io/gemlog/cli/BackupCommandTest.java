@@ -229,7 +229,12 @@ class BackupCommandTest {
             .buildBackupClient()) {
       for (int export = 0; export < 2; export++) {
         Snapshot snapshot =
-            new BackupExport(limited, new BackupDirectory(backup), new Progress()).exportCluster();
+            new BackupExport(
+                    limited,
+                    () -> source.connectAdmin(ClusterExtension.TIMEOUT),
+                    new BackupDirectory(backup),
+                    new Progress())
+                .exportCluster();
         assertThat(snapshot.countLogs()).isEqualTo(24);
       }
     }

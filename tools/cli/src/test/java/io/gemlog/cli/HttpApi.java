@@ -2,20 +2,48 @@ package io.gemlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /** Sends requests to one server. {@code headers} alternate between names and values. */
 record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
   HttpApi(HttpClient client, String baseUrl) {
     this(client, baseUrl, HttpClient.Version.HTTP_1_1);
+  }
+
+  /** Returns the API of the first server of a cluster with credentials. */
+  static HttpApi connectSecurely(LocalCluster cluster, HttpClient.Version version) {
+    try (InputStream file = Files.newInputStream(cluster.getCredentials().getCaFile())) {
+      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      authorities.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(file));
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(authorities);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      HttpClient client = HttpClient.newBuilder().sslContext(context).build();
+      return new HttpApi(client, cluster.getServer(1).getHttpUrl(), version);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new AssertionError(e);
+    }
   }
 
   HttpResponse<String> send(String method, String path, String body, String... headers) {

@@ -15,17 +15,12 @@ import io.gemlog.runtime.security.Operation;
 import io.gemlog.runtime.security.TokenKeys;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,8 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,24 +60,8 @@ final class HttpSecurityAcceptanceTest {
   }
 
   @BeforeEach
-  void connectClient() throws IOException, GeneralSecurityException {
-    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-    authorities.load(null, null);
-    try (InputStream file =
-        Files.newInputStream(CLUSTER.getCluster().getCredentials().getCaFile())) {
-      authorities.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(file));
-    }
-    TrustManagerFactory trust =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(authorities);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    api =
-        new HttpApi(
-            HttpClient.newBuilder().sslContext(context).build(),
-            CLUSTER.getCluster().getServer(1).getHttpUrl(),
-            version);
+  void connectClient() {
+    api = HttpApi.connectSecurely(CLUSTER.getCluster(), version);
   }
 
   @AfterEach

@@ -309,7 +309,7 @@ final class SecurityAcceptanceTest {
     }
   }
 
-  private static SubscriberQueue<Entry> subscribe(GemlogClient client, String log) {
+  static SubscriberQueue<Entry> subscribe(GemlogClient client, String log) {
     SubscriberQueue<Entry> entries = SubscriberQueue.ofEntries();
     client.subscribe(log, 1).subscribe(entries);
     return entries;

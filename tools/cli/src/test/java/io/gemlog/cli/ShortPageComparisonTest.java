@@ -32,7 +32,13 @@ final class ShortPageComparisonTest {
             .buildBackupClient()) {
       client.appendBatch("log", List.of(new byte[1], new byte[2], new byte[3])).join();
       BackupDirectory directory = new BackupDirectory(backup);
-      Snapshot snapshot = new BackupExport(client, directory, new Progress()).exportCluster();
+      Snapshot snapshot =
+          new BackupExport(
+                  client,
+                  () -> CLUSTER.getCluster().connectAdmin(ClusterExtension.TIMEOUT),
+                  directory,
+                  new Progress())
+              .exportCluster();
       Progress progress = new Progress();
 
       new BackupVerification(directory, snapshot, progress).verifyCluster(shortenPages(client));

@@ -92,6 +92,8 @@ public record LocalCredentials(Path directory) {
 
   private String issueOwnerToken() {
     Instant expiry = Instant.now().plus(OWNER_TOKEN_LIFETIME);
-    return issueToken(new AccessToken("owner", List.of(Operation.values()), List.of(""), expiry));
+    return issueToken(
+        new AccessToken(
+            "owner", List.of(Operation.values()), List.of(""), List.of(), Instant.now(), expiry));
   }
 }

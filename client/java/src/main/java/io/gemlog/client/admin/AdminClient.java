@@ -179,6 +179,11 @@ public final class AdminClient implements AutoCloseable {
                         .toList())));
   }
 
+  /** Returns the operations on revocations, quotas and prefixes. */
+  public TenantAdmin getTenants() {
+    return new TenantAdmin(this, context.timeout());
+  }
+
   /** Starts to move a server's primaries and replicas to other servers. */
   public CompletableFuture<String> drain(int serverId) {
     return runCommand(new SetDrainState(serverId, DrainState.DRAINING));
@@ -381,8 +386,7 @@ public final class AdminClient implements AutoCloseable {
     return startOperation(context.timeout(), firstStep);
   }
 
-  private <T> CompletableFuture<T> startOperation(
-      Duration timeout, Consumer<AdminOperation<T>> firstStep) {
+  <T> CompletableFuture<T> startOperation(Duration timeout, Consumer<AdminOperation<T>> firstStep) {
     if (closed) {
       return CompletableFuture.failedFuture(
           new AdminException("the client is closed", false, false));

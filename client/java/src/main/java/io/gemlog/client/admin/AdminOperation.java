@@ -15,6 +15,8 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.protocol.message.TenantMessage;
+import io.gemlog.protocol.message.TenantMessage.ChangeRules;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.security.ClientTls;
@@ -69,6 +71,7 @@ final class AdminOperation<T> {
   private final Context context;
   private final EventLoop loop;
   private final Map<Address, String> waitReasons = new LinkedHashMap<>();
+  private String progress = "";
   private boolean changeSent;
 
   /** The cluster of most nodes in the last discovery, or 0. Another one gets no request. */
@@ -80,26 +83,33 @@ final class AdminOperation<T> {
   }
 
   void fetchView(Consumer<ClusterView> next) {
+    fetchView(new FetchView(0, false), next);
+  }
+
+  /** Passes on the highest of the whole views with which the nodes answer {@code request}. */
+  void fetchView(Message request, Consumer<ClusterView> next) {
     discoverControllers(
         () -> {
           List<Address> nodes = context.getKnownNodes();
           exchangeMessages(
               nodes,
-              new FetchView(0, false),
+              request,
               reply -> false,
               result -> {
                 ClusterView view = new ClusterView();
                 listOwnDeltas(result).forEach(view::applyDelta);
                 if (view.getIndex() > 0) {
                   next.accept(view);
+                } else if (!result.getReplies(AdminResult.class).isEmpty()) {
+                  fail(result.getReplies(AdminResult.class).get(0).text(), false);
                 } else {
-                  retryStep(() -> fetchView(next));
+                  retryStep(() -> fetchView(request, next));
                 }
               });
         });
   }
 
-  void callLeader(AdminMessage request, Consumer<Message> next) {
+  void callLeader(Message request, Consumer<Message> next) {
     discoverControllers(
         () ->
             exchangeMessages(
@@ -230,9 +240,25 @@ final class AdminOperation<T> {
     loop.schedule(RETRY_DELAY_NANOS, step);
   }
 
+  /** Says what the operation waits for, in the message of its timeout. */
+  void setProgress(String text) {
+    progress = ": " + text;
+    waitReasons.clear();
+  }
+
+  /** Makes a timeout report an unknown outcome. */
+  void markChangeSent() {
+    changeSent = true;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
   void expire() {
     StringBuilder text =
-        new StringBuilder("no result within timeout=" + context.timeout().toMillis() + "ms");
+        new StringBuilder(
+            "no result within timeout=" + context.timeout().toMillis() + "ms" + progress);
     waitReasons.forEach(
         (address, reason) -> text.append("\n  ").append(address).append(": ").append(reason));
     fail(text.toString(), true);
@@ -244,11 +270,13 @@ final class AdminOperation<T> {
   }
 
   private static boolean isChange(Message request) {
-    return request instanceof AdminMessage && !(request instanceof GetStatus);
+    return request instanceof ChangeRules
+        || (request instanceof AdminMessage && !(request instanceof GetStatus));
   }
 
   private static boolean isFinalReply(Message reply) {
     return reply instanceof StatusResult
+        || reply instanceof TenantMessage
         || (reply instanceof AdminResult result && result.outcome() != Outcome.RETRY);
   }
 }

@@ -3,11 +3,12 @@ package io.gemlog.protocol.cluster;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.tenant.RuleBucket;
 import java.util.List;
 
 /**
- * The servers and shards that changed in {@code (afterIndex, index]}, with their values at {@code
- * index}.
+ * The servers, shards and tenant rules that changed in {@code (afterIndex, index]}, with their
+ * values at {@code index}.
  *
  * @param shardCount 0 until the cluster is bootstrapped
  * @param splitParents the parents of the last shards, which include all that were created in the
@@ -21,9 +22,10 @@ public record ClusterDelta(
     List<Address> controllers,
     List<ServerInfo> servers,
     List<ShardConfiguration> shards,
-    List<Integer> splitParents) {
+    List<Integer> splitParents,
+    List<RuleBucket> ruleBuckets) {
 
-  /** Creates a delta in whose interval no shard was split. */
+  /** Creates a delta in whose interval no shard was split and no tenant rule changed. */
   public ClusterDelta(
       long afterIndex,
       long index,
@@ -32,12 +34,39 @@ public record ClusterDelta(
       List<Address> controllers,
       List<ServerInfo> servers,
       List<ShardConfiguration> shards) {
-    this(afterIndex, index, metadata, shardCount, controllers, servers, shards, List.of());
+    this(
+        afterIndex,
+        index,
+        metadata,
+        shardCount,
+        controllers,
+        servers,
+        shards,
+        List.of(),
+        List.of());
   }
 
   /** Returns the map at {@link #index}, given one from {@link #afterIndex} or later. */
   public ShardMap applyTo(ShardMap earlier) {
     return earlier.replaceSplits(shardCount - splitParents.size(), splitParents);
+  }
+
+  /** Returns the delta for a client, which must not see the prefixes and subjects of others. */
+  public ClusterDelta withoutRules() {
+    return withRules(List.of());
+  }
+
+  public ClusterDelta withRules(List<RuleBucket> buckets) {
+    return new ClusterDelta(
+        afterIndex,
+        index,
+        metadata,
+        shardCount,
+        controllers,
+        servers,
+        shards,
+        splitParents,
+        buckets);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -46,6 +75,7 @@ public record ClusterDelta(
     EncodedShards.of(shards).writeTo(writer.writeList(servers, ServerInfo::writeTo));
     if (writer.getVersion() >= 3) {
       writer.writeList(splitParents, (parent, output) -> output.writeVarLong(parent));
+      writer.writeList(ruleBuckets, RuleBucket::writeTo);
     }
   }
 
@@ -58,6 +88,7 @@ public record ClusterDelta(
         reader.readList(Address::readFrom),
         reader.readList(ServerInfo::readFrom),
         EncodedShards.readFrom(reader),
-        reader.getVersion() >= 3 ? reader.readList(ByteReader::readVarInt) : List.of());
+        reader.getVersion() >= 3 ? reader.readList(ByteReader::readVarInt) : List.of(),
+        reader.getVersion() >= 3 ? reader.readList(RuleBucket::readFrom) : List.of());
   }
 }

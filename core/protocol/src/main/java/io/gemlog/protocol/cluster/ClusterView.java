@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.tenant.TenantRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class ClusterView {
   private int serverCount;
   private List<Address> controllers = List.of();
   private ClusterMetadata metadata = ClusterMetadata.NONE;
+  private TenantRules tenantRules = TenantRules.EMPTY;
   private long index;
 
   public long getIndex() {
@@ -82,6 +84,11 @@ public final class ClusterView {
     return shardMap;
   }
 
+  /** Returns the rules, which are empty in the view of a client. */
+  public TenantRules getTenantRules() {
+    return tenantRules;
+  }
+
   public List<Address> getControllers() {
     return controllers;
   }
@@ -99,6 +106,10 @@ public final class ClusterView {
   /** Returns the number of servers, each of which may have several {@link Partitions}. */
   public int getServerCount() {
     return serverCount;
+  }
+
+  public int getPartitionCount() {
+    return servers.size();
   }
 
   /** Returns the partitions of the server that has the one with {@code id}, in order. */
@@ -148,6 +159,7 @@ public final class ClusterView {
     copy.serverCount = serverCount;
     copy.controllers = controllers;
     copy.metadata = metadata;
+    copy.tenantRules = tenantRules;
     copy.index = index;
     return copy;
   }
@@ -168,6 +180,7 @@ public final class ClusterView {
     }
     index = delta.index();
     controllers = delta.controllers();
+    tenantRules = tenantRules.withBuckets(delta.ruleBuckets(), index);
     if (delta.metadata().hasBootstrapId() || !metadata.hasBootstrapId()) {
       metadata = delta.metadata();
     }
@@ -210,7 +223,8 @@ public final class ClusterView {
         controllers,
         getServersAfter(afterIndex),
         getShardsAfter(afterIndex),
-        getSplitParentsAfter(afterIndex));
+        getSplitParentsAfter(afterIndex),
+        tenantRules.getBucketsAfter(afterIndex));
   }
 
   /**

@@ -130,6 +130,13 @@ public final class MessageCodec {
     registerType(
         151, AdminMessage.ReserveEntryNumbers.class, AdminMessage.ReserveEntryNumbers::readFrom);
     registerType(109, ControlMessage.AdvanceTime.class, ControlMessage.AdvanceTime::readFrom);
+    registerType(160, TenantMessage.ChangeRules.class, TenantMessage.ChangeRules::readFrom);
+    registerType(161, TenantMessage.RulesChanged.class, TenantMessage.RulesChanged::readFrom);
+    registerType(162, TenantMessage.FetchRules.class, TenantMessage.FetchRules::readFrom);
+    registerType(163, TenantMessage.GetPrefixStatus.class, TenantMessage.GetPrefixStatus::readFrom);
+    registerType(164, TenantMessage.PrefixStatus.class, TenantMessage.PrefixStatus::readFrom);
+    registerType(165, TenantMessage.UsageReport.class, TenantMessage.UsageReport::readFrom);
+    registerType(166, TenantMessage.UsageTotals.class, TenantMessage.UsageTotals::readFrom);
     registerType(159, AdminMessage.ConfirmTime.class, AdminMessage.ConfirmTime::readFrom);
     registerType(150, AdminMessage.RemoveController.class, AdminMessage.RemoveController::readFrom);
   }

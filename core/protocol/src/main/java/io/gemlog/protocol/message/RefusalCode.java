@@ -48,5 +48,19 @@ public enum RefusalCode {
    * The shard cannot prove that it has the entry before a cursor of another branch, or every change
    * after a position of the change feed. Final.
    */
-  HISTORY_CHANGED
+  HISTORY_CHANGED,
+  /** The write would exceed the logs or the bytes of a quota. Final. */
+  QUOTA_EXCEEDED,
+  /** The writes under a quota are ahead of its rate. Final. */
+  RATE_LIMITED,
+  /** The logs under a prefix of the name are being deleted. Final. */
+  PREFIX_DELETING;
+
+  /**
+   * Returns whether a tenant rule has refused a write. The primary then lets the later writes of
+   * the connection pass, which may be those of other tenants.
+   */
+  public boolean isTenantRefusal() {
+    return this == QUOTA_EXCEEDED || this == RATE_LIMITED || this == PREFIX_DELETING;
+  }
 }

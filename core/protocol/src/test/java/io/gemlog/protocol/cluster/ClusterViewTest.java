@@ -91,7 +91,8 @@ final class ClusterViewTest {
               change.controllers(),
               change.servers(),
               change.shards(),
-              List.of(parent)));
+              List.of(parent),
+              List.of()));
       snapshots[index] = source.getDeltaAfter(0);
       ClusterView receiver = views.get(random.nextInt(views.size()));
       ClusterView sender = views.get(random.nextInt(views.size()));

@@ -15,7 +15,7 @@ import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.PeerCertificate;
 import io.gemlog.runtime.security.RequestAuthorizer;
-import io.gemlog.runtime.security.TokenKeys;
+import io.gemlog.runtime.security.TokenVerifier;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLSession;
@@ -35,8 +35,8 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
 
   private static final long HELLO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A verified token, with its text and the keys that verified it. */
-  private record Authorization(String text, AccessToken token, TokenKeys keys) {
+  /** A verified token, with its text and its latest verifier. */
+  private record Authorization(String text, AccessToken token, TokenVerifier verifier) {
     @Override
     public String toString() {
       return token.toString();
@@ -98,30 +98,44 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     } else if (hello.role() != Role.CLIENT) {
       refuse("role=" + hello.role() + " needs a node certificate with the cluster id as its OU");
     } else {
-      AccessToken token = verifyToken(hello.token(), credentials, RefusalCode.FORBIDDEN);
-      if (token != null) {
-        admit(RequestAuthorizer.bindClientId(hello, token));
-      }
+      authenticateClient(hello, credentials);
     }
   }
 
-  /** Returns the claims, or disconnects with {@code code} and returns null. */
-  private @Nullable AccessToken verifyToken(
-      String text, NodeCredentials credentials, RefusalCode code) {
-    TokenKeys keys = credentials.getTokenKeys();
+  private void authenticateClient(Hello hello, NodeCredentials credentials) {
+    TokenVerifier verifier = credentials.getTokenVerifier();
     try {
-      AccessToken token = keys.verifyToken(text, credentials.getClockMillis());
-      authorization = new Authorization(text, token, keys);
-      return token;
+      AccessToken token = verifier.verifyToken(hello.token(), credentials.getClockMillis());
+      authorization = new Authorization(hello.token(), token, verifier);
+      admit(RequestAuthorizer.bindClientId(hello, token));
     } catch (InvalidTokenException e) {
-      String retryReason = credentials.findRetryReason(e);
-      if (retryReason == null) {
-        disconnect(code, String.valueOf(e.getMessage()));
-      } else {
-        disconnect(RefusalCode.INTERRUPTED, retryReason);
-      }
-      return null;
+      refuseToken(e, credentials, RefusalCode.FORBIDDEN);
     }
+  }
+
+  private void refuseToken(
+      InvalidTokenException failure, NodeCredentials credentials, RefusalCode code) {
+    String retryReason = credentials.findRetryReason(failure);
+    if (retryReason == null) {
+      disconnect(code, String.valueOf(failure.getMessage()));
+    } else {
+      disconnect(RefusalCode.INTERRUPTED, retryReason);
+    }
+  }
+
+  /**
+   * Returns whether the token was tested against the revocations, or disconnects. Until a server
+   * has loaded those, a client may only ask it for the controllers, as before a bootstrap.
+   */
+  private boolean confirmToken() {
+    if (authorization == null || !authorization.verifier().isLoading()) {
+      return true;
+    }
+    checkToken();
+    if (authorization.verifier().isLoading()) {
+      disconnect(RefusalCode.INTERRUPTED, TokenVerifier.LOADING_MESSAGE);
+    }
+    return connection.isOpen();
   }
 
   private void admit(Hello hello) {
@@ -141,8 +155,8 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     connection.setHandler(
         authorization == null
             ? node
-            : new RequestAuthorizer(authorization.token(), connection, node));
-    if (relay != null) {
+            : new RequestAuthorizer(authorization.token(), this::confirmToken, connection, node));
+    if (relay != null && confirmToken()) {
       node.onMessage(relay);
     }
     if (connection.isOpen()) {
@@ -175,14 +189,22 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     }
   }
 
-  /** Disconnects if the token has expired or lost its key. The client may return with another. */
+  /** Disconnects if the token has expired or is revoked. The client may return with another. */
   void checkToken() {
     NodeCredentials credentials = owner.credentials;
-    if (authorization != null
-        && credentials != null
-        && (authorization.token().isExpired(credentials.getClockMillis())
-            || !authorization.keys().equals(credentials.getTokenKeys()))) {
-      verifyToken(authorization.text(), credentials, RefusalCode.INTERRUPTED);
+    if (authorization == null || credentials == null) {
+      return;
+    }
+    TokenVerifier verifier = credentials.getTokenVerifier();
+    long nowMillis = credentials.getClockMillis();
+    AccessToken token = authorization.token();
+    try {
+      if (token.isExpired(nowMillis) || !verifier.equals(authorization.verifier())) {
+        verifier.verifyAgain(authorization.verifier(), authorization.text(), token, nowMillis);
+        authorization = new Authorization(authorization.text(), token, verifier);
+      }
+    } catch (InvalidTokenException e) {
+      refuseToken(e, credentials, RefusalCode.INTERRUPTED);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.gemlog.runtime.security;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.tenant.TenantRules;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.netty.handler.ssl.SslContext;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509TrustManager;
@@ -41,6 +43,7 @@ public final class NodeCredentials implements AutoCloseable {
   private final ScheduledExecutorService reloader;
   private volatile LongSupplier clock = System::currentTimeMillis;
   private volatile boolean clockConfirmed = true;
+  private volatile Supplier<@Nullable TenantRules> rules = () -> TenantRules.EMPTY;
 
   private NodeCredentials(Settings settings) throws IOException {
     String id = settings.get(NodeSettings.CLUSTER_ID);
@@ -170,6 +173,15 @@ public final class NodeCredentials implements AutoCloseable {
   /** Returns the current keys, which are a new object after each change of the file. */
   public TokenKeys getTokenKeys() {
     return tokenKeys.get();
+  }
+
+  /** Sets what returns the revocations, or null until they are loaded. Any thread calls it. */
+  public void setRuleSource(Supplier<@Nullable TenantRules> source) {
+    rules = source;
+  }
+
+  public TokenVerifier getTokenVerifier() {
+    return new TokenVerifier(tokenKeys.get(), rules.get());
   }
 
   /**

@@ -23,15 +23,22 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PresenceMessage.SetPresence;
 import io.gemlog.protocol.message.PresenceMessage.WatchPresence;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.TenantMessage;
+import io.gemlog.protocol.message.TenantMessage.ChangeRules;
+import io.gemlog.protocol.message.TenantMessage.FetchRules;
+import io.gemlog.protocol.message.TenantMessage.GetPrefixStatus;
+import io.gemlog.protocol.tenant.TenantCommand.DeletePrefix;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +47,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestAuthorizer implements ConnectionHandler {
   private final AccessToken token;
+  private final BooleanSupplier tokenConfirmation;
   private final Connection connection;
   private final ConnectionHandler node;
 
-  public RequestAuthorizer(AccessToken token, Connection connection, ConnectionHandler node) {
+  /**
+   * {@code tokenConfirmation} precedes each message that needs a permission. It returns false if it
+   * has closed the connection.
+   */
+  public RequestAuthorizer(
+      AccessToken token,
+      BooleanSupplier tokenConfirmation,
+      Connection connection,
+      ConnectionHandler node) {
     this.token = token;
+    this.tokenConfirmation = tokenConfirmation;
     this.connection = connection;
     this.node = node;
   }
@@ -68,6 +85,9 @@ public final class RequestAuthorizer implements ConnectionHandler {
 
   @Override
   public void onMessage(Message message) {
+    if (!(message instanceof SessionMessage) && !tokenConfirmation.getAsBoolean()) {
+      return;
+    }
     Message denial = findDenial(message);
     if (denial == null) {
       node.onMessage(message instanceof SetPresence set ? stampSubject(set) : message);
@@ -108,14 +128,34 @@ public final class RequestAuthorizer implements ConnectionHandler {
       return findAdministrationDenial(erase.requestId());
     } else if (message instanceof FetchStatistics fetch) {
       return findAdministrationDenial(fetch.requestId());
-    } else if (message instanceof AdminMessage) {
-      return token.permitsAdministration()
-          ? null
-          : AdminResult.ofRefusal(token.describeDenial(Operation.ADMIN, "the cluster"));
+    } else if (message instanceof AdminMessage || message instanceof TenantMessage) {
+      return findCommandDenial(message);
     }
     return isPermittedToAll(message)
         ? null
         : new Goodbye("a client may not send " + message.getClass().getSimpleName());
+  }
+
+  /** Deleting a prefix needs manage on it, and a backup reads the rules with read on every log. */
+  private @Nullable AdminResult findCommandDenial(Message request) {
+    if (request instanceof ChangeRules change && change.command() instanceof DeletePrefix delete) {
+      return token.permitsPrefix(Operation.MANAGE, delete.prefix())
+          ? null
+          : AdminResult.ofRefusal(
+              token.describeDenial(Operation.MANAGE, "prefix=\"" + delete.prefix() + "\""));
+    }
+    boolean permitted =
+        token.permitsAdministration()
+            || (request instanceof FetchRules && token.permitsPrefix(Operation.READ, ""))
+            || (request instanceof GetPrefixStatus status
+                && token.permitsPrefix(Operation.MANAGE, status.prefix()));
+    if (permitted) {
+      return null;
+    }
+    return AdminResult.ofRefusal(
+        request instanceof GetPrefixStatus status
+            ? token.describeDenial(Operation.MANAGE, "prefix=\"" + status.prefix() + "\"")
+            : token.describeDenial(Operation.ADMIN, "the cluster"));
   }
 
   private static boolean isPermittedToAll(Message message) {

@@ -12,6 +12,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.gemlog.protocol.Limits;
 import java.text.ParseException;
+import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -20,20 +21,26 @@ import org.jspecify.annotations.Nullable;
 /** The text of a token: a JSON Web Token signed with HS256, which any language can issue. */
 @SuppressWarnings("JavaUtilDate") // The library's type for timestamps.
 public final class TokenCodec {
-  public static final int MAX_TOKEN_BYTES = 4096;
+  /** Fits the 8 KiB that this server and common proxies allow for the headers of a request. */
+  public static final int MAX_TOKEN_BYTES = 7000;
 
   private static final String OPERATIONS_CLAIM = "operations";
   private static final String PREFIXES_CLAIM = "prefixes";
+  private static final String GRANTS_CLAIM = "grants";
 
   private TokenCodec() {}
 
   static String signToken(AccessToken token, String keyId, byte[] secret) {
+    Instant issueTime = token.findIssueTime();
+    List<Grant> grants = token.getGrants();
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .subject(token.getSubject())
+            .issueTime(issueTime == null ? null : Date.from(issueTime))
             .expirationTime(Date.from(token.getExpiry()))
             .claim(OPERATIONS_CLAIM, token.getOperations().stream().map(String::valueOf).toList())
             .claim(PREFIXES_CLAIM, token.getPrefixes())
+            .claim(GRANTS_CLAIM, grants.isEmpty() ? null : GrantsClaim.encodeGrants(grants))
             .build();
     SignedJWT signed =
         new SignedJWT(new JWSHeader.Builder(JWSAlgorithm.HS256).keyID(keyId).build(), claims);
@@ -90,9 +97,14 @@ public final class TokenCodec {
   private static AccessToken readClaims(JWTClaimsSet claims, long nowMillis)
       throws InvalidTokenException, ParseException {
     List<String> operations = claims.getStringListClaim(OPERATIONS_CLAIM);
-    if (claims.getSubject() == null || claims.getExpirationTime() == null || operations == null) {
-      throw new InvalidTokenException("the token lacks one of the claims sub, exp and operations");
+    Object grants = claims.getClaim(GRANTS_CLAIM);
+    if (claims.getSubject() == null
+        || claims.getExpirationTime() == null
+        || (operations == null && grants == null)) {
+      throw new InvalidTokenException(
+          "the token lacks one of the claims sub, exp, and operations or grants");
     }
+    Date issueTime = claims.getIssueTime();
     Date notBefore = claims.getNotBeforeTime();
     if (notBefore != null && nowMillis < notBefore.getTime()) {
       throw new InvalidTokenException(
@@ -101,8 +113,10 @@ public final class TokenCodec {
     try {
       return new AccessToken(
           claims.getSubject(),
-          operations.stream().map(Operation::parse).toList(),
+          operations == null ? List.of() : operations.stream().map(Operation::parse).toList(),
           requireNonNullElse(claims.getStringListClaim(PREFIXES_CLAIM), List.of()),
+          GrantsClaim.decodeGrants(grants),
+          issueTime == null ? null : issueTime.toInstant(),
           claims.getExpirationTime().toInstant());
     } catch (IllegalArgumentException e) {
       throw new InvalidTokenException("the token's claims are invalid: " + e.getMessage());

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The keys of a token key file, oldest first. Each line holds an id and a secret, whose ASCII bytes
@@ -27,13 +28,18 @@ public final class TokenKeys {
   private static final String PRODUCT_AUDIENCE = "gemlog";
   private static final int ID_BYTES = 4;
   private static final int SECRET_BYTES = 32;
-  private static final int MAX_CACHED_TOKENS = 8192;
+  private static final int MAX_CACHED_BYTES = 16 << 20;
+
+  /** A token's text and claims take about this much heap for each character of the text. */
+  private static final int CACHED_BYTES_PER_CHARACTER = 8;
 
   private final Map<String, byte[]> secretsById;
   private final List<String> audiences;
 
   /** An HTTP client presents the same token with every request. */
   private final Map<String, AccessToken> verifiedTokens = new ConcurrentHashMap<>();
+
+  private final AtomicInteger cachedBytes = new AtomicInteger();
 
   private TokenKeys(Map<String, byte[]> secretsById) {
     this(secretsById, List.of(PRODUCT_AUDIENCE));
@@ -128,7 +134,8 @@ public final class TokenKeys {
     AccessToken token = verifiedTokens.get(text);
     if (token == null) {
       token = TokenCodec.verifyToken(text, secretsById, audiences, nowMillis);
-      if (verifiedTokens.size() >= MAX_CACHED_TOKENS) {
+      if (cachedBytes.addAndGet(CACHED_BYTES_PER_CHARACTER * text.length()) > MAX_CACHED_BYTES) {
+        cachedBytes.set(0);
         verifiedTokens.clear();
       }
       verifiedTokens.put(text, token);

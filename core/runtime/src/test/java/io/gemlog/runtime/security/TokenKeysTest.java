@@ -3,9 +3,13 @@ package io.gemlog.runtime.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.tenant.RuleBucket;
+import io.gemlog.protocol.tenant.TenantRule.Revocation;
+import io.gemlog.protocol.tenant.TenantRules;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -16,6 +20,7 @@ import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
@@ -26,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class TokenKeysTest {
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
+  private static final String HEADER = "{'alg':'HS256','kid':'k1'}";
   private static final Address RECIPIENT = new Address("server-1", 7400);
   private static final AccessToken TOKEN =
       new AccessToken(
@@ -45,6 +51,79 @@ final class TokenKeysTest {
     assertThat(token.permitsPrefix(Operation.READ, "doc/a")).isTrue();
     assertThat(token.permitsPrefix(Operation.READ, "")).isFalse();
     assertThat(token.permitsAdministration()).isFalse();
+  }
+
+  @Test
+  void grantsPermitExactNamesAndDifferentOperations() throws Exception {
+    String claims =
+        """
+        {'sub':'a','exp':9,'grants':[
+          {'log':'doc/7','operations':['read','append']},
+          {'prefix':'public/','operations':['read']},
+          {'base':'chat/','log':['1','2'],'operations':['manage']}]}""";
+    AccessToken token = readKeys("k1 " + SECRET).verifyToken(signJson(HEADER, claims), 0);
+
+    assertThat(token.permits(Operation.APPEND, LogName.of("doc/7"))).isTrue();
+    assertThat(token.permits(Operation.READ, LogName.of("doc/70"))).isFalse();
+    assertThat(token.permitsPrefix(Operation.READ, "doc/7")).isFalse();
+    assertThat(token.permitsPrefix(Operation.READ, "public/a")).isTrue();
+    assertThat(token.permits(Operation.APPEND, LogName.of("public/a"))).isFalse();
+    assertThat(token.permits(Operation.MANAGE, LogName.of("chat/2"))).isTrue();
+    assertThat(token.permits(Operation.MANAGE, LogName.of("chat/"))).isFalse();
+  }
+
+  @Test
+  void tokenHoldsHundredsOfNamesWithACommonBase() throws InvalidTokenException {
+    List<String> logs =
+        IntStream.range(100_000, 100_500).mapToObj(id -> "tenants/acme/documents/" + id).toList();
+    List<Grant> grants = List.of(new Grant(logs, List.of(), List.of(Operation.READ)));
+    var token = new AccessToken("a", List.of(), List.of(), grants, null, Instant.ofEpochSecond(9));
+
+    assertThat(keys.verifyToken(keys.signToken(token), 0).getGrants()).isEqualTo(grants);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'log':'a','operations':['read']}                | grants is not a list
+          [null]                                           | not an object
+          [{'operations':['read']}]                        | either log or prefix
+          [{'log':'a','prefix':'a','operations':['read']}] | either log or prefix
+          [{'prefix':null,'operations':['read']}]          | field=prefix
+          [{'log':'','operations':['read']}]               | log name is empty
+          [{'log':'a'}]                                    | list of operations
+          [{'log':'a','operations':['admin']}]             | operation=admin
+          [{'prefix':'a','logs':['b'],'operations':[]}]    | unknown field=logs
+          """)
+  void malformedGrantInvalidatesTheToken(String grants, String expectedReason) throws Exception {
+    TokenKeys shared = readKeys("k1 " + SECRET);
+    String text = signJson(HEADER, "{'sub':'a','exp':9,'grants':" + grants + "}");
+
+    assertThatThrownBy(() -> shared.verifyToken(text, 0)).hasMessageContaining(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'sub':'a' | true",
+        "'sub':'a','iat':4 | true",
+        "'sub':'a','iat':4.9 | true",
+        "'sub':'a','iat':5 | false",
+        "'sub':'ab' | false"
+      })
+  void revocationCoversTheEarlierTokensOfItsSubject(String claims, boolean expected)
+      throws Exception {
+    RuleBucket revocation = TenantRules.EMPTY.createPut(new Revocation("a", 5_000));
+    TenantRules rules = TenantRules.EMPTY.withBuckets(List.of(revocation), 1);
+    TokenVerifier verifier = new TokenVerifier(readKeys("k1 " + SECRET), rules);
+    String text = signJson(HEADER, "{'exp':9,'operations':[]," + claims + "}");
+
+    assertThat(catchThrowable(() -> verifier.verifyToken(text, 6_000)) != null).isEqualTo(expected);
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage;
+import io.gemlog.protocol.tenant.RuleBucket;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -169,6 +170,24 @@ public final class ClusterState {
             List.of()));
   }
 
+  void publishRules(List<RuleBucket> changedBuckets) {
+    view.applyDelta(
+        new ClusterDelta(
+                view.getIndex(),
+                view.getIndex() + 1,
+                view.getMetadata(),
+                view.getShardCount(),
+                view.getControllers(),
+                List.of(),
+                List.of())
+            .withRules(changedBuckets));
+  }
+
+  /** Returns the leader's clock, in a draft. */
+  long getTimestampMillis() {
+    return timestampMillis;
+  }
+
   void publishControllers(List<Address> controllers) {
     publishDelta(view.getShardCount(), controllers, List.of(), List.of());
   }
@@ -248,7 +267,8 @@ public final class ClusterState {
             controllers,
             adopted.servers(),
             adopted.shards(),
-            adopted.splitParents()));
+            adopted.splitParents(),
+            adopted.ruleBuckets()));
     next.history.addAll(history);
     next.archive.copyFrom(archive);
     archiveRecoveries(next.archive, adopted.shards());

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.tenant.TenantRule;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -41,6 +42,9 @@ public sealed interface Command {
       List<ShardConfiguration> shards,
       List<Proposal> undecidedProposals)
       implements Command {}
+
+  /** Ends a finished prefix deletion, or a measurement that nobody asks for. */
+  record RemoveTenantRule(TenantRule rule) implements Command {}
 
   /** Changes nothing. Its commit shows that the leader's state is current. */
   record Barrier() implements Command {}

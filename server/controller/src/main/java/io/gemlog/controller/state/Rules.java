@@ -21,6 +21,7 @@ import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
 import io.gemlog.protocol.message.ControlMessage.Register;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.TenantMessage.ChangeRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class Rules {
       case Command.Migrate migration -> migrateState(state, migration.metadata());
       case Command.RecordBoots boots -> RebootRules.recordBoots(state, boots);
       case Command.ShowView view -> RebootRules.applyView(state, view);
+      case Command.RemoveTenantRule removal -> new TenantCommands(state).removeRule(removal.rule());
       case Command.Barrier _ -> {}
     }
     return null;
@@ -88,6 +90,7 @@ final class Rules {
     return switch (message) {
       case RaiseFloors request -> ShardRules.raiseFloors(state, request);
       case SetDrainState request -> OperatorRules.setDrainState(state, request);
+      case ChangeRules request -> new TenantCommands(state).applyCommand(request.command());
       case ConfirmTime request -> TimeRules.confirmTime(state, request.timeMillis());
       case DeclareLost request -> OperatorRules.declareLost(state, request.server());
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);

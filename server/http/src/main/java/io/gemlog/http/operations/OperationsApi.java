@@ -155,16 +155,19 @@ public final class OperationsApi {
   private static void respondWithJson(Exchange exchange, CompletableFuture<?> future) {
     exchange.await(
         future,
-        result ->
-            respond(
-                exchange,
-                "application/json",
-                Json.encodeValue(generator -> Mapper.INSTANCE.writeValue(generator, result))),
+        result -> respondWithValue(exchange, result),
         failure ->
             exchange.fail(
                 createUnavailable(
                     String.valueOf(
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage()))));
+  }
+
+  static void respondWithValue(Exchange exchange, Object value) {
+    respond(
+        exchange,
+        "application/json",
+        Json.encodeValue(generator -> Mapper.INSTANCE.writeValue(generator, value)));
   }
 
   private synchronized CompletableFuture<ClusterReport> fetchReport() {

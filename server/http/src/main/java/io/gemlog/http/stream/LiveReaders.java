@@ -5,7 +5,7 @@ import io.gemlog.http.transport.PageMemory;
 import io.gemlog.http.transport.SlicedSet;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.EventLoop;
-import io.gemlog.runtime.security.TokenKeys;
+import io.gemlog.runtime.security.TokenVerifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -36,8 +36,8 @@ final class LiveReaders {
   private final SequencedSet<LiveReader> openReaders = new LinkedHashSet<>();
   private final SlicedSet<LogTail> tails = new SlicedSet<>(CHECKS_PER_PROBE_ROUND);
 
-  /** The keys that have verified the tokens of all open readers, or null. */
-  private @Nullable TokenKeys checkedKeys;
+  /** The verifier that has accepted the tokens of all open readers, or null. */
+  private @Nullable TokenVerifier lastVerifier;
 
   LiveReaders(GemlogClient client, EventLoop loop, ReaderLimit limit, PageMemory memory) {
     this.client = client;
@@ -51,7 +51,7 @@ final class LiveReaders {
   void addReader(LiveReader reader) {
     openReaders.add(reader);
     if (reader.exchange.getAuthorization().isRevoked()) {
-      checkedKeys = null;
+      lastVerifier = null;
     }
   }
 
@@ -62,12 +62,12 @@ final class LiveReaders {
   private void checkReaders() {
     long nowNanos = loop.getNanoTime();
     tails.copyNextSlice().forEach(tail -> tail.probeIfSilent(nowNanos));
-    TokenKeys keys =
+    TokenVerifier verifier =
         openReaders.isEmpty()
             ? null
-            : openReaders.getFirst().exchange.getAuthorization().findCurrentKeys();
-    if (keys != null && !keys.equals(checkedKeys)) {
-      checkedKeys = keys;
+            : openReaders.getFirst().exchange.getAuthorization().findCurrentVerifier();
+    if (verifier != null && !verifier.equals(lastVerifier)) {
+      lastVerifier = verifier;
       endRevokedReaders();
     }
   }

@@ -9,7 +9,7 @@ import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.Operation;
-import io.gemlog.runtime.security.TokenKeys;
+import io.gemlog.runtime.security.TokenVerifier;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
@@ -76,14 +76,14 @@ public final class Authorization {
     }
   }
 
-  /** Returns whether the key of the token has been removed since the request arrived. */
+  /** Returns whether the token has been revoked, or its key removed, since the request arrived. */
   public boolean isRevoked() {
     return presented != null && presented.isRevoked();
   }
 
-  /** Returns the keys on which {@link #isRevoked} depends, or null on a server without any. */
-  public @Nullable TokenKeys findCurrentKeys() {
-    return presented == null ? null : presented.getCurrentKeys();
+  /** Returns what {@link #isRevoked} depends on, or null on a server without credentials. */
+  public @Nullable TokenVerifier findCurrentVerifier() {
+    return presented == null ? null : presented.getCurrentVerifier();
   }
 
   /** Returns how long the token remains valid. */

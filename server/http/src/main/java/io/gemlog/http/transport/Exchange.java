@@ -217,7 +217,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     return authorization;
   }
 
-  /** Throws {@link HttpError} if the token's key was removed while the body arrived. */
+  /** Throws {@link HttpError} if the token was revoked while the body arrived. */
   void checkRevocation() {
     if (authorization != null && authorization.isRevoked()) {
       authorization = null;

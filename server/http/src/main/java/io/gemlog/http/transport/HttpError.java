@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.INTERNAL_SERVER_ERR
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static io.netty.handler.codec.http.HttpResponseStatus.TOO_MANY_REQUESTS;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.OutcomeUnknownException;
@@ -95,6 +96,12 @@ public final class HttpError extends RuntimeException {
                 new HttpError(HttpResponseStatus.GONE, "history-changed", message);
             case STORAGE_FULL ->
                 new HttpError(HttpResponseStatus.INSUFFICIENT_STORAGE, "storage-full", message);
+            case QUOTA_EXCEEDED -> new HttpError(TOO_MANY_REQUESTS, "quota-exceeded", message);
+            case RATE_LIMITED ->
+                new HttpError(TOO_MANY_REQUESTS, "rate-limited", message)
+                    .withHeader(HttpHeaderNames.RETRY_AFTER, 1);
+            case PREFIX_DELETING ->
+                new HttpError(HttpResponseStatus.LOCKED, "prefix-deleting", message);
             default -> ofUnavailable(message);
           };
       default -> {
@@ -136,8 +143,7 @@ public final class HttpError extends RuntimeException {
   }
 
   boolean isTemporary() {
-    return status.equals(SERVICE_UNAVAILABLE)
-        || status.equals(HttpResponseStatus.TOO_MANY_REQUESTS);
+    return status.equals(SERVICE_UNAVAILABLE) || status.equals(TOO_MANY_REQUESTS);
   }
 
   /**

@@ -3,25 +3,29 @@ package io.gemlog.http.transport;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
-import io.gemlog.runtime.security.TokenKeys;
+import io.gemlog.runtime.security.TokenVerifier;
 import java.util.concurrent.TimeUnit;
 
-/** The verified token of one request, which may outlive the token's key. Owned by the loop. */
+/** The verified token of one request, which may outlive its revocation. Owned by the loop. */
 final class PresentedToken {
   private final NodeCredentials credentials;
   private final String text;
   private final long requestMillis;
   private final AccessToken claims;
 
-  /** The latest keys that have verified the token. */
-  private TokenKeys verifyingKeys;
+  /** The latest verifier that has accepted the token. */
+  private TokenVerifier verifier;
 
+  /** Throws {@link HttpError} with 503 while the server is loading its revocations. */
   PresentedToken(NodeCredentials credentials, String text) throws InvalidTokenException {
     this.credentials = credentials;
     this.text = text;
     this.requestMillis = credentials.getClockMillis();
-    this.verifyingKeys = credentials.getTokenKeys();
-    this.claims = verifyingKeys.verifyToken(text, requestMillis);
+    this.verifier = credentials.getTokenVerifier();
+    this.claims = verifier.verifyToken(text, requestMillis);
+    if (verifier.isLoading()) {
+      throw HttpError.ofUnavailable(TokenVerifier.LOADING_MESSAGE);
+    }
   }
 
   AccessToken getClaims() {
@@ -33,17 +37,17 @@ final class PresentedToken {
         claims.getExpiry().toEpochMilli() - credentials.getClockMillis());
   }
 
-  TokenKeys getCurrentKeys() {
-    return credentials.getTokenKeys();
+  TokenVerifier getCurrentVerifier() {
+    return credentials.getTokenVerifier();
   }
 
-  /** Verifies the token again, once after each change of the key file. */
+  /** Verifies the token again, once after each change of the keys or the revocations. */
   boolean isRevoked() {
-    TokenKeys keys = credentials.getTokenKeys();
+    TokenVerifier current = credentials.getTokenVerifier();
     try {
-      if (!keys.equals(verifyingKeys)) {
-        keys.verifyToken(text, requestMillis);
-        verifyingKeys = keys;
+      if (!current.equals(verifier)) {
+        current.verifyAgain(verifier, text, claims, requestMillis);
+        verifier = current;
       }
       return false;
     } catch (InvalidTokenException e) {

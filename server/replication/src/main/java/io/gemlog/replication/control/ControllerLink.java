@@ -22,6 +22,8 @@ import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.protocol.message.TenantMessage.UsageReport;
+import io.gemlog.protocol.message.TenantMessage.UsageTotals;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.NodeContext;
@@ -80,6 +82,7 @@ public final class ControllerLink {
   private BiConsumer<Connection, FetchView> fetchHandler = (_, _) -> {};
   private Runnable observationHandler = () -> {};
   private Consumer<List<SlowServer>> verdictHandler = _ -> {};
+  private Consumer<UsageTotals> totalsHandler = _ -> {};
   private @Nullable Channel leader;
   private long leaderTerm;
   private long pushedIndex;
@@ -163,6 +166,11 @@ public final class ControllerLink {
     verdictHandler = handler;
   }
 
+  /** Sets what receives the leader's {@link UsageTotals}. */
+  public void setTotalsHandler(Consumer<UsageTotals> handler) {
+    totalsHandler = handler;
+  }
+
   void setFloorHandler(Consumer<FloorsRaised> handler) {
     floorHandler = handler;
   }
@@ -209,6 +217,13 @@ public final class ControllerLink {
   public void send(ControlMessage command) {
     if (leader != null) {
       leader.connection.send(command);
+    }
+  }
+
+  /** Sends {@code report} to the leader, or drops it if there is none. */
+  public void sendUsage(UsageReport report) {
+    if (leader != null) {
+      leader.connection.send(report);
     }
   }
 
@@ -408,6 +423,11 @@ public final class ControllerLink {
         case SlowServers verdicts -> {
           if (equals(leader)) {
             verdictHandler.accept(verdicts.servers());
+          }
+        }
+        case UsageTotals totals -> {
+          if (equals(leader)) {
+            totalsHandler.accept(totals);
           }
         }
         case FloorsRaised raised -> floorHandler.accept(raised);

@@ -74,7 +74,9 @@ public final class ViewTracker {
                 whole.servers(),
                 whole.shards().stream()
                     .filter(next -> !next.equals(view.getShard(next.shard())))
-                    .toList()));
+                    .toList(),
+                /* splitParents= */ List.of(),
+                view.getTenantRules().selectChangedBuckets(whole.ruleBuckets())));
   }
 
   /**
@@ -134,13 +136,15 @@ public final class ViewTracker {
     if (storedView != null) {
       connection.send(storedView.apply(request.afterIndex()));
     } else {
-      respondToFetch(connection, request);
+      connection.send(
+          new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
     }
   }
 
+  /** Answers a client. Only clients follow a server. */
   public void respondToFetch(Connection connection, FetchView request) {
-    connection.send(
-        new ViewUpdate(view.getDeltaAfter(request.afterIndex(), configuredControllers)));
+    ClusterDelta delta = view.getDeltaAfter(request.afterIndex(), configuredControllers);
+    connection.send(new ViewUpdate(delta.withoutRules()));
     if (request.follow()) {
       followerIndexes.put(connection, Math.max(request.afterIndex(), view.getIndex()));
     } else {
@@ -160,7 +164,8 @@ public final class ViewTracker {
             return index;
           }
           connection.sendBatched(
-              updates.computeIfAbsent(index, _ -> new ViewUpdate(view.getDeltaAfter(index))));
+              updates.computeIfAbsent(
+                  index, _ -> new ViewUpdate(view.getDeltaAfter(index).withoutRules())));
           return view.getIndex();
         });
   }

@@ -1,0 +1,90 @@
+package io.gemlog.client.admin;
+
+import io.gemlog.protocol.Address;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
+import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Ping;
+import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.Role;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Asks each server until its view has reached an index, for a limited time. Owned by the loop. */
+final class ViewConfirmation {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final AdminOperation<?> operation;
+  private final long viewIndex;
+  private final Consumer<List<Integer>> next;
+  private final SortedMap<Integer, Address> pendingServers = new TreeMap<>();
+  private boolean finished;
+
+  private ViewConfirmation(
+      AdminOperation<?> operation, long viewIndex, Consumer<List<Integer>> next) {
+    this.operation = operation;
+    this.viewIndex = viewIndex;
+    this.next = next;
+  }
+
+  /** Passes to {@code next} the servers of {@code view} that did not confirm {@code viewIndex}. */
+  static void start(
+      AdminOperation<?> operation, ClusterView view, long viewIndex, Consumer<List<Integer>> next) {
+    ViewConfirmation confirmation = new ViewConfirmation(operation, viewIndex, next);
+    for (ServerInfo server : view.getServers()) {
+      if (server.hasDiskOf(server.toMember())) {
+        confirmation.pendingServers.put(server.id(), server.location().address());
+      }
+    }
+    operation.getLoop().schedule(TIMEOUT_NANOS, confirmation::finish);
+    List.copyOf(confirmation.pendingServers.keySet()).forEach(confirmation::pollServer);
+    confirmation.finishIfConfirmed();
+  }
+
+  /** Each server has its own exchange, so that a paused one delays no other's answer. */
+  private void pollServer(int serverId) {
+    Address address = pendingServers.get(serverId);
+    if (finished || address == null) {
+      return;
+    }
+    operation.exchangeMessages(
+        List.of(address),
+        new Ping(),
+        reply -> false,
+        result -> {
+          Hello sender = result.hellos().get(address);
+          if (sender != null
+              && sender.role() == Role.SERVER
+              && sender.id() == serverId
+              && result.getReplies(Pong.class).stream()
+                  .anyMatch(pong -> pong.viewIndex() >= viewIndex)) {
+            pendingServers.remove(serverId);
+            finishIfConfirmed();
+          } else {
+            operation.retryStep(() -> pollServer(serverId));
+          }
+        });
+  }
+
+  private void finishIfConfirmed() {
+    if (pendingServers.isEmpty()) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    if (!finished) {
+      finished = true;
+      next.accept(
+          pendingServers.keySet().stream()
+              .map(Partitions::getServerId)
+              .distinct()
+              .sorted()
+              .toList());
+    }
+  }
+}

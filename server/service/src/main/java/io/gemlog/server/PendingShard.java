@@ -1,0 +1,106 @@
+package io.gemlog.server;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.replication.Primary;
+import io.gemlog.server.tenant.TenantShard;
+import io.gemlog.storage.NameRange;
+import io.gemlog.storage.ShardStorage;
+import java.util.List;
+
+/** Shows a {@link PendingTail} to the quotas and prefix deletions. Owned by the loop. */
+final class PendingShard implements TenantShard {
+  private final ShardServices services;
+  private final Primary primary;
+  private final PendingTail tail;
+
+  PendingShard(ShardServices services, Primary primary, PendingTail tail) {
+    this.services = services;
+    this.primary = primary;
+    this.tail = tail;
+  }
+
+  @Override
+  public Primary getPrimary() {
+    return primary;
+  }
+
+  @Override
+  public LogState getPendingState(LogName name) {
+    return name.isSlot() ? tail.getSlots().getState(name) : tail.getPendingState(name);
+  }
+
+  @Override
+  public List<LogName> listSlots(LogName log) {
+    return tail.createSlotDeletes(log, tail.getPendingState(log)).stream()
+        .map(LogChange::name)
+        .toList();
+  }
+
+  @Override
+  public void listLogs(NameRange range, ShardStorage.Callback<NameRange.Page> callback) {
+    services.listings.addQuery(new PageListing(range, callback));
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return services.isBacklogged();
+  }
+
+  @Override
+  public void deleteLog(LogName log) {
+    primary.activate();
+    tail.appendDelete(log);
+  }
+
+  private final class PageListing implements ListingQueue.Listing {
+    private final NameRange range;
+    private final ShardStorage.Callback<NameRange.Page> callback;
+
+    PageListing(NameRange range, ShardStorage.Callback<NameRange.Page> callback) {
+      this.range = range;
+      this.callback = callback;
+    }
+
+    @Override
+    public boolean tryFinishWithoutScan() {
+      if (primary.getState() != Primary.State.SERVING) {
+        callback.onUnavailable("the primary has stopped");
+        return true;
+      }
+      NameRange.Page page = primary.getStorage().findSortedLogsInMemory(range);
+      if (page != null) {
+        callback.onResult(page);
+      }
+      return page != null;
+    }
+
+    @Override
+    public void scanStorage(Runnable onFinished) {
+      primary
+          .getStorage()
+          .scanSortedLogs(
+              range,
+              new ShardStorage.Callback<>() {
+                @Override
+                public void onResult(NameRange.Page page) {
+                  onFinished.run();
+                  callback.onResult(page);
+                }
+
+                @Override
+                public void onUnavailable(String reason) {
+                  onFinished.run();
+                  callback.onUnavailable(reason);
+                }
+              });
+    }
+
+    @Override
+    public void refuseQuery(RefusalCode code, String message) {
+      callback.onUnavailable(message);
+    }
+  }
+}

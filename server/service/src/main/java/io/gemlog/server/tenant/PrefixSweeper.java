@@ -1,0 +1,132 @@
+package io.gemlog.server.tenant;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.tenant.TenantRule.PrefixDeletion;
+import io.gemlog.replication.Primary;
+import io.gemlog.server.tenant.StepQueue.Completion;
+import io.gemlog.server.tenant.StepQueue.Outcome;
+import io.gemlog.storage.NameRange;
+import io.gemlog.storage.ShardStorage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Deletes the logs of one shard under the prefix of each {@link PrefixDeletion}, a page at a time.
+ *
+ * <p>A primary whose view has the deletion creates no such log, and every later primary's view has
+ * it too. So a listing that follows the commit of all earlier records is complete, and the shard is
+ * finished for good once the deletes of its last page have committed. Owned by the loop.
+ */
+final class PrefixSweeper implements StepQueue.Task {
+  private static final int PAGE_NAMES = 128;
+
+  private static final class Sweep {
+    final PrefixDeletion deletion;
+    String afterName = "";
+    boolean listed;
+
+    /** The next step follows the commit of this sequence. */
+    long awaitedSequence;
+
+    Sweep(PrefixDeletion deletion, long awaitedSequence) {
+      this.deletion = deletion;
+      this.awaitedSequence = awaitedSequence;
+    }
+  }
+
+  private final TenantShard shard;
+  private final Primary primary;
+  private final ClusterView view;
+  private final Runnable finishListener;
+  private final Set<PrefixDeletion> knownDeletions = new LinkedHashSet<>();
+  private final Set<PrefixDeletion> finishedDeletions = new LinkedHashSet<>();
+
+  /** In the order of service, so that a large deletion does not delay a small one. */
+  private final Deque<Sweep> sweeps = new ArrayDeque<>();
+
+  PrefixSweeper(TenantShard shard, ClusterView view, Runnable finishListener) {
+    this.shard = shard;
+    this.primary = shard.getPrimary();
+    this.view = view;
+    this.finishListener = finishListener;
+  }
+
+  /** Follows the deletions of the view, and returns whether a step is due. */
+  boolean updateDeletions() {
+    Set<PrefixDeletion> deletions = new LinkedHashSet<>(view.getTenantRules().getDeletions());
+    knownDeletions.retainAll(deletions);
+    finishedDeletions.retainAll(deletions);
+    for (PrefixDeletion deletion : deletions) {
+      if (knownDeletions.add(deletion)) {
+        sweeps.add(new Sweep(deletion, primary.getStorage().getLastSequence()));
+      }
+    }
+    return !sweeps.isEmpty();
+  }
+
+  List<Long> getFinishedIds() {
+    return finishedDeletions.stream().map(PrefixDeletion::id).toList();
+  }
+
+  @Override
+  public void runStep(Completion completion) {
+    sweeps.removeIf(sweep -> !knownDeletions.contains(sweep.deletion));
+    if (sweeps.isEmpty() || primary.getState() != Primary.State.SERVING) {
+      completion.finishStep(Outcome.IDLE);
+      return;
+    }
+    Sweep sweep = sweeps.removeFirst();
+    sweeps.addLast(sweep);
+    if (primary.getConfiguration().isSealed()) {
+      // Its listing may lack logs, and its survivors may be last copies, until `accept-loss`.
+      completion.finishStep(Outcome.RETRY_LATER);
+    } else if (primary.getStorage().getCommitSequence() < sweep.awaitedSequence) {
+      completion.finishStep(Outcome.RETRY_SOON);
+    } else if (sweep.listed) {
+      sweeps.removeLast();
+      finishedDeletions.add(sweep.deletion);
+      finishListener.run();
+      completion.finishStep(sweeps.isEmpty() ? Outcome.IDLE : Outcome.CONTINUE);
+    } else {
+      listPage(sweep, completion);
+    }
+  }
+
+  private void listPage(Sweep sweep, Completion completion) {
+    shard.listLogs(
+        new NameRange(sweep.deletion.prefix(), sweep.afterName, PAGE_NAMES),
+        new ShardStorage.Callback<>() {
+          @Override
+          public void onResult(NameRange.Page page) {
+            completion.finishStep(deletePage(sweep, page));
+          }
+
+          @Override
+          public void onUnavailable(String reason) {
+            completion.finishStep(Outcome.RETRY_LATER);
+          }
+        });
+  }
+
+  private Outcome deletePage(Sweep sweep, NameRange.Page page) {
+    if (primary.findAppendDelay() != null || (shard.isBacklogged() && !page.names().isEmpty())) {
+      return Outcome.RETRY_SOON;
+    }
+    for (LogName name : page.names()) {
+      if (view.getTenantRules().findPrefixRules(name).contains(sweep.deletion)) {
+        shard.deleteLog(name);
+      }
+      sweep.afterName = name.toString();
+    }
+    sweep.listed = page.last();
+    if (page.names().isEmpty()) {
+      return Outcome.RETRY_SOON;
+    }
+    sweep.awaitedSequence = primary.getStorage().getLastSequence();
+    return Outcome.CONTINUE;
+  }
+}
