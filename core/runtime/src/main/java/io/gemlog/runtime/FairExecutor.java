@@ -10,6 +10,14 @@ public interface FairExecutor {
   void executeFairly(Runnable task);
 
   /**
+   * Like {@link #executeFairly}, for a task that writes may wait for. Such tasks share a time of
+   * their own, so a backlog of reads and deliveries does not delay them.
+   */
+  default void executeWithPriority(Runnable task) {
+    executeFairly(task);
+  }
+
+  /**
    * Returns whether the running task of {@link #executeFairly} must return, and submit its rest.
    */
   boolean shouldYield();

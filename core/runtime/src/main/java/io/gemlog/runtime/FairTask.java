@@ -12,6 +12,11 @@ public abstract class FairTask implements Runnable {
     this.loop = loop;
   }
 
+  /** Returns whether the steps run as {@link FairExecutor#executeWithPriority} describes. */
+  protected boolean hasPriority() {
+    return false;
+  }
+
   /**
    * Does at most about 100 microseconds of work, and returns whether another step may be due.
    * Within a step, {@link #requestSteps} has no effect.
@@ -22,7 +27,11 @@ public abstract class FairTask implements Runnable {
   public final void requestSteps() {
     if (!requested) {
       requested = true;
-      loop.executeFairly(this);
+      if (hasPriority()) {
+        loop.executeWithPriority(this);
+      } else {
+        loop.executeFairly(this);
+      }
     }
   }
 

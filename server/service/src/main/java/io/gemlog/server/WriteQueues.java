@@ -114,6 +114,11 @@ final class WriteQueues extends FairTask {
   }
 
   @Override
+  protected boolean hasPriority() {
+    return true;
+  }
+
+  @Override
   protected boolean runStep() {
     if (readyQueues.isEmpty()) {
       return false;

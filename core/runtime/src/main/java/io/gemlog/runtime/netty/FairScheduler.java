@@ -23,6 +23,10 @@ final class FairScheduler {
   static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final LongSupplier clock;
+
+  /** Input and waiting writes. Behind the other tasks, they would wait for a whole round. */
+  private final Queue<Runnable> priorityTasks = new ArrayDeque<>();
+
   private final Queue<Runnable> newTasks = new ArrayDeque<>();
 
   /**
@@ -45,8 +49,12 @@ final class FairScheduler {
     (task.equals(runningTask) ? backlog : newTasks).add(task);
   }
 
+  void addPriorityTask(Runnable task) {
+    priorityTasks.add(task);
+  }
+
   boolean hasTasks() {
-    return !newTasks.isEmpty() || !backlog.isEmpty();
+    return !priorityTasks.isEmpty() || !newTasks.isEmpty() || !backlog.isEmpty();
   }
 
   /**
@@ -64,14 +72,15 @@ final class FairScheduler {
   }
 
   /**
-   * Gives each new task a quantum. The backlog then runs for as long as the rest of the iteration
+   * Gives each task with priority, and then each new task, a quantum. The backlog then runs for as long as the rest of the iteration
    * took, so a long task delays a quiet loop little, and gets its share of a busy one.
    */
   void runSlice() {
     inputStarted = false;
     if (hasTasks()) {
       boolean hadBacklog = !backlog.isEmpty();
-      long nowNanos = runTasks(newTasks, clock.getAsLong(), MAX_SLICE_NANOS);
+      long nowNanos = runTasks(priorityTasks, clock.getAsLong(), MAX_SLICE_NANOS);
+      nowNanos = runTasks(newTasks, nowNanos, MAX_SLICE_NANOS);
       long shareNanos =
           Math.min(Math.max(QUANTUM_NANOS, nowNanos - sliceEndNanos), MAX_BACKLOG_NANOS);
       sliceEndNanos = runTasks(backlog, nowNanos, hadBacklog ? shareNanos : 0);

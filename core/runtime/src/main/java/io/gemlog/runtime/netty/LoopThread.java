@@ -130,6 +130,12 @@ final class LoopThread implements FairExecutor {
     fairScheduler.addTask(task);
   }
 
+  @Override
+  public void executeWithPriority(Runnable task) {
+    checkCurrentThread();
+    fairScheduler.addPriorityTask(task);
+  }
+
   void schedule(long delayNanos, Runnable task) {
     checkCurrentThread();
     nettyLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);

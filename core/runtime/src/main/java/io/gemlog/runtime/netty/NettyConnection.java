@@ -640,7 +640,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void holdInput(HeldInput input) {
     heldInput = input;
     updateAutoRead();
-    loop.executeFairly(this::resumeInput);
+    loop.executeWithPriority(this::resumeInput);
   }
 
   private void resumeInput() {

@@ -143,6 +143,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void executeWithPriority(Runnable task) {
+    loop.executeWithPriority(task);
+  }
+
+  @Override
   public boolean shouldYield() {
     return loop.shouldYield();
   }

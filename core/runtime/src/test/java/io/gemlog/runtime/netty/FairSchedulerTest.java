@@ -31,6 +31,25 @@ class FairSchedulerTest {
   }
 
   @Test
+  void runsAPriorityTaskAheadOfALongRound() {
+    IntStream.range(0, 10 * QUANTA_PER_SLICE).forEach(this::addInfiniteTask);
+    scheduler.addPriorityTask(() -> executedTaskIds.add(-1));
+
+    assertThat(runSliceAfter(0)).startsWith(-1).hasSize(1 + QUANTA_PER_SLICE);
+  }
+
+  @Test
+  void priorityTasksDoNotStarveTheOthers() {
+    IntStream.range(0, 10 * QUANTA_PER_SLICE)
+        .forEach(index -> scheduler.addPriorityTask(() -> nowNanos += QUANTUM_NANOS));
+    addInfiniteTask(0);
+    long startNanos = nowNanos;
+
+    assertThat(runSliceAfter(0)).containsExactly(0);
+    assertThat(nowNanos - startNanos).isEqualTo(MAX_SLICE_NANOS + QUANTUM_NANOS);
+  }
+
+  @Test
   void givesTheBacklogOneQuantumPerSliceOnAnIdleLoop() {
     IntStream.range(0, 3).forEach(this::addInfiniteTask);
 
