@@ -43,6 +43,12 @@ final class RunningReads extends FairTask {
     requestSteps();
   }
 
+  /** Behind a long round of deliveries, the workers would be idle most of the time. */
+  @Override
+  protected boolean hasPriority() {
+    return true;
+  }
+
   @Override
   protected boolean runStep() {
     boolean due = count < maxCount && !waitingSchedulers.isEmpty();

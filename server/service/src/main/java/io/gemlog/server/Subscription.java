@@ -217,7 +217,35 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private void startDeliveries() {
     violationSearch = null;
     phase = Phase.DELIVERING;
+    deliverFromMemory();
     readIfBehind();
+  }
+
+  /**
+   * Closes a short gap without waiting for a turn, during which a busy log would open the next. See
+   * journal/catch-up-after-a-failover.md.
+   */
+  private void deliverFromMemory() {
+    QueryScheduler queries = session.getQueries();
+    if (phase != Phase.DELIVERING || creditBytes <= 0 || !queries.admitsBypass()) {
+      return;
+    }
+    LogState state = logs.getLogState(name);
+    long lastEntryNumber = state.lastEntryNumber();
+    if (nextEntryNumber > lastEntryNumber || isTrimmedIn(state) || logs.isSealed(name)) {
+      return;
+    }
+    List<Entry> found =
+        storage.findEntriesInMemory(name, nextEntryNumber, lastEntryNumber, getMaxPageBytes());
+    List<Entry> entries = found == null ? List.of() : logs.cutAtLostEntry(found);
+    if (!entries.isEmpty() && queries.isWritable(Entry.getCostBytes(entries))) {
+      advancePast(entries);
+      sendDelivery(entries, lastEntryNumber, feeds.historyMark.get());
+    }
+  }
+
+  private int getMaxPageBytes() {
+    return (int) Math.min(creditBytes, session.getQueries().getMaxDeliveryBytes());
   }
 
   private void searchForViolation() {
@@ -416,7 +444,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     } else if (nextEntryNumber > state.lastEntryNumber()) {
       onResult(List.of());
     } else {
-      int maxBytes = (int) Math.min(creditBytes, session.getQueries().getMaxDeliveryBytes());
+      int maxBytes = getMaxPageBytes();
       List<Entry> shared =
           requireNonNull(feed)
               .findSharedEntries(
@@ -449,6 +477,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       long endNumber = logs.getLogState(name).lastEntryNumber() + (logs.isSealed(name) ? 1 : 0);
       advancePast(entries);
       sendDelivery(entries, endNumber, feeds.historyMark.get());
+      deliverFromMemory();
     }
     finishRead(costBytes);
   }

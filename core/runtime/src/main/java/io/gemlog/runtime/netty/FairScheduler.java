@@ -72,8 +72,9 @@ final class FairScheduler {
   }
 
   /**
-   * Gives each task with priority, and then each new task, a quantum. The backlog then runs for as long as the rest of the iteration
-   * took, so a long task delays a quiet loop little, and gets its share of a busy one.
+   * Gives each task with priority, and then each new task, a quantum. The backlog then runs for as
+   * long as the rest of the iteration took, so a long task delays a quiet loop little, and gets its
+   * share of a busy one.
    */
   void runSlice() {
     inputStarted = false;
