@@ -31,6 +31,10 @@ import java.util.stream.Collectors;
 public final class LaunchOptions {
   private static final String MAIN_CLASS = "io.gemlog.cli.GemlogCommand";
   private static final long MIN_SERVER_MEMORY_BYTES = 512 << 20;
+
+  /** A server that shares the cores with other nodes sizes itself for this many. */
+  private static final int MAX_SHARED_CORE_COUNT = 2;
+
   private static final Predicate<String> SELECTS_COLLECTOR =
       Pattern.compile("-XX:\\+Use\\w+GC").asMatchPredicate();
 
@@ -147,25 +151,23 @@ public final class LaunchOptions {
     } else if (Files.exists(cache)) {
       command.add("-XX:AOTCache=" + cache);
     }
-    command.addAll(getJvmOptions(id.role()));
+    command.addAll(getJvmOptions(id));
     command.addAll(List.of("-cp", classPath));
     command.addAll(
         List.of(MAIN_CLASS, id.role() == Role.SERVER ? serverCommand : id.role().toString()));
     Map<String, String> flags = new TreeMap<>(nodeSettings);
-
     flags.putAll(settings.getOrDefault(id.role(), Map.of()));
     flags.forEach((name, value) -> command.add("--" + name + "=" + value));
     ProcessBuilder builder = new ProcessBuilder(command);
     // Otherwise glibc keeps the memory of freed socket buffers.
     builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "1048576");
-    if (!cores.containsKey(id)) {
-      builder.environment().putIfAbsent("GEMLOG_PARTITIONS", "1"); // The nodes share the cores.
-    }
+
     builder.environment().putAll(environments.getOrDefault(id, Map.of()));
     return builder;
   }
 
-  private List<String> getJvmOptions(Role role) {
+  private List<String> getJvmOptions(NodeId id) {
+    Role role = id.role();
     List<String> overrides = new ArrayList<>(jvmOptions.getOrDefault(role, List.of()));
     Pattern.compile("\\S+")
         .matcher(System.getenv().getOrDefault("GEMLOG_JAVA_OPTIONS", ""))
@@ -175,6 +177,12 @@ public final class LaunchOptions {
     options.addAll(readJvmOptions(role.toString()));
     if (role == Role.SERVER) {
       options.add("-XX:MaxRAM=" + getServerMemoryBytes());
+      int coreCount =
+          cores.containsKey(id)
+              ? cores.get(id).size()
+              : Math.min(MAX_SHARED_CORE_COUNT, Runtime.getRuntime().availableProcessors());
+      options.add("-XX:ActiveProcessorCount=" + coreCount);
+      options.add("-XX:ErgoHeapSizeLimit=" + Math.clamp(coreCount, 4, 31) + "g");
     }
     if (role == Role.SERVER && areHugePagesOptional()) {
       options.add("-XX:+UseTransparentHugePages");
