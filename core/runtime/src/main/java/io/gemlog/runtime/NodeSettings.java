@@ -34,7 +34,7 @@ public final class NodeSettings {
               "partitions",
               Setting.AUTOMATIC,
               "Event loops, each with its own part of the data directory. By default, one for every"
-                  + " two cores and each GiB of heap, up to 16. The count never falls.")
+                  + " 1.5 cores and each GiB of heap, up to 16. The count never falls.")
           .withAutomaticValue(settings -> "1");
 
   /** The index of the partition that these settings are for. An operator cannot set it. */

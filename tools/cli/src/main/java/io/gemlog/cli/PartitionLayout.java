@@ -10,8 +10,8 @@ import java.nio.file.Path;
 
 /** How many partitions a server runs, and where their files are. See journal/partitions.md. */
 final class PartitionLayout {
-  /** The second core is for the partition's workers, the collector and the HTTP API. */
-  private static final int CORES_PER_PARTITION = 2;
+  /** A saturated partition needs a core for its loop, and up to half of one for its workers. */
+  private static final double CORES_PER_PARTITION = 1.5;
 
   private static final long MIN_HEAP_BYTES_PER_PARTITION = 1 << 30;
   private static final int MAX_AUTOMATIC_COUNT = 16;
@@ -38,7 +38,9 @@ final class PartitionLayout {
     int count =
         settings.isAutomatic(NodeSettings.PARTITIONS)
             ? Math.clamp(
-                Math.min(coreCount / CORES_PER_PARTITION, heapBytes / MIN_HEAP_BYTES_PER_PARTITION),
+                Math.min(
+                    (long) (coreCount / CORES_PER_PARTITION),
+                    heapBytes / MIN_HEAP_BYTES_PER_PARTITION),
                 1,
                 Math.min(maxCount, MAX_AUTOMATIC_COUNT))
             : settings.get(NodeSettings.PARTITIONS);
