@@ -131,3 +131,62 @@ test("a page of an unlisted origin cannot open a WebSocket", async () => {
   });
   await expect(once(socket, "open")).rejects.toThrow("403");
 });
+
+async function openAdmin() {
+  const token = await cluster.createToken("backend", "admin");
+  return openClient(url, { getToken: () => token }).tenants;
+}
+
+test("a revocation ends the subscriptions of an exact grant, until a later token", async () => {
+  const createToken = () =>
+    cluster.createToken("eve", "read,append", "--log=docs/7");
+  let token = await createToken();
+  const client = openClient(url, { getToken: () => token });
+  const subscription = recordSubscription(client, "docs/7");
+  await client.append("docs/7", "a");
+  await pollValue(() => subscription.texts).toEqual(["a"]);
+  await expect(client.read("docs/70")).rejects.toMatchObject({
+    code: "forbidden",
+  });
+
+  const change = await (await openAdmin()).revokeSubject("eve");
+
+  expect(change.unconfirmedServers).toEqual([]);
+  await pollValue(() => subscription.errors).toMatchObject([
+    { code: "unauthorized" },
+  ]);
+  token = await createToken();
+  expect((await client.read("docs/7")).entries).toHaveLength(1);
+});
+
+test("a quota rejects appends, a rate delays them, and a deletion frees the prefix", async () => {
+  const tenants = await openAdmin();
+  const token = await cluster.createToken(
+    "ada",
+    "read,append,manage",
+    "--prefix=acme/",
+  );
+  const client = openClient(url, { getToken: () => token });
+  await client.append("acme/1", "a");
+  await tenants.setQuota("acme/", { maxLogs: 1, bytesPerSecond: 1000 });
+  const states: string[] = [];
+  client.addStatusListener(({ state }) => states.push(state));
+
+  await expect(client.append("acme/2", "a")).rejects.toMatchObject({
+    code: "quota-exceeded",
+  });
+  await client.append("acme/1", new Uint8Array(4000));
+  await client.append("acme/1", "b");
+  expect(states).toEqual([]);
+  expect(await tenants.getUsage("acme/")).toMatchObject({
+    logCount: 1,
+    limits: { maxLogs: 1, maxBytes: null },
+  });
+
+  await expect(client.tenants.deletePrefix("acme")).rejects.toMatchObject({
+    code: "forbidden",
+  });
+  await client.tenants.deletePrefix("acme/");
+  await client.append("acme/2", "a");
+  expect(await client.list("acme/")).toEqual(["acme/2"]);
+});

@@ -43,6 +43,7 @@ import {
   parseSnapshotList,
 } from "./snapshots.js";
 import { StatusTracker } from "./status-tracker.js";
+import { TenantAdmin } from "./tenants.js";
 import { addAbortListener, sleep } from "./timing.js";
 import { TokenCache } from "./token-cache.js";
 import type {
@@ -93,6 +94,13 @@ const READ_OPTIONS = [
  * `OutcomeUnknownError`.
  */
 export class GemlogClient {
+  /** Revocations, quotas, usage and the deletion of prefixes. */
+  readonly tenants = new TenantAdmin({
+    sendRead: (request, options) => this.sendRead(request, options),
+    sendWrite: (request, options, successCodes) =>
+      this.sendWrite(request, options, successCodes),
+  });
+
   private readonly lifetime = new AbortController();
   private readonly statusTracker = new StatusTracker();
   private readonly requests: Operations;

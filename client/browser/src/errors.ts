@@ -27,6 +27,8 @@ export type RejectionCode =
   | "invalid"
   | "not-found"
   | "offset-beyond-end"
+  | "prefix-deleting"
+  | "quota-exceeded"
   | "sealed"
   | "slow-sender"
   | "snapshot-exists"

@@ -3,6 +3,7 @@
 import {
   checkInteger,
   ConflictError,
+  hasCode,
   RejectedError,
   TrimmedError,
   type GemlogError,
@@ -52,8 +53,19 @@ export function isSuccess({ status }: HttpResponse): boolean {
   return status < 300;
 }
 
-export function isRetryable({ status }: HttpResponse): boolean {
-  return RETRYABLE_STATUSES.includes(status);
+export function isRetryable(response: HttpResponse): boolean {
+  return (
+    RETRYABLE_STATUSES.includes(response.status) &&
+    !isLimitedBy(response, "quota-exceeded")
+  );
+}
+
+/** Returns whether the response is the refusal of a quota, which every server would give. */
+export function isLimitedBy(
+  response: HttpResponse,
+  code: "quota-exceeded" | "rate-limited",
+): boolean {
+  return response.status === 429 && hasCode(parseError(response), code);
 }
 
 export function encodeName(parameter: string, name: string): string {

@@ -7,4 +7,5 @@ export {
   TrimmedError,
   type RejectionCode,
 } from "./errors.js";
+export type { TenantAdmin } from "./tenants.js";
 export type * from "./types.js";

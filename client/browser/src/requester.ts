@@ -3,6 +3,7 @@ import type { Connector } from "./connector.js";
 import { hasCode, OutcomeUnknownError } from "./errors.js";
 import { Hedger } from "./hedger.js";
 import {
+  isLimitedBy,
   isRetryable,
   isSuccess,
   parseError,
@@ -90,6 +91,7 @@ export class Requester {
       tokenRefreshed = false; // The token may expire before the next attempt.
       if (
         response &&
+        !isLimitedBy(response, "rate-limited") &&
         ++refusalCount >= REFUSALS_BEFORE_FAILOVER &&
         !connection.isTransferring()
       ) {

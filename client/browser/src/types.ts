@@ -212,3 +212,25 @@ export interface ClientStatus {
   /** Why the client is `offline` or `closed`, or why it is `connecting` again. */
   error?: Error;
 }
+
+/** An absent or null limit is none. */
+export interface QuotaLimits {
+  maxLogs?: number | null;
+  maxBytes?: number | null;
+  bytesPerSecond?: number | null;
+}
+
+export interface PrefixUsage {
+  prefix: string;
+  logCount: number;
+  bytes: number;
+  /** Those of exactly this prefix. */
+  limits: Required<QuotaLimits>;
+}
+
+/** A change that the controllers have stored. */
+export interface RuleChange {
+  message: string;
+  /** Those that did not confirm it within 2 s. */
+  unconfirmedServers: string[];
+}

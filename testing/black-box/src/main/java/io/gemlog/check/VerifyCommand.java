@@ -36,6 +36,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import io.gemlog.client.admin.AdminClient;
 
 /** The {@code gemlog verify} command. */
 @Command(
@@ -46,6 +47,7 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   private static final int CONTROLLER_COUNT = 3;
   private static final int MAX_LOG_COUNT = 1000;
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TIME_BETWEEN_FAULTS = Duration.ofMillis(500);
 
   @Spec
@@ -134,10 +136,11 @@ public final class VerifyCommand implements Callable<Integer> {
     try (GemlogClient client = clientOptions.connect()) {
       client.getLastEntryNumber("verify").join(); // Fails at once if the addresses are wrong.
     }
-    try (Workload workload =
+    try (AdminClient admin = clientOptions.connectAdmin();
+        Workload workload =
         createWorkload(
             clientOptions.createClientBuilder(), clientOptions.getBootstrapAddresses())) {
-      startLoad(workload);
+      startLoad(workload, admin);
       printProgress("Recording for %d s with seed=%d", duration.toSeconds(), seed);
       Thread.sleep(duration);
       return checkHistory(workload, List.of(), List.of());
@@ -146,10 +149,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private int verifyLocalCluster(LocalCluster cluster) throws IOException, InterruptedException {
     List<Address> servers = cluster.getBootstrapAddresses();
-    try (Workload workload = createWorkload(GemlogClient.builder(servers), servers);
+    try (AdminClient admin = cluster.connectAdmin(ADMIN_TIMEOUT);
+        Workload workload = createWorkload(GemlogClient.builder(servers), servers);
         FaultInjector injector =
             new FaultInjector(cluster, workload, minReplicas, new Random(seed))) {
-      startLoad(workload);
+      startLoad(workload, admin);
       printProgress("Recording with seed=%d", seed);
       return checkHistory(workload, injectFaults(injector), cluster.getNodes());
     }
@@ -159,8 +163,9 @@ public final class VerifyCommand implements Callable<Integer> {
     return new Workload(clientBuilder, httpDisabled ? List.of() : servers, seed);
   }
 
-  private void startLoad(Workload workload) {
+  private void startLoad(Workload workload, AdminClient admin) {
     workload.startUsers(logCount);
+    workload.startTenantUser(admin.getTenants());
     if (floodsEnabled) {
       workload.startFloods();
     }

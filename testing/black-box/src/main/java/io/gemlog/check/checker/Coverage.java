@@ -55,6 +55,7 @@ public record Coverage(Map<Promise, String> gaps) {
               "no read of properties succeeded");
       case SNAPSHOTS -> require(!history.snapshotChecks().isEmpty(), "no snapshot was compared");
       case CHANGE_FEED -> require(!history.feedChecks().isEmpty(), "no change was compared");
+      case TENANTS -> require(!history.tenantChecks().isEmpty(), "no tenant was compared");
       case COPY_COUNT ->
           requireOperation(
               history,

@@ -56,6 +56,9 @@ public final class HistoryChecker {
     history.feedChecks().stream()
         .filter(check -> check.violation() != null)
         .forEach(check -> violations.addViolation(Promise.CHANGE_FEED, check.log(), "%s", check));
+    history.tenantChecks().stream()
+        .filter(check -> check.violation() != null)
+        .forEach(check -> violations.addViolation(Promise.TENANTS, check.prefix(), "%s", check));
     history.faults().forEach(fault -> checkFault(fault, history.operations(), violations));
     history
         .operations()

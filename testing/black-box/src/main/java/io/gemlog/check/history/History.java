@@ -13,5 +13,6 @@ public record History(
     List<SubscriptionTrace> subscriptions,
     List<SnapshotCheck> snapshotChecks,
     List<FeedCheck> feedChecks,
+    List<TenantCheck> tenantChecks,
     List<FaultWindow> faults,
     long finalReadNanos) {}

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import io.gemlog.check.history.TenantCheck;
 
 /** Collects a history from any number of threads. */
 public final class Recorder {
@@ -28,6 +29,7 @@ public final class Recorder {
   private final Queue<CompletableFuture<Operation>> operations = new ConcurrentLinkedQueue<>();
   private final Queue<RecordingSubscriber> subscribers = new ConcurrentLinkedQueue<>();
   private final Queue<SnapshotCheck> snapshotChecks = new ConcurrentLinkedQueue<>();
+  private final Queue<TenantCheck> tenantChecks = new ConcurrentLinkedQueue<>();
   private final Queue<FeedCheck> feedChecks = new ConcurrentLinkedQueue<>();
 
   /** Returns the time since the start of the history. */
@@ -76,6 +78,10 @@ public final class Recorder {
     feedChecks.add(check);
   }
 
+  void recordTenantCheck(TenantCheck check) {
+    tenantChecks.add(check);
+  }
+
   List<RecordingSubscriber> getSubscribers() {
     return List.copyOf(subscribers);
   }
@@ -91,6 +97,7 @@ public final class Recorder {
         subscribers.stream().map(RecordingSubscriber::getTrace).toList(),
         List.copyOf(snapshotChecks),
         List.copyOf(feedChecks),
+        List.copyOf(tenantChecks),
         faults,
         finalReadNanos);
   }

@@ -97,7 +97,7 @@ public final class SnapshotUser {
     }
   }
 
-  private static Throwable unwrapFailure(Throwable failure) {
+  static Throwable unwrapFailure(Throwable failure) {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
         : failure;

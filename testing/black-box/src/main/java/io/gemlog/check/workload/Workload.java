@@ -35,6 +35,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import io.gemlog.check.history.TenantCheck;
+import io.gemlog.client.admin.TenantAdmin;
 
 /**
  * Independent clients that use new logs under a unique prefix, each user on a virtual thread. One
@@ -181,6 +183,32 @@ public final class Workload implements AutoCloseable {
         .join();
     for (ChangedLog state : user.listAwaitedStates()) {
       recorder.recordFeedCheck(new FeedCheck(state.log(), "a subscription lacks " + state));
+    }
+  }
+
+  /** Starts a tenant with a quota of its own, which it removes at the end. */
+  public void startTenantUser(TenantAdmin tenants) {
+    String stem = prefix.replaceFirst("/$", "-tenant");
+    var user =
+        new TenantUser(
+            clients.get(2).client(),
+            tenants,
+            stem,
+            () -> false,
+            seeds.split(),
+            recorder::recordTenantCheck);
+    startLoop(SHORT_LOG_PAUSE, _ -> user.performStep().join());
+    loops.add(loops.removeLast().thenRun(() -> awaitSettledUsage(user, stem)));
+  }
+
+  private void awaitSettledUsage(TenantUser user, String stem) {
+    Instant deadline = Instant.now().plus(Recorder.OUTCOME_TIMEOUT);
+    while (user.findUnsettledReason() != null && Instant.now().isBefore(deadline)) {
+      user.compareUsage().join();
+      LockSupport.parkNanos(SHORT_LOG_PAUSE.toNanos());
+    }
+    if (user.findUnsettledReason() != null) {
+      recorder.recordTenantCheck(new TenantCheck(stem, user.findUnsettledReason()));
     }
   }
 

@@ -25,6 +25,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import io.gemlog.check.workload.TenantUser;
+import io.gemlog.client.admin.AdminClient;
+import org.jspecify.annotations.Nullable;
 
 /** Clients that call a random mix of operations on a few logs, some far busier than the rest. */
 public final class Workload {
@@ -52,6 +55,7 @@ public final class Workload {
   private final List<FeedUser> feedUsers = new ArrayList<>();
   private final int maxFillerBytes;
   private final int maxIntervalMillis;
+  private @Nullable TenantUser tenantUser;
   private int createdClientCount;
   private boolean stopped;
   private boolean anyShardSalvaged;
@@ -112,6 +116,9 @@ public final class Workload {
     for (int remaining = choices.drawInt(0, 2); remaining > 0; remaining--) {
       startFeedUser(choices.drawElement(machines).getProcess());
     }
+    if (choices.drawBoolean(0.5)) {
+      startTenantUser(choices.drawElement(machines).getProcess());
+    }
   }
 
   private GemlogClient createPlainClient(SimulatedProcess process) {
@@ -138,6 +145,37 @@ public final class Workload {
                     () -> Invariant.CHANGE_FEED.check(check.violation() == null, "%s", check)));
     feedUsers.add(user);
     runSteps(process, user::performStep);
+  }
+
+  private void startTenantUser(SimulatedProcess process) {
+    Duration timeout = choices.drawMillis(5_000, 15_000);
+    TenantUser user =
+        new TenantUser(
+            createPlainClient(process),
+            new AdminClient(process, process.getNetwork(), bootstrapAddresses, timeout).getTenants(),
+            "tenant",
+            () -> anyShardSalvaged,
+            choices.random(),
+            check ->
+                Callbacks.runChecks(
+                    simulation,
+                    () -> Invariant.TENANTS.check(check.violation() == null, "%s", check)));
+    tenantUser = user;
+    runTenantSteps(process, user);
+  }
+
+  /** Once the workload has stopped, the steps compare the usage until that has settled. */
+  private void runTenantSteps(SimulatedProcess process, TenantUser user) {
+    Runnable nextStep =
+        () ->
+            simulation.schedule(
+                choices.drawMillis(1, maxIntervalMillis / 2), () -> runTenantSteps(process, user));
+    if (!stopped || user.findUnsettledReason() != null) {
+      process.runNow(
+          () -> {
+            var _ = (stopped ? user.compareUsage() : user.performStep()).thenRun(nextStep);
+          });
+    }
   }
 
   /** Permits the change feed to be sealed, and to refuse its cursors. */
@@ -205,6 +243,9 @@ public final class Workload {
     }
     for (FeedUser user : feedUsers) {
       user.listAwaitedStates().forEach(state -> descriptions.add("a change feed lacks " + state));
+    }
+    if (tenantUser != null && tenantUser.findUnsettledReason() != null) {
+      descriptions.add("a tenant's usage is wrong: " + tenantUser.findUnsettledReason());
     }
     return descriptions;
   }

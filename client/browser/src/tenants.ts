@@ -1,0 +1,118 @@
+import { checkInteger, type RejectionCode } from "./errors.js";
+import { encodeName, type HttpRequest, type HttpResponse } from "./http-api.js";
+import { decodeText } from "./messages.js";
+import { checkOptions } from "./options.js";
+import { sleep } from "./timing.js";
+import type {
+  PrefixUsage,
+  QuotaLimits,
+  RequestOptions,
+  RuleChange,
+} from "./types.js";
+
+type Options = Pick<RequestOptions, "signal">;
+
+/** Sends a request that is safe to repeat, until a retry would not change its outcome. */
+export interface TenantTransport {
+  sendRead(request: HttpRequest, options?: Options): Promise<HttpResponse>;
+  sendWrite(
+    request: HttpRequest,
+    options?: Options,
+    successCodes?: RejectionCode[],
+  ): Promise<HttpResponse | undefined>;
+}
+
+interface DeletionStatus {
+  running: boolean;
+  version: string;
+}
+
+const LIMIT_NAMES = ["maxLogs", "maxBytes", "bytesPerSecond"] as const;
+const POLL_INTERVAL_MILLIS = 1000;
+
+/** Revokes subjects, and limits, measures and deletes prefixes. All but `deletePrefix` need `admin`. */
+export class TenantAdmin {
+  /** @internal */
+  constructor(private readonly transport: TenantTransport) {}
+
+  /** Invalidates the tokens of `subject` that were issued until now, or have no `iat`. */
+  async revokeSubject(subject: string, options?: Options): Promise<RuleChange> {
+    checkOptions("revokeSubject", options, ["signal"]);
+    const target = `/v1/revoke?subject=${encodeName("subject", subject)}`;
+    return this.changeRules({ method: "POST", target }, options);
+  }
+
+  /** Replaces all limits of `prefix`. Without any, it removes the quota. */
+  async setQuota(
+    prefix: string,
+    limits: QuotaLimits,
+    options?: Options,
+  ): Promise<RuleChange> {
+    checkOptions("setQuota", limits, LIMIT_NAMES);
+    checkOptions("setQuota", options, ["signal"]);
+    const query = LIMIT_NAMES.map((name) => {
+      const value = limits[name] ?? undefined;
+      return value === undefined
+        ? ""
+        : `&${name}=${checkInteger(name, value, 0)}`;
+    }).join("");
+    return this.changeRules(
+      {
+        method: query === "" ? "DELETE" : "PUT",
+        target: formatTarget("quota", prefix) + query,
+      },
+      options,
+    );
+  }
+
+  /** Returns the logs and bytes under any prefix, and its limits. */
+  async getUsage(prefix: string, options?: Options): Promise<PrefixUsage> {
+    checkOptions("getUsage", options, ["signal"]);
+    return this.readJson(formatTarget("usage", prefix), options);
+  }
+
+  /**
+   * Deletes every log under `prefix`, with `manage` on all of it. The servers finish this even if
+   * the call is aborted. A delayed attempt never deletes a log that is created after the result.
+   */
+  async deletePrefix(prefix: string, options?: Options): Promise<void> {
+    checkOptions("deletePrefix", options, ["signal"]);
+    const target = formatTarget("deletion", prefix);
+    const getStatus = () => this.readJson<DeletionStatus>(target, options);
+    let response: HttpResponse | undefined;
+    while (!response) {
+      const { version } = await getStatus();
+      response = await this.transport.sendWrite(
+        { method: "POST", target: `${target}&version=${version}` },
+        options,
+        ["version-changed"],
+      );
+    }
+    while (response.status === 202 && (await getStatus()).running) {
+      await sleep(
+        POLL_INTERVAL_MILLIS,
+        options?.signal ?? new AbortController().signal,
+      );
+    }
+  }
+
+  private async changeRules(
+    request: HttpRequest,
+    options?: Options,
+  ): Promise<RuleChange> {
+    const response = await this.transport.sendWrite(request, options);
+    return JSON.parse(decodeText(response!.body)) as RuleChange;
+  }
+
+  private async readJson<T>(target: string, options?: Options): Promise<T> {
+    const response = await this.transport.sendRead(
+      { method: "GET", target },
+      options,
+    );
+    return JSON.parse(decodeText(response.body)) as T;
+  }
+}
+
+function formatTarget(resource: string, prefix: string): string {
+  return `/v1/${resource}?prefix=${prefix === "" ? "" : encodeName("prefix", prefix)}`;
+}
