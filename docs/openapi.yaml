@@ -414,6 +414,74 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Changes" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/quota:
+    parameters:
+      - $ref: "#/components/parameters/tenantPrefix"
+    put:
+      operationId: setQuota
+      summary: Replace all limits of a prefix
+      parameters:
+        - { name: maxLogs, in: query, schema: { type: integer, minimum: 0 } }
+        - { name: maxBytes, in: query, schema: { type: integer, minimum: 0 } }
+        - name: bytesPerSecond
+          in: query
+          schema: { type: integer, minimum: 1 }
+      responses:
+        "200": { $ref: "#/components/responses/RuleChange" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeQuota
+      summary: Remove all limits of a prefix
+      responses:
+        "200": { $ref: "#/components/responses/RuleChange" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Measure the logs and bytes under a prefix
+      parameters:
+        - $ref: "#/components/parameters/tenantPrefix"
+      responses:
+        "200":
+          description: The fields prefix, logCount, bytes and limits. See tenants.md.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/revoke:
+    post:
+      operationId: revokeSubject
+      summary: Invalidate the tokens of a subject that were issued until now
+      parameters:
+        - { name: subject, in: query, required: true, schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/RuleChange" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/deletion:
+    parameters:
+      - $ref: "#/components/parameters/tenantPrefix"
+    get:
+      operationId: getDeletion
+      summary: Show whether the prefix is being deleted
+      responses:
+        "200":
+          description: The fields running and version.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: deletePrefix
+      summary: Delete every log under the prefix, or wait for the running deletion
+      parameters:
+        - name: version
+          in: query
+          description: That of a GET. If a deletion may have ended since, the request gets 412 with the code version-changed.
+          schema: { type: string }
+      responses:
+        "202": { description: The servers continue to delete. }
+        "204": { description: The prefix has no log. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/presence/{name}:
     post:
       operationId: joinPresence
@@ -439,6 +507,11 @@ components:
       scheme: bearer
       description: Required by a node with TLS credentials.
   parameters:
+    tenantPrefix:
+      name: prefix
+      in: query
+      required: true
+      schema: { type: string }
     awareness:
       name: awareness
       in: query
@@ -522,6 +595,11 @@ components:
         "*/*":
           schema: { type: string, format: binary }
   responses:
+    RuleChange:
+      description: The controllers have stored the change. The fields are message and unconfirmedServers.
+      content:
+        application/json:
+          schema: { type: object }
     Changes:
       description: One page. A cursor that a restore or a loss has invalidated gets 410 instead.
       content:
@@ -569,8 +647,8 @@ components:
         | 410 | trimmed, deleted, history-changed, other-cluster |
         | 412 | precondition-failed, fenced |
         | 413, 414, 431 | too-large |
-        | 423 | sealed |
-        | 429 | too-many-readers |
+        | 423 | sealed, prefix-deleting |
+        | 429 | too-many-readers, quota-exceeded, rate-limited |
         | 500 | internal (outcome unknown) |
         | 503 | overloaded, unavailable |
         | 504 | outcome-unknown |

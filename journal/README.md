@@ -16,6 +16,7 @@ One entry for each design decision, with the options, their measurements and the
 - [The identity of a log in offsets and cursors](log-identity.md)
 - [Snapshots, versions and retention](snapshots.md)
 - [The writer fence](writer-fence.md)
+- [Grants, revocation, quotas and deleting a prefix](tenants.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The whole recovery history](recovery-archive.md)
 - [Records that a salvage can neither prove nor refute](unconfirmed-records.md)

@@ -9,6 +9,7 @@ import io.gemlog.check.history.History;
 import io.gemlog.check.workload.Workload;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.ClientOptions;
 import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.LaunchOptions;
@@ -36,7 +37,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import io.gemlog.client.admin.AdminClient;
 
 /** The {@code gemlog verify} command. */
 @Command(
@@ -138,8 +138,8 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     try (AdminClient admin = clientOptions.connectAdmin();
         Workload workload =
-        createWorkload(
-            clientOptions.createClientBuilder(), clientOptions.getBootstrapAddresses())) {
+            createWorkload(
+                clientOptions.createClientBuilder(), clientOptions.getBootstrapAddresses())) {
       startLoad(workload, admin);
       printProgress("Recording for %d s with seed=%d", duration.toSeconds(), seed);
       Thread.sleep(duration);

@@ -1,12 +1,13 @@
 package io.gemlog.check.workload;
 
-import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.FaultWindow;
+import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
 import io.gemlog.check.history.SnapshotCheck;
+import io.gemlog.check.history.TenantCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -16,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import io.gemlog.check.history.TenantCheck;
 
 /** Collects a history from any number of threads. */
 public final class Recorder {

@@ -1,5 +1,7 @@
 package io.gemlog.check.workload;
 
+import static io.gemlog.check.workload.SnapshotUser.unwrapFailure;
+
 import io.gemlog.check.history.TenantCheck;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.OutcomeUnknownException;
@@ -21,7 +23,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import static io.gemlog.check.workload.SnapshotUser.unwrapFailure;
 
 /**
  * The only writer of a tenant's logs and of one log of a neighbor, whose name differs only in the
@@ -251,7 +252,8 @@ public final class TenantUser {
           } else if (cause != null
               && !hasEnded()
               && !(cause instanceof OutcomeUnknownException)
-              && (!(cause instanceof RejectedException) || hasReason(cause, Set.of(Reason.INVALID)))) {
+              && (!(cause instanceof RejectedException)
+                  || hasReason(cause, Set.of(Reason.INVALID)))) {
             onChecked.accept(new TenantCheck(prefix, cause.toString()));
           }
           return null;

@@ -9,18 +9,18 @@ import static io.gemlog.check.workload.Profile.READER;
 import static io.gemlog.check.workload.Profile.SOLE_WRITER;
 import static io.gemlog.check.workload.Profile.TRIMMER;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import io.gemlog.protocol.feed.ChangedLog;
-import io.gemlog.protocol.feed.FeedRequest;
-import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.FaultWindow;
+import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.History;
 import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
+import io.gemlog.check.history.TenantCheck;
 import io.gemlog.check.workload.LogUser.Action;
 import io.gemlog.client.ClientBuilder;
+import io.gemlog.client.admin.TenantAdmin;
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.feed.ChangedLog;
+import io.gemlog.protocol.feed.FeedRequest;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,12 +31,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import io.gemlog.check.history.TenantCheck;
-import io.gemlog.client.admin.TenantAdmin;
 
 /**
  * Independent clients that use new logs under a unique prefix, each user on a virtual thread. One

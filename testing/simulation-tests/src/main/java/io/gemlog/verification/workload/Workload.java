@@ -2,15 +2,15 @@ package io.gemlog.verification.workload;
 
 import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import io.gemlog.protocol.feed.FeedRequest;
-import io.gemlog.check.workload.FeedUser;
 import io.gemlog.check.history.SnapshotCheck;
+import io.gemlog.check.workload.FeedUser;
 import io.gemlog.check.workload.SnapshotUser;
+import io.gemlog.check.workload.TenantUser;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.ReadRange;
+import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
@@ -22,11 +22,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import io.gemlog.check.workload.TenantUser;
-import io.gemlog.client.admin.AdminClient;
 import org.jspecify.annotations.Nullable;
 
 /** Clients that call a random mix of operations on a few logs, some far busier than the rest. */
@@ -152,7 +152,8 @@ public final class Workload {
     TenantUser user =
         new TenantUser(
             createPlainClient(process),
-            new AdminClient(process, process.getNetwork(), bootstrapAddresses, timeout).getTenants(),
+            new AdminClient(process, process.getNetwork(), bootstrapAddresses, timeout)
+                .getTenants(),
             "tenant",
             () -> anyShardSalvaged,
             choices.random(),
@@ -196,7 +197,9 @@ public final class Workload {
 
   private void runSteps(SimulatedProcess process, Supplier<CompletableFuture<?>> step) {
     Runnable nextStep =
-        () -> simulation.schedule(choices.drawMillis(1, maxIntervalMillis), () -> runSteps(process, step));
+        () ->
+            simulation.schedule(
+                choices.drawMillis(1, maxIntervalMillis), () -> runSteps(process, step));
     if (!stopped) {
       process.runNow(
           () -> {
