@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * shard's requests. Owned by the loop.
  */
 final class ObservedHistory {
+  private final int rangeVersion;
+
+  /** An earlier result may be from a server that does not know of the shard's split yet. */
+  private final long minVerifyingEpoch;
+
   // The components of the highest mark. As an object, it would be a cache miss for each result.
   private long branchId;
   private long epoch;
@@ -24,10 +29,21 @@ final class ObservedHistory {
   /** The socket of the latest result. A rollback restarts the server, and so closes it. */
   private @Nullable Connection verifiedSocket;
 
+  /** {@code routeEpoch} is an epoch in which the shard has had its {@code rangeVersion}. */
+  ObservedHistory(int rangeVersion, long routeEpoch) {
+    this.rangeVersion = rangeVersion;
+    this.minVerifyingEpoch = rangeVersion == 0 ? 0 : routeEpoch;
+  }
+
+  /** Adds what the client has seen of a shard that held some of the same names. */
+  void inheritMark(ObservedHistory earlier) {
+    recordMark(null, earlier.getMark());
+  }
+
   /** Must precede each attempt on {@code socket}. */
   void sendRequirement(Connection socket, long requestId) {
-    if (!socket.equals(verifiedSocket) && sequence > 0) {
-      socket.send(new RequireHistory(requestId, getMark()));
+    if (!socket.equals(verifiedSocket) && (sequence > 0 || rangeVersion > 0)) {
+      socket.send(new RequireHistory(requestId, getMark(), rangeVersion));
     }
   }
 
@@ -46,7 +62,7 @@ final class ObservedHistory {
   }
 
   private void recordMark(@Nullable Connection socket, HistoryMark received) {
-    verifiedSocket = socket;
+    verifiedSocket = received.epoch() >= minVerifyingEpoch ? socket : null;
     if (received.getPosition().isAfter(new Position(epoch, sequence))) {
       branchId = received.branchId();
       epoch = received.epoch();

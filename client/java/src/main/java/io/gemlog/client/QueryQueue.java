@@ -61,6 +61,13 @@ final class QueryQueue extends RequestQueue {
     startAttempt(query);
   }
 
+  /** Adds a query of a split shard. {@link #sendWaitingRequests} repeats it in its turn. */
+  void adoptQuery(Query query) {
+    query.queue = this;
+    countRequest(query, 1);
+    (query.isIdleAt(getPrimary().estimateClockMillis()) ? idle : waiting).addLast(query);
+  }
+
   private void startAttempt(Query query) {
     ServerConnection primary = getPrimary();
     if (primary.requestOpen()) {

@@ -1,5 +1,7 @@
 package io.gemlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
@@ -100,15 +102,24 @@ final class Router {
       reader.startReading();
       return;
     }
-    int shard = request.getShard(getShardMap());
+    openRoute(request.getShard(getShardMap())).addRequest(request);
+  }
+
+  private ShardRoute openRoute(int shard) {
     ShardRoute route = routeTable.routesByShard[shard];
     if (route == null) {
       ShardConfiguration configuration = view.getShard(shard);
-      route = new ShardRoute(pool, table, getPrimary(configuration), configuration.epoch());
+      route =
+          new ShardRoute(
+              pool,
+              table,
+              getPrimary(configuration),
+              configuration.epoch(),
+              getShardMap().getRangeVersion(shard));
       routeTable.routesByShard[shard] = route;
       routes.add(route);
     }
-    route.addRequest(request);
+    return route;
   }
 
   private ServerConnection getPrimary(ShardConfiguration configuration) {
@@ -120,8 +131,8 @@ final class Router {
     awaitsCursorReset = view.getMetadata().awaitsCursorReset();
     bootstrapId = view.getMetadata().bootstrapId();
 
-    if (getShardCount() == 0 && view.getShardCount() > 0) {
-      routeTable = new RouteTable(view.getShardMap());
+    if (!view.getShardMap().equals(getShardMap())) {
+      followShardMap(view.getShardMap());
       unrouted.forEach(
           request -> {
             unrouted.remove(request);
@@ -136,6 +147,35 @@ final class Router {
           && !(configuration.lacksCopies() && route.isSettledIn(configuration.epoch()))) {
         updateRoute(route, configuration);
       }
+    }
+  }
+
+  /** Replaces the route of each shard whose range has changed. */
+  private void followShardMap(ShardMap map) {
+    RouteTable previous = routeTable;
+    RouteTable next = new RouteTable(map);
+    List<Integer> splitShards = new ArrayList<>();
+    routes.clear();
+    for (int shard = 0; shard < previous.routesByShard.length; shard++) {
+      ShardRoute route = previous.routesByShard[shard];
+      if (route == null) {
+        continue;
+      }
+      if (shard < map.getShardCount()
+          && map.getRangeVersion(shard) == previous.map.getRangeVersion(shard)
+          && map.getRange(shard).equals(previous.map.getRange(shard))) {
+        next.routesByShard[shard] = route;
+        routes.add(route);
+      } else {
+        splitShards.add(shard);
+      }
+    }
+    routeTable = next;
+    for (int shard : splitShards) {
+      requireNonNull(previous.routesByShard[shard])
+          .moveRequests(
+              map.listShardsIn(previous.map.getRange(shard)).stream().map(this::openRoute).toList(),
+              request -> openRoute(request.getShard(map)));
     }
   }
 

@@ -6,11 +6,12 @@ import io.gemlog.protocol.message.ClientMessage.Subscribe;
 import io.gemlog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The request queues of one shard, and the primary that they send to. Owned by the loop. */
 final class ShardRoute {
-  final ObservedHistory history = new ObservedHistory();
+  final ObservedHistory history;
   private final WriteQueue writes;
   private final QueryQueue reads;
   private final QueryQueue subscriptions;
@@ -22,8 +23,14 @@ final class ShardRoute {
   private final List<RequestQueue> queues;
   private long epoch;
 
-  ShardRoute(ConnectionPool pool, RequestTable table, ServerConnection primary, long epoch) {
+  ShardRoute(
+      ConnectionPool pool,
+      RequestTable table,
+      ServerConnection primary,
+      long epoch,
+      int rangeVersion) {
     EventLoop loop = pool.loop;
+    this.history = new ObservedHistory(rangeVersion, epoch);
     this.pool = pool;
     this.writes = new WriteQueue(loop, table, primary);
     this.reads = new QueryQueue(loop, table, primary, this::moveSubscription);
@@ -40,6 +47,37 @@ final class ShardRoute {
     } else {
       (request.hasDeadline() ? reads : subscriptions).addQuery((Query) request);
     }
+  }
+
+  /**
+   * Ends this route, and moves each request to the one that {@code routeOf} returns. They repeat
+   * their attempts as after a change of the primary.
+   *
+   * @param successors the routes that now have this one's names
+   */
+  void moveRequests(List<ShardRoute> successors, Function<Request, ShardRoute> routeOf) {
+    List<WriteRequest> movedWrites = writes.releaseWrites();
+    for (ShardRoute successor : successors) {
+      successor.history.inheritMark(history);
+      successor.writes.inheritMinCreatedMillis(writes);
+    }
+    for (WriteRequest write : movedWrites) {
+      ShardRoute route = routeOf.apply(write);
+      write.history = route.history;
+      route.writes.adoptWrite(write);
+    }
+    backupSubscriptions.forEachRequest(
+        request -> ((Subscription) request).source = Subscribe.Source.PRIMARY);
+    for (QueryQueue queue : List.of(reads, subscriptions, backupSubscriptions)) {
+      queue.forEachRequest(
+          query -> {
+            ShardRoute route = routeOf.apply(query);
+            query.withdraw();
+            query.history = route.history;
+            (query.hasDeadline() ? route.reads : route.subscriptions).adoptQuery((Query) query);
+          });
+    }
+    successors.forEach(route -> route.queues.forEach(RequestQueue::sendWaitingRequests));
   }
 
   RequestQueue getTimedQueue(Request request) {

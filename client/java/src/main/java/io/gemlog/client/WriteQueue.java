@@ -9,7 +9,9 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -57,7 +59,6 @@ final class WriteQueue extends RequestQueue {
   }
 
   void addWrite(WriteRequest write) {
-    write.queue = this;
     write.minCreatedMillis = minCreatedMillis;
     WriteRequest predecessor = write.predecessor;
     if (predecessor != null && predecessor.id == 0) {
@@ -65,18 +66,49 @@ final class WriteQueue extends RequestQueue {
       predecessor.id = table.allocateId();
     }
     table.assignId(write);
-    writes.addLast(write);
-    countRequest(write, 1);
     if (predecessor != null) {
       predecessor.successorCount++;
-      if (predecessor.queue == null) {
-        retainIfFailed(predecessor);
-      }
+    }
+    adoptWrite(write);
+    sendWaitingRequests();
+  }
+
+  /** Adds a write that has its id, which is above those of the queue's other writes. */
+  void adoptWrite(WriteRequest write) {
+    write.queue = this;
+    writes.addLast(write);
+    countRequest(write, 1);
+    WriteRequest predecessor = write.predecessor;
+    if (predecessor != null && predecessor.queue == null) {
+      retainIfFailed(predecessor);
     }
     if (nextToSend == null) {
       nextToSend = write;
     }
-    sendWaitingRequests();
+  }
+
+  /**
+   * Empties the queue of a split shard, and returns its incomplete writes in order. Each gets the
+   * {@link WriteRequest#minCreatedMillis} of the earlier ones, which may go to another queue.
+   */
+  List<WriteRequest> releaseWrites() {
+    abandonAttempts();
+    nextToSend = null;
+    List<WriteRequest> released = new ArrayList<>();
+    long precedingMillis = Long.MIN_VALUE;
+    for (WriteRequest write = writes.getFirst(); write != null; write = writes.getFirst()) {
+      writes.remove(write);
+      countRequest(write, -1);
+      precedingMillis = Math.max(precedingMillis, write.minCreatedMillis);
+      write.minCreatedMillis = precedingMillis;
+      released.add(write);
+    }
+    minCreatedMillis = Math.max(minCreatedMillis, precedingMillis);
+    return released;
+  }
+
+  void inheritMinCreatedMillis(WriteQueue earlier) {
+    minCreatedMillis = Math.max(minCreatedMillis, earlier.minCreatedMillis);
   }
 
   private void retainIfFailed(WriteRequest completed) {

@@ -62,7 +62,9 @@ public final class Controller implements Node {
               Stream.of(
                   ControllerSettings.ELECTION_TIMEOUT,
                   ControllerSettings.REPAIR_DELAY,
-                  ControllerSettings.MAX_LEARNERS))
+                  ControllerSettings.MAX_LEARNERS,
+                  ControllerSettings.SHARDS_PER_SERVER,
+                  ControllerSettings.AUTOMATIC_SPLITS))
           .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);

@@ -20,5 +20,16 @@ public final class ControllerSettings {
           "16",
           "Replicas that a server may be copying before placement gives it no more.");
 
+  public static final Setting<Integer> SHARDS_PER_SERVER =
+      Setting.ofCount(
+          "shards-per-server",
+          "40",
+          "Shards are split to keep about this many for each server, or as many as at bootstrap if that is fewer.");
+
+  public static final Setting<Boolean> AUTOMATIC_SPLITS =
+      Setting.ofBoolean(
+          "automatic-splits",
+          "Whether the controllers split shards as the cluster grows, and those that are far hotter or larger than the rest.");
+
   private ControllerSettings() {}
 }

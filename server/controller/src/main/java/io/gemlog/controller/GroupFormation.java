@@ -149,7 +149,7 @@ final class GroupFormation {
     collection = null;
     ClusterView adopted = views.selectLatestView();
     obstacle =
-        Math.max(adopted.getShardCount(), replayLog().getState().getShardCount()) == 0
+        Math.max(adopted.getShardCount(), replayLog().getState().getInitialShardCount()) == 0
             ? "no controller and no connected server has a view: start the servers"
             : views.findObstacle();
     if (!isRecoveryNeeded(rolledBack) || obstacle != null) {

@@ -36,6 +36,7 @@ import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.AdminMessage.SplitShard;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import io.gemlog.protocol.message.ControlMessage.FetchRecoveries;
@@ -95,6 +96,7 @@ final class Leader {
   private final RebootGuard reboots;
   private final Suspensions suspensions;
   private final Planner planner;
+  private final SplitManager splits;
   private final ArbiterManager arbiters;
   private final StatusReporter statuses;
   private final TenantSupervisor tenants;
@@ -129,11 +131,12 @@ final class Leader {
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);
     planner =
         new Planner(
-            state.getShardCount(),
+            state.getInitialShardCount(),
             context.settings().get(ControllerSettings.MAX_LEARNERS),
             loop.getRandom());
     arbiters = new ArbiterManager(group, state, liveness);
-    statuses = new StatusReporter(loop, worker, state, liveness, group);
+    splits = new SplitManager(context, worker, state, commands, liveness);
+    statuses = new StatusReporter(loop, worker, state, liveness, group, splits);
     tenants =
         new TenantSupervisor(
             loop, state.getView(), rule -> commands.submitCommand(new RemoveTenantRule(rule)));
@@ -225,12 +228,13 @@ final class Leader {
           respondAfterBarrier(
               connection,
               () ->
-                  bootstrap.shardCount() == state.getShardCount()
+                  bootstrap.shardCount() == state.getInitialShardCount()
                       ? AdminResult.ofDone(
-                          "the cluster is bootstrapped with shardCount=" + state.getShardCount())
+                          "the cluster is bootstrapped with shardCount="
+                              + state.getInitialShardCount())
                       : AdminResult.ofRefusal(
                           "shardCount=%d does not match shardCount=%d of the existing cluster"
-                              .formatted(bootstrap.shardCount(), state.getShardCount())));
+                              .formatted(bootstrap.shardCount(), state.getInitialShardCount())));
       case ForceRecovery _ ->
           respondAfterBarrier(
               connection,
@@ -263,11 +267,21 @@ final class Leader {
           AwaitCursorReset _,
           ImportLoss _ ->
           submitRequest(request, connection);
+      case SplitShard split -> handleSplit(split, connection);
       case RemoveController removal ->
           respondAfterBarrier(connection, () -> group.removeController(removal.controllerId()));
       case GetPrefixStatus query ->
           respondAfterBarrier(connection, () -> tenants.getStatus(query.prefix()));
       default -> connection.send(AdminResult.ofRefusal("expected a request, not a result"));
+    }
+  }
+
+  private void handleSplit(SplitShard request, Connection connection) {
+    AdminResult refusal = request.refusesOldClients() ? null : splits.findOldClientRefusal();
+    if (refusal == null) {
+      submitRequest(request, connection);
+    } else {
+      connection.send(refusal);
     }
   }
 
@@ -344,6 +358,7 @@ final class Leader {
     suspensions.sendVerdicts(connection);
     registrations.recordReport(serverId, connection);
     planner.recordLoads(serverId, report.loads());
+    splits.recordReport(report);
     if (ServerRules.isUrgent(state, report)) {
       routineReports.remove(serverId);
       commands.submitCommand(
@@ -378,6 +393,7 @@ final class Leader {
     routineReports.clear();
     publishControllers();
     arbiters.updateArbiters();
+    splits.runRound();
     placeShards();
     if (remainingRehearsals > 0 && state.getView().getShardCount() > 0) {
       remainingRehearsals--;

@@ -8,6 +8,7 @@ import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
@@ -80,7 +81,7 @@ final class RebootGuard {
     requestViews();
     if (loop.getNanoTime() - waitStartNanos >= waitNanos) {
       for (ServerInfo server : state.getView().getServers()) {
-        submitView(new ShowView(server.id(), List.of(), List.of(), List.of()));
+        submitView(new ShowView(server.id(), ShardMap.EMPTY, List.of(), List.of(), List.of()));
       }
     }
   }
@@ -106,6 +107,7 @@ final class RebootGuard {
       submitView(
           new ShowView(
               serverId,
+              view.applyTo(state.getView().getShardMap()),
               view.servers(),
               view.shards(),
               proposalsByServerId.getOrDefault(serverId, List.of())));

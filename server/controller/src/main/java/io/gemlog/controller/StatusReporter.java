@@ -34,11 +34,18 @@ final class StatusReporter {
   private final Liveness liveness;
 
   private final RaftGroup group;
+  private final SplitManager splits;
   private final List<Connection> waiting = new ArrayList<>();
   private boolean scanning;
 
   StatusReporter(
-      EventLoop loop, Executor worker, ClusterState state, Liveness liveness, RaftGroup group) {
+      EventLoop loop,
+      Executor worker,
+      ClusterState state,
+      Liveness liveness,
+      RaftGroup group,
+      SplitManager splits) {
+    this.splits = splits;
     this.loop = loop;
     this.worker = worker;
     this.state = state;
@@ -104,7 +111,8 @@ final class StatusReporter {
             .toList(),
         counts.degraded,
         Stream.concat(blocked.stream(), liveness.getAlerts().stream()).toList(),
-        state.getHistory());
+        state.getHistory(),
+        splits.getStatus());
   }
 
   /** A server is live if all partitions of its latest process are. */

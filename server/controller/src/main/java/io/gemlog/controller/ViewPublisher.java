@@ -4,6 +4,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
@@ -59,7 +60,8 @@ final class ViewPublisher {
   /** Answers a client, which follows only servers. */
   void handleClientFetch(FetchView request, Connection connection) {
     ClusterDelta delta = createUpdate(views.get(), request.afterIndex()).delta();
-    connection.send(new ViewUpdate(delta.withoutRules()));
+    String refusal = views.get().getShardMap().findClientRefusal(connection.getVersion());
+    connection.send(refusal == null ? new ViewUpdate(delta.withoutRules()) : new Goodbye(refusal));
   }
 
   void handleFetch(FetchView request, Connection connection) {

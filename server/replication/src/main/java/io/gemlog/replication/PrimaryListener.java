@@ -11,6 +11,11 @@ public interface PrimaryListener {
 
     /** Returns whether client writes are waiting for this server's capacity. */
     boolean isBacklogged();
+
+    /** Returns whether a client that cannot follow a split has recently used this server. */
+    default boolean hasOldClients() {
+      return false;
+    }
   }
 
   void onStateChanged(Primary.State state);

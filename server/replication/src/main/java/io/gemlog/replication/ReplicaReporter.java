@@ -68,7 +68,8 @@ final class ReplicaReporter {
                 storage.getDurableLogPosition(),
                 context.detector().isQuarantined(),
                 context.loads().takeLoads(nowNanos),
-                !context.detector().getFullDisks().acceptsMoves()));
+                !context.detector().getFullDisks().acceptsMoves(),
+                context.listeners().hasOldClients()));
   }
 
   private void sendAlerts(List<Replica> replicas) {

@@ -66,7 +66,7 @@ public final class Replicator {
   private final Readiness readiness;
   private final TransferSource transferSource;
 
-  /** The shards that were on the disk at the start, and have no replica yet. */
+  /** The shards that were on the disk at the start or were split there, and have no replica yet. */
   private final Set<Integer> recoveredShards;
 
   private Set<Integer> sharingServerIds = new TreeSet<>();
@@ -171,6 +171,7 @@ public final class Replicator {
     if (closed) {
       return;
     }
+    recoveredShards.addAll(ReplicaSplitter.splitReplicas(context));
     context.peers().retireSupersededPeers(delta.servers());
     int serverId = context.self().serverId();
     List<Replica> changedReplicas = new ArrayList<>();
@@ -271,6 +272,7 @@ public final class Replicator {
     storage.syncCommitPoints();
     if (reporter.isReportDue(nowNanos)) {
       List<Replica> unsettled = context.ticker().listUnsettledReplicas();
+      context.loads().updateSizes(replicas);
       reporter.reportReplicas(unsettled, nowNanos);
       unsettled.forEach(this::dropUnneededData);
       if (!unsettled.isEmpty()) {

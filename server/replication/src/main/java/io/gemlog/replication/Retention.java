@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -73,11 +74,14 @@ record Retention(ReplicationContext context, Replica replica) {
   }
 
   private boolean isAtFullStrength() {
-    ShardConfiguration configuration = replica.getConfiguration();
+    return isAtFullStrength(context.view(), replica.getConfiguration());
+  }
+
+  static boolean isAtFullStrength(ClusterView view, ShardConfiguration configuration) {
     return !configuration.isFenced()
         && configuration.getLearners().isEmpty()
         && configuration.members().stream()
-            .allMatch(member -> context.view().getServer(member.serverId()).isCurrent(member));
+            .allMatch(member -> view.getServer(member.serverId()).isCurrent(member));
   }
 
   /** Returns whether this target must drop its replica now, in order to join. */

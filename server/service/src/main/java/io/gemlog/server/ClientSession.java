@@ -10,6 +10,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardLineage;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
@@ -67,6 +68,9 @@ final class ClientSession implements ConnectionHandler {
   /** The last write to each shard that a tenant rule has refused, or null if there was none. */
   private @Nullable Map<Integer, Long> passedWriteIdsByShard;
 
+  /** The client routes by a map with at least this many shards. */
+  private int knownShardCount;
+
   /** The previous message, if it was one of these. The token may have denied its request. */
   private @Nullable RequireHistory historyRequirement;
 
@@ -81,6 +85,7 @@ final class ClientSession implements ConnectionHandler {
     this.changeWatches = new SessionChangeWatches(server.shards().subscriptionQuota, this);
     this.queries =
         new QueryScheduler(server.loop(), connection, server.readQuota(), server.runningReads());
+    server.shards().oldClients.addIfOld(this);
   }
 
   @Override
@@ -110,7 +115,10 @@ final class ClientSession implements ConnectionHandler {
       case SetPresence set -> presence.applyChanges(set);
       case ListLogs list -> onListLogs(list);
       case ReadFeed read -> onReadFeed(read);
-      case RequireHistory requirement -> historyRequirement = requirement;
+      case RequireHistory requirement -> {
+        historyRequirement = requirement;
+        knownShardCount = Math.max(knownShardCount, requirement.rangeVersion());
+      }
 
       case EraseData erase -> connection.send(server.erasures().advanceRequest(erase));
       case FetchStatistics fetch ->
@@ -120,14 +128,33 @@ final class ClientSession implements ConnectionHandler {
       case FetchRules _ -> connection.send(new ViewUpdate(view.getDeltaAfter(0)));
       case Goodbye _ -> close();
       default -> {
-        connection.send(
-            new Goodbye("a data server does not accept " + message.getClass().getSimpleName()));
-        close();
+        closeWithReason("a data server does not accept " + message.getClass().getSimpleName());
       }
     }
     if (!(message instanceof RequireHistory)) {
       historyRequirement = null;
     }
+  }
+
+  /**
+   * Returns whether the client has the same range and history for {@code shard}, or refuses. It
+   * orders its writes and tracks a history for each shard, which another range would mix up.
+   */
+  private boolean checkRoute(long requestId, int shard) {
+    if (!checkHistory(requestId, shard)) {
+      return false;
+    }
+    ShardMap map = view.getShardMap();
+    RequireHistory requirement = historyRequirement;
+    boolean sameRange =
+        shard >= map.getShardCount()
+            || (requirement != null && requirement.requestId() == requestId
+                ? requirement.rangeVersion() == map.getRangeVersion(shard)
+                : knownShardCount >= map.getRangeVersion(shard));
+    if (!sameRange) {
+      redirectRequest(requestId);
+    }
+    return sameRange;
   }
 
   /** Returns whether {@code shard} has the history that the request requires, or refuses. */
@@ -306,7 +333,7 @@ final class ClientSession implements ConnectionHandler {
     Backup backup = replicator == null ? null : replicator.findBackup(shard);
     if (backup == null) {
       redirectRequest(request.requestId());
-    } else if (checkHistory(request.requestId(), shard)) {
+    } else if (checkRoute(request.requestId(), shard)) {
       Subscription subscription =
           subscriptions.addSubscription(server.shards().getBackupFeeds(backup), request);
       if (subscription != null) {
@@ -330,7 +357,7 @@ final class ClientSession implements ConnectionHandler {
 
   /** Returns the service of {@code shard} if this server is its primary, or refuses the request. */
   private @Nullable ShardService findShard(long requestId, int shard) {
-    if (!checkHistory(requestId, shard)) {
+    if (!checkRoute(requestId, shard)) {
       return null;
     }
     ShardService service = server.shards().findService(shard);
@@ -439,7 +466,13 @@ final class ClientSession implements ConnectionHandler {
     close();
   }
 
+  void closeWithReason(String reason) {
+    connection.send(new Goodbye(reason));
+    close();
+  }
+
   private void close() {
+    server.shards().oldClients.removeSession(this);
     connection.close();
     queries.close();
     server.views().removeFollower(connection);

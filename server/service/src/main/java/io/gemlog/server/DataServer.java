@@ -75,6 +75,7 @@ public final class DataServer implements Node {
 
     this.controllers = new ControllerLink(node, views);
     this.shards = new ShardServices(node, storage, views.getView(), controllers, metrics);
+    views.addListener(_ -> shards.oldClients.refuseAfterSplit());
     views.addListener(_ -> updateTenantRules());
     this.viewStore = new ViewStore(node, views, controllers, storage);
     this.salvages = new SalvageFile(node);

@@ -76,6 +76,10 @@ final class InboundConnection implements ConnectionHandler {
   private void onHello(Hello hello) {
     timerTarget.set(null);
     String incompatibility = server.handshake().findIncompatibility(hello);
+    if (incompatibility == null) {
+      incompatibility =
+          server.views().getView().getShardMap().findClientRefusal(hello.protocolVersion());
+    }
     Replicator replicator = server.replicator().get();
     if (incompatibility != null) {
       refuseConnection(incompatibility);

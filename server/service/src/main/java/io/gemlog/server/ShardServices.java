@@ -28,6 +28,7 @@ final class ShardServices implements PrimaryListener.Factory {
   final WriteAdmission admission;
   final Quota subscriptionQuota;
   final PresenceRooms presence;
+  final OldClients oldClients;
   final ListingQueue listings;
   final TenantService tenants;
 
@@ -51,6 +52,7 @@ final class ShardServices implements PrimaryListener.Factory {
     this.recoveryArchive = controllers.getRecoveryArchive();
     this.metrics = metrics;
     this.subscriptionQuota = Quota.ofSubscriptions(node.settings());
+    this.oldClients = new OldClients(loop, view);
     this.presence = new PresenceRooms(loop, subscriptionQuota);
     this.listings = new ListingQueue(loop);
     this.tenants = new TenantService(loop, view, controllers);
@@ -93,5 +95,10 @@ final class ShardServices implements PrimaryListener.Factory {
   @Override
   public boolean isBacklogged() {
     return admission.isBacklogged();
+  }
+
+  @Override
+  public boolean hasOldClients() {
+    return oldClients.areInUse();
   }
 }

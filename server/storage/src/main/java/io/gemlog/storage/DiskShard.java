@@ -239,6 +239,16 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public long estimateSizeBytes() {
+    long sizeBytes = 0;
+    for (Run run : queries.getRuns()) {
+      Run.Section section = run.footer().findSection(state.logs.replicaId);
+      sizeBytes += section == null ? 0 : section.estimateBytesIn(state.logs.getRange());
+    }
+    return sizeBytes;
+  }
+
+  @Override
   public ShardSnapshot takeSnapshot() {
     return getAppliedState().takeSnapshot();
   }

@@ -1,6 +1,7 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.codec.MalformedDataException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,10 @@ final class QueryExecutor {
   QueryExecutor(Store store, LogMemory logMemory) {
     this.logMemory = logMemory;
     this.store = store;
+  }
+
+  List<Run> getRuns() {
+    return store.getCheckpoint().runs();
   }
 
   /** Runs {@code query} on a worker that no read of entries waits for. */

@@ -1,5 +1,6 @@
 package io.gemlog.storage;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.DiskFile;
@@ -34,7 +35,21 @@ record Run(
    * @param resets its {@link ResetTable}
    */
   record Section(
-      long replicaId, long sizeBytes, long firstHash, List<Summary> chunks, Extent resets) {}
+      long replicaId, long sizeBytes, long firstHash, List<Summary> chunks, Extent resets) {
+    /** Counts each chunk whose last name is in {@code range} with the mean size of a chunk. */
+    long estimateBytesIn(HashRange range) {
+      return sizeBytes
+          * (countChunksBefore(range.end()) - countChunksBefore(range.start()))
+          / chunks.size();
+    }
+
+    private int countChunksBefore(long routingHash) {
+      return BinarySearch.findBoundary(
+          0,
+          chunks.size(),
+          index -> chunks.get(index).lastKey().name().getRoutingHash() < routingHash);
+    }
+  }
 
   long getSizeBytes() {
     return footer.extent.getEndOffset();

@@ -160,6 +160,9 @@ public interface ShardStorage extends RecordLog {
    */
   long getMaxCopiedSequence();
 
+  /** Returns about the size of the shard's changes in the runs, without reading the disk. */
+  long estimateSizeBytes();
+
   /** Returns the commit position and the sessions at it. */
   ShardSnapshot takeSnapshot();
 

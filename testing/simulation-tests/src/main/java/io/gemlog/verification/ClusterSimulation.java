@@ -21,6 +21,7 @@ import io.gemlog.verification.durability.ReplicaAudit;
 import io.gemlog.verification.durability.SalvageAudit;
 import io.gemlog.verification.fault.FaultInjector;
 import io.gemlog.verification.fault.LossBudget;
+import io.gemlog.verification.fault.Splits;
 import io.gemlog.verification.history.LogHistory;
 import io.gemlog.verification.trace.Trace;
 import io.gemlog.verification.workload.CheckedClient;
@@ -51,6 +52,7 @@ public final class ClusterSimulation {
   private final ConfirmationAudit confirmations;
   private final CopyLedger ledger;
   private final Workload workload;
+  private final Splits splits;
   private final Map<Integer, Position> sealsByShard = new HashMap<>();
 
   private ClusterSimulation(Simulation simulation) {
@@ -63,6 +65,7 @@ public final class ClusterSimulation {
     this.confirmations = new ConfirmationAudit(simulation, cluster, budget);
     this.ledger = new CopyLedger(simulation, cluster);
     this.workload = new Workload(simulation, choices, ledger, cluster.getServerAddresses());
+    this.splits = new Splits(cluster, choices, workload.getLogs());
   }
 
   public static SeedResult runSeed(long seed) {
@@ -95,7 +98,8 @@ public final class ClusterSimulation {
 
   private void run() {
     LOGGER.trace("{}", topology);
-    cluster.start();
+    // With fewer servers at bootstrap, the others count as growth, for which the controllers split.
+    cluster.start(choices.drawBoolean(0.3) ? 3 : topology.serverCount());
     cluster.getMonitor().addListener(this::checkRecoveries);
 
     workload.start();
@@ -133,6 +137,10 @@ public final class ClusterSimulation {
   private void loseControllers(Operator operator) {
     cluster.getAdmin().drain(choices.drawElement(cluster.getServers()).getId());
     simulation.runFor(choices.drawMillis(1, 3_000));
+    if (choices.drawBoolean(0.5)) {
+      splits.splitRandomShard();
+      simulation.runFor(choices.drawMillis(1, 300));
+    }
     // A forced recovery keeps only the decisions that reached a server, so those in flight must
     // arrive.
     cluster.getControllers().forEach(controller -> controller.getMachine().getProcess().pause());
@@ -199,6 +207,10 @@ public final class ClusterSimulation {
         audit.checkSurvivingEntries(log);
         if (choices.drawBoolean(0.3)) {
           operator.acceptLoss(cluster.getMonitor().getShardOf(log.getName()).shard());
+          if (choices.drawBoolean(0.5)) {
+            simulation.awaitResult(splits.splitShardOf(log), FINAL_TIMEOUT);
+            audit.checkSurvivingEntries(log);
+          }
           audit.checkReopening(log);
         }
       }

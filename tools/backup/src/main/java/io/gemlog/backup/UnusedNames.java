@@ -7,7 +7,6 @@ import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ShardMap;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -44,22 +43,14 @@ final class UnusedNames {
 
   /** Returns that number for each shard, by reading a random name of it. */
   private static long[] readLastEntryNumbers(BackupClient client, ShardMap map) {
-    int shardCount = map.getShardCount();
-    long[] numbers = new long[shardCount];
-    BitSet probedShards = new BitSet(shardCount);
+    long[] numbers = new long[map.getShardCount()];
     RequestWindow window = new RequestWindow();
-    String prefix = UUID.randomUUID() + "-";
-    for (int suffix = 0, probeCount = 0; probeCount < shardCount; suffix++) {
-      String name = prefix + suffix;
+    for (String name : map.createProbeNames(UUID.randomUUID() + "-")) {
       int shard = map.getShard(LogName.of(name));
-      if (!probedShards.get(shard)) {
-        probedShards.set(shard);
-        probeCount++;
-        window.addRequest(
-            probeName(client, name, map.getInitialShard(shard), MAX_PROBE_ATTEMPTS)
-                .thenAccept(number -> numbers[shard] = number),
-            0);
-      }
+      window.addRequest(
+          probeName(client, name, map.getInitialShard(shard), MAX_PROBE_ATTEMPTS)
+              .thenAccept(number -> numbers[shard] = number),
+          0);
     }
     window.awaitAll();
     return numbers;
@@ -105,11 +96,9 @@ final class UnusedNames {
     int exportedCount = snapshot.shards().size();
     for (int exported = 0; exported < exportedCount; exported++) {
       long number = snapshot.shards().get(exported).unusedLastEntryNumber();
-      HashRange range = HashRange.ofIndex(exported, exportedCount);
-      for (long hash = range.start(); number > 0 && hash < range.end(); ) {
-        int shard = map.getShardOfHash(hash);
-        numbersByShard.merge(shard, number, Math::max);
-        hash = map.getRange(shard).end();
+      if (number > 0) {
+        map.listShardsIn(HashRange.ofIndex(exported, exportedCount))
+            .forEach(shard -> numbersByShard.merge(shard, number, Math::max));
       }
     }
     if (!numbersByShard.isEmpty()) {

@@ -36,6 +36,7 @@ import picocli.CommandLine.TypeConversionException;
       AdminTenantCommand.ForgetRevocationsCommand.class,
       AdminTenantCommand.QuotaCommand.class,
       AdminTenantCommand.UsageCommand.class,
+      AdminSplitCommand.class,
       AdminCommand.DeclareLostCommand.class,
       AdminCommand.ConfirmCursorResetCommand.class,
       AdminShardCommand.ReopenCommand.class,
@@ -86,9 +87,7 @@ final class AdminCommand {
         names = "--shards",
         paramLabel = "N",
         description =
-            "Number of shards, which never changes. Default: "
-                + ClusterLayout.SHARDS_PER_SERVER
-                + " a server.")
+            "Number of shards at first. Default: " + ClusterLayout.SHARDS_PER_SERVER + " a server.")
     private @Nullable Integer shardCount;
 
     @Override

@@ -45,6 +45,14 @@ final class AdminStatusCommand extends Subcommand {
       }
       streams.printLine(summarizeShards(report));
 
+      if (report.splits().pendingCount() > 0) {
+        String reason = report.splits().waitReason();
+        streams.printLine(
+            report.splits().pendingCount()
+                + (reason == null
+                    ? " shards are being split"
+                    : " shards wait for a split. " + reason));
+      }
       if (!report.arbiters().isEmpty()) {
         streams.printLine("Arbiters: " + String.join(", ", report.arbiters()));
       }

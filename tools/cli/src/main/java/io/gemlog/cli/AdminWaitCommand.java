@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "wait",
-    description = "Wait until every shard is at full strength and none is moving.")
+    description = "Wait until every shard is at full strength and none is being moved or split.")
 final class AdminWaitCommand extends Subcommand {
   private static final int COPY_COUNT = 3;
 
@@ -75,11 +75,14 @@ final class AdminWaitCommand extends Subcommand {
     List<String> undrained = listUndrainedServers(status);
     return status.shardCount() == 0
         ? "the shards are placed once %d servers are ready".formatted(status.expectedServerCount())
-        : "%d of %d shards degraded, %d moving%s"
+        : "%d of %d shards degraded, %d moving%s%s"
             .formatted(
                 status.degradedShards().size(),
                 status.shardCount(),
                 status.movingShardCount(),
+                status.splits().isInProgress()
+                    ? ", " + status.splits().pendingCount() + " to split"
+                    : "",
                 undrained.isEmpty() ? "" : "; still draining " + Table.abbreviateList(undrained));
   }
 }

@@ -53,7 +53,7 @@ final class ClusterCommand {
         names = "--shards",
         paramLabel = "N",
         description =
-            "Number of shards. Default: " + ClusterLayout.SHARDS_PER_SERVER + " a server.")
+            "Number of shards at first. Default: " + ClusterLayout.SHARDS_PER_SERVER + " a server.")
     private @Nullable Integer shardCount;
 
     @Option(

@@ -390,7 +390,8 @@ class BackupCommandTest {
     }
     assertThatThrownBy(() -> client.importEntries("other", Long.MAX_VALUE, 0, batch).join())
         .hasMessageContaining("exceeds the limit");
-    assertThatThrownBy(() -> client.listNames(2, null).join()).hasMessageContaining("shard=2");
+    assertThatThrownBy(() -> client.listNames(2, null).join())
+        .hasMessageContaining("initialShard=2");
   }
 
   private LocalCluster startCluster(int serverCount, int shardCount) throws IOException {

@@ -2,14 +2,11 @@ package io.gemlog.cluster;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
-import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -60,7 +57,7 @@ final class ClusterHealth {
       Consumer<String> waitListener)
       throws IOException {
     ClusterHealth health = new ClusterHealth(cluster, waitListener);
-    List<String> logs = findLogPerShard(cluster.getLayout().shardCount());
+
     try (AdminClient admin = cluster.connectAdmin(ATTEMPT_TIMEOUT);
         GemlogClient client = cluster.createClientBuilder().timeout(ATTEMPT_TIMEOUT).build()) {
       health.retryAttempt(
@@ -69,7 +66,10 @@ final class ClusterHealth {
             if (!goal.test(health.getStatus(admin))) {
               return false;
             }
-            logs.stream().map(client::getLastEntryNumber).toList().forEach(CompletableFuture::join);
+            admin.getView().join().getShardMap().createProbeNames("health-check/").stream()
+                .map(client::getLastEntryNumber)
+                .toList()
+                .forEach(CompletableFuture::join);
             return goal.test(health.getStatus(admin));
           });
     }
@@ -115,23 +115,9 @@ final class ClusterHealth {
         "%d of %d shards serve, %d lack a replica and %d are moving"
             .formatted(
                 status.servingShardCount(),
-                cluster.getLayout().shardCount(),
+                Math.max(status.shardCount(), cluster.getLayout().shardCount()),
                 status.degradedShards().size(),
                 status.movingShardCount());
     return status;
-  }
-
-  private static List<String> findLogPerShard(int shardCount) {
-    List<String> logs = new ArrayList<>();
-    BitSet coveredShards = new BitSet();
-    for (int suffix = 0; logs.size() < shardCount; suffix++) {
-      String log = "health-check/" + suffix;
-      int shard = LogName.of(log).getRangeIndex(shardCount);
-      if (!coveredShards.get(shard)) {
-        coveredShards.set(shard);
-        logs.add(log);
-      }
-    }
-    return logs;
   }
 }

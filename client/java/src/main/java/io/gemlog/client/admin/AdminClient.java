@@ -23,6 +23,7 @@ import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.AdminMessage.SplitShard;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
@@ -38,8 +39,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -231,7 +232,7 @@ public final class AdminClient implements AutoCloseable {
    * sealed. It is refused unless the shard's recovery has failed.
    */
   public CompletableFuture<String> salvage(int shard) {
-    return runShardCommand(shard, current -> new Salvage(shard, current.version()));
+    return runShardCommand(shard, (view, current) -> new Salvage(shard, current.version()));
   }
 
   /**
@@ -239,7 +240,7 @@ public final class AdminClient implements AutoCloseable {
    * earlier state. It is refused unless the status advises it.
    */
   public CompletableFuture<String> reopen(int shard) {
-    return runShardCommand(shard, current -> new Reopen(shard, current.version()));
+    return runShardCommand(shard, (view, current) -> new Reopen(shard, current.version()));
   }
 
   /**
@@ -248,7 +249,20 @@ public final class AdminClient implements AutoCloseable {
    */
   public CompletableFuture<String> acceptLoss(int shard) {
     return runShardCommand(
-        shard, current -> new AcceptLoss(shard, current.recoveries().getLatestPoint().epoch()));
+        shard,
+        (view, current) -> new AcceptLoss(shard, current.recoveries().getLatestPoint().epoch()));
+  }
+
+  /**
+   * Gives the upper half of the names of {@code shard} to a new shard on the same servers, once it
+   * is at full strength. It is refused while Java clients of release 0.2.0 are in use, unless
+   * {@code refusesOldClients}. After any split, the servers refuse those clients.
+   */
+  public CompletableFuture<String> split(int shard, boolean refusesOldClients) {
+    return runShardCommand(
+        shard,
+        (view, current) ->
+            new SplitShard(shard, view.getShardMap().getRangeVersion(shard), refusesOldClients));
   }
 
   /**
@@ -288,7 +302,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private CompletableFuture<String> runShardCommand(
-      int shard, Function<ShardConfiguration, AdminMessage> createRequest) {
+      int shard, BiFunction<ClusterView, ShardConfiguration, AdminMessage> createRequest) {
     return startOperation(
         operation ->
             operation.fetchView(
@@ -298,7 +312,7 @@ public final class AdminClient implements AutoCloseable {
                         "shard=" + shard + " is outside shardCount=" + view.getShardCount(), false);
                   } else {
                     operation.callLeader(
-                        createRequest.apply(view.getShard(shard)),
+                        createRequest.apply(view, view.getShard(shard)),
                         reply -> awaitPrimary(operation, shard, ((AdminResult) reply).text()));
                   }
                 }));
@@ -310,7 +324,7 @@ public final class AdminClient implements AutoCloseable {
     operation.fetchView(
         view -> {
           // A restarting controller has no view yet.
-          if (view.getShardCount() == 0 || view.getShard(shard).isFenced()) {
+          if (shard >= view.getShardCount() || view.getShard(shard).isFenced()) {
             retry.run();
             return;
           }

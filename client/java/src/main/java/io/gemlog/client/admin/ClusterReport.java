@@ -13,6 +13,7 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerStatistics;
+import io.gemlog.protocol.cluster.SplitStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ public record ClusterReport(
     int servingShardCount,
     int movingShardCount,
     int sealedShardCount,
+    SplitStatus splits,
     long unconfirmedClockStepSeconds,
     List<ControllerRow> controllers,
     List<String> arbiters,
@@ -88,6 +90,7 @@ public record ClusterReport(
         status.servingShardCount(),
         status.movingShardCount(),
         statistics.stream().mapToInt(server -> (int) server.getValue(Metric.SEALED_SHARDS)).sum(),
+        status.splits(),
         statistics.stream()
             .mapToLong(server -> server.getValue(Metric.UNCONFIRMED_CLOCK_STEP_SECONDS))
             .max()

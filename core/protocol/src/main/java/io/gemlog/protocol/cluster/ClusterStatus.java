@@ -29,7 +29,8 @@ public record ClusterStatus(
     List<ServerStatus> servers,
     List<DegradedShard> degradedShards,
     List<BlockedShard> blockedShards,
-    List<Reconfiguration> reconfigurations) {
+    List<Reconfiguration> reconfigurations,
+    SplitStatus splits) {
 
   /** The role of a controller in its Raft group. */
   public enum ControllerRole {
@@ -178,9 +179,9 @@ public record ClusterStatus(
     return isServing() && degradedShards.isEmpty();
   }
 
-  /** Returns whether every shard is at full strength, and no replica or primary is moving. */
+  /** Returns whether every shard is at full strength, and nothing is being moved or split. */
   public boolean isSettled() {
-    return isAtFullStrength() && movingShardCount == 0;
+    return isAtFullStrength() && movingShardCount == 0 && !splits.isInProgress();
   }
 
   public void writeTo(ByteWriter writer) {
@@ -198,6 +199,7 @@ public record ClusterStatus(
         .writeList(degradedShards, DegradedShard::writeTo)
         .writeList(blockedShards, BlockedShard::writeTo);
     writer.writeList(reconfigurations, Reconfiguration::writeTo);
+    splits.writeTo(writer);
   }
 
   public static ClusterStatus readFrom(ByteReader reader) {
@@ -217,6 +219,7 @@ public record ClusterStatus(
         reader.readList(ServerStatus::readFrom),
         reader.readList(DegradedShard::readFrom),
         reader.readList(BlockedShard::readFrom),
-        reader.readList(Reconfiguration::readFrom));
+        reader.readList(Reconfiguration::readFrom),
+        SplitStatus.readFrom(reader));
   }
 }

@@ -175,7 +175,7 @@ public final class ClusterView {
     if (delta.index() == index && delta.metadata().decisionCount() > metadata.decisionCount()) {
       metadata = delta.metadata();
     }
-    if (delta.index() <= index || delta.afterIndex() > index) {
+    if (delta.index() <= index || delta.afterIndex() > index || lacksShardsOf(delta)) {
       return false;
     }
     index = delta.index();
@@ -201,6 +201,13 @@ public final class ClusterView {
       blockIndexes[shard / SHARDS_PER_BLOCK] = index;
     }
     return true;
+  }
+
+  /** Only a delta from the other side of a rollback has more shards than it brings. */
+  private boolean lacksShardsOf(ClusterDelta delta) {
+    return shards.length > 0
+        && delta.shardCount() - delta.splitParents().size() > shards.length
+        && delta.shards().size() < delta.shardCount();
   }
 
   private void applySplits(ClusterDelta delta) {

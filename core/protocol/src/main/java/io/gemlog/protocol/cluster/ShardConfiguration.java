@@ -46,6 +46,12 @@ public record ShardConfiguration(
     this(shard, version, epoch, members, targets, recoveries, List.of(), List.of(), null);
   }
 
+  /** Returns this configuration as that of {@code child}. */
+  public ShardConfiguration copyToChild(int child) {
+    return new ShardConfiguration(
+        child, version, epoch, members, targets, recoveries, witnesses, formerCopySets, fence);
+  }
+
   /** Returns the next version, with {@code nextTargets}. */
   public ShardConfiguration withTargets(List<Integer> nextTargets) {
     return new ShardConfiguration(

@@ -8,6 +8,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMap {
   /** The map of a cluster that is not bootstrapped. It has no shard. */
   public static final ShardMap EMPTY = new ShardMap(0, new int[0]);
+
+  /** An earlier client sizes its routes once. */
+  public static final int MIN_SPLIT_PROTOCOL_VERSION = 3;
 
   private final int initialCount;
 
@@ -126,6 +130,30 @@ public final class ShardMap {
     return hasSplits() ? shardsByRange[index] : index;
   }
 
+  /** Returns the shards whose ranges overlap {@code range}, in the order of their ranges. */
+  public List<Integer> listShardsIn(HashRange range) {
+    List<Integer> shards = new ArrayList<>();
+    for (long hash = range.start(); hash < range.end(); ) {
+      int shard = getShardOfHash(hash);
+      shards.add(shard);
+      hash = getRange(shard).end();
+    }
+    return shards;
+  }
+
+  /** Returns a name in each shard, by shard. Each is {@code prefix} followed by a number. */
+  public List<String> createProbeNames(String prefix) {
+    String[] names = new String[getShardCount()];
+    for (int suffix = 0, nameCount = 0; nameCount < names.length; suffix++) {
+      int shard = getShard(LogName.of(prefix + suffix));
+      if (names[shard] == null) {
+        names[shard] = prefix + suffix;
+        nameCount++;
+      }
+    }
+    return List.of(names);
+  }
+
   public HashRange getRange(int shard) {
     return HashRange.ofIndex(rangeIndexes[shard], initialCount << depths[shard]);
   }
@@ -183,6 +211,14 @@ public final class ShardMap {
     return countCommonShards(earlier) == earlier.getShardCount();
   }
 
+  /** Returns why a client of {@code protocolVersion} must not learn this map, or null. */
+  public @Nullable String findClientRefusal(int protocolVersion) {
+    return protocolVersion < MIN_SPLIT_PROTOCOL_VERSION && hasSplits()
+        ? "the cluster has split its shards, which a client with protocolVersion=%d cannot follow: upgrade the client to release 0.3.0 or later"
+            .formatted(protocolVersion)
+        : null;
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(initialCount).writeList(listParents(0), (id, out) -> out.writeVarLong(id));
   }
@@ -197,9 +233,10 @@ public final class ShardMap {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof ShardMap map
-        && initialCount == map.initialCount
-        && Arrays.equals(parents, map.parents);
+    return this == other
+        || (other instanceof ShardMap map
+            && initialCount == map.initialCount
+            && Arrays.equals(parents, map.parents));
   }
 
   @Override

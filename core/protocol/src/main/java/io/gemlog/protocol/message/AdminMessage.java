@@ -76,6 +76,24 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
+  /**
+   * Gives the upper half of the names of {@code shard} to a new shard.
+   *
+   * @param rangeVersion that of the shard, so that a repeated request splits it once
+   * @param refusesOldClients whether to split although Java clients of release 0.2.0 are in use
+   */
+  record SplitShard(int shard, int rangeVersion, boolean refusesOldClients)
+      implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(rangeVersion).writeBoolean(refusesOldClients);
+    }
+
+    static SplitShard readFrom(ByteReader reader) {
+      return new SplitShard(reader.readVarInt(), reader.readVarInt(), reader.readBoolean());
+    }
+  }
+
   /** Sets {@link ClusterMetadata#awaitsCursorReset}. */
   record AwaitCursorReset(boolean awaited) implements AdminMessage {
     @Override

@@ -1,7 +1,5 @@
 package io.gemlog.protocol.message;
 
-import io.gemlog.protocol.feed.FeedPosition;
-import io.gemlog.protocol.feed.ChangedLog;
 import io.gemlog.protocol.EncodedEntries;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
@@ -17,6 +15,8 @@ import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.feed.ChangedLog;
+import io.gemlog.protocol.feed.FeedPosition;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.snapshot.SnapshotId;
@@ -450,8 +450,7 @@ public sealed interface ClientMessage extends Message {
    * A linearizable read of the change feed, at the shard of the position's first hash. For a
    * position that has not started, it only assigns the sequence. It needs version 3.
    */
-  record ReadFeed(
-      long requestId, String prefix, FeedPosition position, Mode mode, int maxChanges)
+  record ReadFeed(long requestId, String prefix, FeedPosition position, Mode mode, int maxChanges)
       implements ClientMessage {
     public static final int MAX_CHANGES = 1024;
 
@@ -669,15 +668,26 @@ public sealed interface ClientMessage extends Message {
   /**
    * Directly precedes a request, which the server then refuses unless its shard's history contains
    * {@code mark}. It needs version 2.
+   *
+   * @param rangeVersion that of the shard in the client's {@link
+   *     io.gemlog.protocol.cluster.ShardMap}. Every later request on the connection is routed by a
+   *     map with at least that many shards
    */
-  record RequireHistory(long requestId, HistoryMark mark) implements ClientMessage {
+  record RequireHistory(long requestId, HistoryMark mark, int rangeVersion)
+      implements ClientMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       mark.writeTo(writer.writeVarLong(requestId));
+      if (writer.getVersion() >= 3) {
+        writer.writeVarLong(rangeVersion);
+      }
     }
 
     static RequireHistory readFrom(ByteReader reader) {
-      return new RequireHistory(reader.readVarLong(), HistoryMark.readFrom(reader));
+      return new RequireHistory(
+          reader.readVarLong(),
+          HistoryMark.readFrom(reader),
+          reader.getVersion() >= 3 ? reader.readVarInt() : 0);
     }
   }
 

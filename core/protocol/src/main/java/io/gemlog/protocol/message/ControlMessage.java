@@ -97,15 +97,17 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /** The recent write rate of a shard at its primary. */
-  record ShardLoad(int shard, long recordsPerSecond) {
+  /** The recent write rate of a shard at its primary, and the size of its runs if that is large. */
+  record ShardLoad(int shard, long recordsPerSecond, long sizeBytes) {
+    /** A smaller shard reports the size 0. */
+    public static final long MIN_REPORTED_BYTES = 64 << 20;
 
     public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(shard).writeVarLong(recordsPerSecond);
+      writer.writeVarLong(shard).writeVarLong(recordsPerSecond).writeVarLong(sizeBytes);
     }
 
     static ShardLoad readFrom(ByteReader reader) {
-      return new ShardLoad(reader.readVarInt(), reader.readVarLong());
+      return new ShardLoad(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
     }
   }
 
@@ -117,20 +119,26 @@ public sealed interface ControlMessage extends Message {
    *     it was rolled back
    * @param loads the load of the shards whose primary this server is, if it is not zero
    * @param lowDisk whether the server has too little disk space for a planned move
+   * @param hasOldClients whether a client that cannot follow a split has recently been connected
    */
   record Report(
-      Member sender, long logPosition, boolean quarantined, List<ShardLoad> loads, boolean lowDisk)
+      Member sender,
+      long logPosition,
+      boolean quarantined,
+      List<ShardLoad> loads,
+      boolean lowDisk,
+      boolean hasOldClients)
       implements ControlMessage {
     /** Creates a report with only the fields that the configuration log records. */
     public Report(Member sender, long logPosition, boolean quarantined) {
-      this(sender, logPosition, quarantined, List.of(), false);
+      this(sender, logPosition, quarantined, List.of(), false, false);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       sender.writeTo(writer);
       writer.writeVarLong(logPosition).writeBoolean(quarantined);
-      writer.writeList(loads, ShardLoad::writeTo).writeBoolean(lowDisk);
+      writer.writeList(loads, ShardLoad::writeTo).writeBoolean(lowDisk).writeBoolean(hasOldClients);
     }
 
     static Report readFrom(ByteReader reader) {
@@ -139,6 +147,7 @@ public sealed interface ControlMessage extends Message {
           reader.readVarLong(),
           reader.readBoolean(),
           reader.readList(ShardLoad::readFrom),
+          reader.readBoolean(),
           reader.readBoolean());
     }
   }

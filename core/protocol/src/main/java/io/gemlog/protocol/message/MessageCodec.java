@@ -139,6 +139,7 @@ public final class MessageCodec {
     registerType(166, TenantMessage.UsageTotals.class, TenantMessage.UsageTotals::readFrom);
     registerType(159, AdminMessage.ConfirmTime.class, AdminMessage.ConfirmTime::readFrom);
     registerType(150, AdminMessage.RemoveController.class, AdminMessage.RemoveController::readFrom);
+    registerType(190, AdminMessage.SplitShard.class, AdminMessage.SplitShard::readFrom);
   }
 
   private MessageCodec() {}

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,7 +41,7 @@ public final class Planner {
   private record Inputs(
       long viewIndex, Map<Integer, Availability> availabilities, Set<Member> runningMembers) {}
 
-  private final int shardCount;
+  private final int initialShardCount;
   private final int maxLearners;
   private final Map<Integer, List<ShardLoad>> loadsByServer = new HashMap<>();
   private @Nullable Inputs plannedInputs;
@@ -52,16 +53,16 @@ public final class Planner {
   private final Map<Integer, ReplicaPlanner.Replacement> replacements = new HashMap<>();
 
   /** Creates a planner that starts no copy to a server that has {@code maxLearners} learners. */
-  public Planner(int shardCount, int maxLearners, RandomGenerator random) {
-    this.shardCount = shardCount;
+  public Planner(int initialShardCount, int maxLearners, RandomGenerator random) {
+    this.initialShardCount = initialShardCount;
     this.maxLearners = maxLearners;
     this.random = new SplittableRandom(random.nextLong());
-    this.primaries = new PrimaryBalancer(shardCount);
+    this.primaries = new PrimaryBalancer();
   }
 
   /** Replaces the loads that a server last reported. */
   public void recordLoads(int serverId, List<ShardLoad> loads) {
-    loadsByServer.put(serverId, loads.stream().filter(load -> load.shard() < shardCount).toList());
+    loadsByServer.put(serverId, loads);
   }
 
   /**
@@ -70,7 +71,7 @@ public final class Planner {
    */
   public @Nullable Supplier<List<Assignment>> prepareInitialPlacement(
       ClusterView view, int minServerCount, Function<ServerInfo, Availability> availability) {
-    Layout layout = new Layout(view, shardCount, availability);
+    Layout layout = new Layout(view, initialShardCount, availability);
     long completeCount =
         layout.groupAvailablePartitions().stream()
             .filter(partitions -> partitions.size() >= partitions.getFirst().getPartitionCount())
@@ -79,7 +80,7 @@ public final class Planner {
       return null;
     }
     return () -> {
-      InitialPlacement.placeShards(layout, shardCount);
+      InitialPlacement.placeShards(layout, initialShardCount);
       return layout.getChanges();
     };
   }
@@ -101,16 +102,17 @@ public final class Planner {
         inputs.runningMembers().add(server.toMember());
       }
     }
-    ClusterView snapshot = startRound(inputs) ? view.copy() : null;
+    ShardMap map = view.getShardMap();
+    ClusterView snapshot = startRound(inputs, map.getShardCount()) ? view.copy() : null;
     List<List<ShardLoad>> loads = List.copyOf(loadsByServer.values());
     return () -> {
-      primaries.smoothLoads(loads);
+      primaries.smoothLoads(map, loads);
       return snapshot == null ? List.of() : planChanges(snapshot, inputs);
     };
   }
 
   /** Returns whether this round is to plan. */
-  private boolean startRound(Inputs inputs) {
+  private boolean startRound(Inputs inputs, int shardCount) {
     int shardsPerRound = inputs.equals(plannedInputs) ? IDLE_SHARDS_PER_ROUND : SHARDS_PER_ROUND;
     if (++roundsSincePlan < shardCount / shardsPerRound) {
       return false;
@@ -121,6 +123,7 @@ public final class Planner {
   }
 
   private List<Assignment> planChanges(ClusterView view, Inputs inputs) {
+    int shardCount = view.getShardCount();
     Layout layout =
         new Layout(
             view, shardCount, server -> requireNonNull(inputs.availabilities().get(server.id())));

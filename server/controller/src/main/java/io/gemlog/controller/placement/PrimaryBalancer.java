@@ -1,6 +1,7 @@
 package io.gemlog.controller.placement;
 
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,28 +22,39 @@ final class PrimaryBalancer {
 
   private static final double LOAD_HYSTERESIS = 0.25;
 
-  private final long[] reportedLoads;
-  private final double[] smoothedLoads;
-
-  PrimaryBalancer(int shardCount) {
-    reportedLoads = new long[shardCount];
-    smoothedLoads = new double[shardCount];
-  }
+  private long[] reportedLoads = new long[0];
+  private double[] smoothedLoads = new double[0];
 
   /**
    * Advances the smoothing by one round. A shard that two servers report, as after a change of
    * primary, gets the higher rate.
    */
-  void smoothLoads(List<List<ShardLoad>> loadsByServer) {
+  void smoothLoads(ShardMap map, List<List<ShardLoad>> loadsByServer) {
+    if (smoothedLoads.length < map.getShardCount()) {
+      divideLoads(map);
+    }
     Arrays.fill(reportedLoads, 0);
     for (List<ShardLoad> loads : loadsByServer) {
       for (ShardLoad load : loads) {
-        reportedLoads[load.shard()] =
-            Math.max(reportedLoads[load.shard()], load.recordsPerSecond());
+        if (load.shard() < reportedLoads.length) {
+          reportedLoads[load.shard()] =
+              Math.max(reportedLoads[load.shard()], load.recordsPerSecond());
+        }
       }
     }
     for (int shard = 0; shard < smoothedLoads.length; shard++) {
       smoothedLoads[shard] += SMOOTHING_FACTOR * (reportedLoads[shard] - smoothedLoads[shard]);
+    }
+  }
+
+  /** Gives each new shard half of the load of its parent. */
+  private void divideLoads(ShardMap map) {
+    int firstChild = Math.max(smoothedLoads.length, map.getInitialCount());
+    reportedLoads = new long[map.getShardCount()];
+    smoothedLoads = Arrays.copyOf(smoothedLoads, map.getShardCount());
+    for (int child = firstChild; child < smoothedLoads.length; child++) {
+      smoothedLoads[map.getParent(child)] /= 2;
+      smoothedLoads[child] = smoothedLoads[map.getParent(child)];
     }
   }
 

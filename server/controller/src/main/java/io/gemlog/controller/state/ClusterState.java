@@ -10,9 +10,11 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
@@ -79,8 +81,10 @@ public final class ClusterState {
     return state;
   }
 
-  /** Returns the shard count of bootstrap, which the view shows only once the shards are placed. */
-  public int getShardCount() {
+  /**
+   * Returns the shard count of bootstrap, which the view shows from placement to the first split.
+   */
+  public int getInitialShardCount() {
     return shardCount;
   }
 
@@ -144,12 +148,18 @@ public final class ClusterState {
     return archive.getHistory(view.getShard(shard));
   }
 
-  private void archiveRecoveries(RecoveryArchive target, List<ShardConfiguration> changedShards) {
-    for (ShardConfiguration next : changedShards) {
-      ShardConfiguration previous = findShard(next.shard());
-      if (previous != null) {
-        target.recordChange(previous, next, view.getShardCount());
-      }
+  private void archiveRecoveries(RecoveryArchive target, ClusterDelta delta) {
+    int count = view.getShardCount();
+    if (count == 0) {
+      return;
+    }
+    ShardMap map = delta.applyTo(view.getShardMap());
+    for (int child = count; child < delta.shardCount(); child++) {
+      target.copyHistory(map.getAncestor(child, count), child);
+    }
+    for (ShardConfiguration next : delta.shards()) {
+      ShardConfiguration previous = view.getShard(map.getAncestor(next.shard(), count));
+      target.recordChange(previous.copyToChild(next.shard()), next, delta.shardCount());
     }
   }
 
@@ -211,6 +221,28 @@ public final class ClusterState {
   /** Publishes the next version of a shard, and records {@code reason} in the history. */
   void publishChange(ShardConfiguration next, String reason) {
     publishShard(next);
+    recordChange(next, reason);
+  }
+
+  /** Publishes {@code next} for its shard and for a new child of it, which copies its details. */
+  void publishSplit(ShardConfiguration next, String reason) {
+    int child = view.getShardCount();
+    shards.put(child, shards.copyRecord(shards.get(next.shard())));
+    view.applyDelta(
+        new ClusterDelta(
+            view.getIndex(),
+            view.getIndex() + 1,
+            view.getMetadata(),
+            child + 1,
+            view.getControllers(),
+            List.of(),
+            List.of(next, next.copyToChild(child)),
+            List.of(next.shard()),
+            List.of()));
+    recordChange(next, reason);
+  }
+
+  private void recordChange(ShardConfiguration next, String reason) {
     addToHistory(
         new Reconfiguration(
             timestampMillis,
@@ -257,7 +289,9 @@ public final class ClusterState {
             .metadata()
             .withDecisionCount(Math.max(index, adopted.metadata().decisionCount() + 1));
     ClusterState next =
-        new ClusterState(Math.max(shardCount, adopted.shardCount()), expectedServerCount);
+        new ClusterState(
+            Math.max(shardCount, adopted.applyTo(ShardMap.EMPTY).getInitialCount()),
+            expectedServerCount > 0 ? expectedServerCount : estimateInitialServerCount(adopted));
     next.view.applyDelta(
         new ClusterDelta(
             0,
@@ -271,7 +305,7 @@ public final class ClusterState {
             adopted.ruleBuckets()));
     next.history.addAll(history);
     next.archive.copyFrom(archive);
-    archiveRecoveries(next.archive, adopted.shards());
+    archiveRecoveries(next.archive, adopted);
     next.timestampMillis = clockMillis;
     for (ServerInfo server : adopted.servers()) {
       ServerDetails details = requireNonNullElseGet(servers.find(server.id()), ServerDetails::new);
@@ -305,6 +339,17 @@ public final class ClusterState {
     return next;
   }
 
+  /** Returns the count at which the initial shards were as dense as those of {@code whole} are. */
+  private static int estimateInitialServerCount(ClusterDelta whole) {
+    long serverCount =
+        whole.servers().stream()
+            .map(server -> Partitions.getServerId(server.id()))
+            .distinct()
+            .count();
+    long initialCount = whole.shardCount() - whole.splitParents().size();
+    return (int) Math.ceilDiv(serverCount * initialCount, Math.max(1, whole.shardCount()));
+  }
+
   /** Returns a copy for the rules to change, which is valid until this state changes. */
   ClusterState createDraft(long clockMillis) {
     ClusterState draft = new ClusterState(shardCount, expectedServerCount, this);
@@ -328,7 +373,7 @@ public final class ClusterState {
         "a decision made at viewIndex=%d is applied at viewIndex=%d",
         delta.afterIndex(),
         view.getIndex());
-    archiveRecoveries(archive, delta.shards());
+    archiveRecoveries(archive, delta);
     view.applyDelta(delta);
     servers.applyChanges(reader);
     shards.applyChanges(reader);

@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.tenant.TenantRule;
@@ -25,6 +26,12 @@ public sealed interface Command {
   /** A decision of placement. The first one covers every shard, and makes the targets members. */
   record SetTargets(List<Assignment> assignments) implements Command {}
 
+  /** A split of one shard, if it still has the version for which it was planned. */
+  record Split(int shard, long expectedVersion, String reason) {}
+
+  /** A decision of the split planner. */
+  record SplitShards(List<Split> splits) implements Command {}
+
   /** Publishes the addresses of the controllers. */
   record SetControllers(List<Address> addresses) implements Command {}
 
@@ -38,6 +45,7 @@ public sealed interface Command {
   /** Ends the wait for a server's view, which has these changes after the awaited index. */
   record ShowView(
       int serverId,
+      ShardMap shardMap,
       List<ServerInfo> servers,
       List<ShardConfiguration> shards,
       List<Proposal> undecidedProposals)

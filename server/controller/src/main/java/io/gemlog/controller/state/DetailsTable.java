@@ -35,10 +35,11 @@ final class DetailsTable<T> {
     T original = baseRecords.get(id);
     return original == null
         ? records.get(id)
-        : records.computeIfAbsent(
-            id,
-            _ ->
-                decoder.apply(new ByteReader(encodeRecord(original)).setVersion(PROTOCOL_VERSION)));
+        : records.computeIfAbsent(id, _ -> copyRecord(original));
+  }
+
+  T copyRecord(T original) {
+    return decoder.apply(new ByteReader(encodeRecord(original)).setVersion(PROTOCOL_VERSION));
   }
 
   T get(int id) {

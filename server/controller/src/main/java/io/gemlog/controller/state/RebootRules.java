@@ -101,6 +101,7 @@ public final class RebootRules {
     if (awaitedViewIndex == 0) {
       return;
     }
+    SplitRules.repeatLostSplits(state, view.shardMap());
     for (ShardConfiguration shown : view.shards()) {
       ShardConfiguration current = state.findShard(shown.shard());
       if (current != null

@@ -58,6 +58,14 @@ final class RecoveryArchive {
     putHistory(next.shard(), encoded);
   }
 
+  /** Gives {@code child} the history of {@code ancestor}, from which it was split. */
+  void copyHistory(int ancestor, int child) {
+    byte[] encoded = historiesByShard.get(ancestor);
+    if (encoded != null) {
+      putHistory(child, encoded);
+    }
+  }
+
   /** Adds the histories of {@code other}. */
   void copyFrom(RecoveryArchive other) {
     other.historiesByShard.forEach(this::putHistory);

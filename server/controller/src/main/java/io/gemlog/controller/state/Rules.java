@@ -15,6 +15,7 @@ import io.gemlog.protocol.message.AdminMessage.Reopen;
 import io.gemlog.protocol.message.AdminMessage.ReserveEntryNumbers;
 import io.gemlog.protocol.message.AdminMessage.Salvage;
 import io.gemlog.protocol.message.AdminMessage.SetDrainState;
+import io.gemlog.protocol.message.AdminMessage.SplitShard;
 import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RaiseFloors;
@@ -43,6 +44,7 @@ final class Rules {
         return OperatorRules.salvageShard(state, salvage.request(), /* damaged= */ true);
       }
       case Command.SetTargets plan -> setTargets(state, plan.assignments());
+      case Command.SplitShards plan -> SplitRules.applyPlan(state, plan.splits());
       case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
       case Command.Migrate migration -> migrateState(state, migration.metadata());
       case Command.RecordBoots boots -> RebootRules.recordBoots(state, boots);
@@ -97,6 +99,7 @@ final class Rules {
       case ReserveEntryNumbers request -> OperatorRules.reserveEntryNumbers(state, request);
       case AwaitCursorReset request -> OperatorRules.awaitCursorReset(state, request.awaited());
       case ImportLoss request -> OperatorRules.importLoss(state, request);
+      case SplitShard request -> SplitRules.splitShard(state, request);
       case Reopen request -> OperatorRules.reopenShard(state, request);
       case Salvage request -> OperatorRules.salvageShard(state, request, /* damaged= */ false);
       default -> throw new IllegalStateException("unexpected command=" + message);

@@ -137,7 +137,7 @@ final class ShardRules {
       ClusterState state, ShardConfiguration current, Proposal proposal) {
     long processId =
         state.getView().getServer(proposal.members().getFirst().serverId()).processId();
-    int maxLength = RecoveryHistory.getMaxLength(state.getShardCount());
+    int maxLength = RecoveryHistory.getMaxLength(state.getView().getShardCount());
     RecoveryHistory next =
         current
             .recoveries()
@@ -258,7 +258,8 @@ final class ShardRules {
     if (current != null && !current.formerCopySets().isEmpty()) {
       // A salvage of all shards publishes them in one view.
       int maxCount =
-          Math.min(MAX_BOUNDARY_COUNT, RecoveryHistory.getMaxLength(state.getShardCount()));
+          Math.min(
+              MAX_BOUNDARY_COUNT, RecoveryHistory.getMaxLength(state.getView().getShardCount()));
       state.getShardDetails(boundary.shard()).addBoundary(boundary, maxCount);
     }
   }

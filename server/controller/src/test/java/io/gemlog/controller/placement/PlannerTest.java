@@ -193,7 +193,8 @@ class PlannerTest {
     placeShards(10, 5000, 1);
     converge();
     planner.recordLoads(
-        1, IntStream.range(0, 100).mapToObj(index -> new ShardLoad(10 * index, 90_000)).toList());
+        1,
+        IntStream.range(0, 100).mapToObj(index -> new ShardLoad(10 * index, 90_000, 0)).toList());
     for (int round = 1; round < 10; round++) {
       assertThat(planRound()).isEmpty();
     }
@@ -208,7 +209,8 @@ class PlannerTest {
   void spreadsBusyShardsAndThenStops() {
     placeShards(3, 30, 1);
     planner.recordLoads(
-        1, List.of(new ShardLoad(0, 9000), new ShardLoad(3, 9000), new ShardLoad(6, 9000)));
+        1,
+        List.of(new ShardLoad(0, 9000, 0), new ShardLoad(3, 9000, 0), new ShardLoad(6, 9000, 0)));
     for (int round = 0; round < 100; round++) {
       converge();
     }

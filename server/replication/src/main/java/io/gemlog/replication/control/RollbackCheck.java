@@ -25,9 +25,10 @@ final class RollbackCheck {
         delta.index() <= seenView.getIndex()
             && delta.index() / ClusterView.GENERATION_STEP
                 == seenView.getIndex() / ClusterView.GENERATION_STEP;
+    int commonCount = countCommonShards(seenView, delta);
     for (ShardConfiguration current : delta.shards()) {
       ShardLineage lineage = current.recoveries().lineage();
-      if (lineage.getFirstEpoch() == 0) {
+      if (lineage.getFirstEpoch() == 0 || current.shard() >= commonCount) {
         continue;
       }
       ShardConfiguration seen = seenView.getShard(current.shard());
@@ -45,7 +46,11 @@ final class RollbackCheck {
     if (delta.index() <= view.getIndex() || !isSameCluster(view, delta)) {
       return false;
     }
+    int commonCount = countCommonShards(view, delta);
     for (ShardConfiguration next : delta.shards()) {
+      if (next.shard() >= commonCount) {
+        continue;
+      }
       ShardConfiguration seen = view.getShard(next.shard());
       ShardLineage nextLineage = next.recoveries().lineage();
       ShardLineage seenLineage = seen.recoveries().lineage();
@@ -57,8 +62,15 @@ final class RollbackCheck {
     return false;
   }
 
+  /**
+   * Returns the number of shards to compare. A shard is recovered after a rollback before it is
+   * split, so its parent shows what a later child would.
+   */
+  private static int countCommonShards(ClusterView view, ClusterDelta delta) {
+    return Math.min(view.getShardCount(), delta.shardCount());
+  }
+
   private static boolean isSameCluster(ClusterView view, ClusterDelta delta) {
-    return view.getShardCount() == delta.shardCount()
-        && view.getMetadata().bootstrapId() == delta.metadata().bootstrapId();
+    return view.getMetadata().bootstrapId() == delta.metadata().bootstrapId();
   }
 }

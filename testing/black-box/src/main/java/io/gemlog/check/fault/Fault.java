@@ -23,6 +23,9 @@ public enum Fault {
   STAGGERED_KILL_ROLL_BACK_PRIMARY(Scope.CLUSTER, Effect.ROLL_BACK, Context.STAGGERED),
   KILL_PRIMARY_WHILE_DRAINING(Scope.PRIMARY, Effect.KILL, Context.DRAIN),
   KILL_CLUSTER_WHILE_DRAINING(Scope.CLUSTER, Effect.KILL, Context.DRAIN),
+  KILL_PRIMARY_WHILE_SPLITTING(Scope.PRIMARY, Effect.KILL, Context.SPLIT),
+  ROLL_BACK_PRIMARY_WHILE_SPLITTING(Scope.PRIMARY, Effect.ROLL_BACK, Context.SPLIT),
+  KILL_CLUSTER_WHILE_SPLITTING(Scope.CLUSTER, Effect.KILL, Context.SPLIT),
   OVERLAPPING(Scope.PRIMARY, Effect.KILL, Context.FURTHER_FAULTS),
   KILL_PRIMARY_WITH_CLOCK_AHEAD(Scope.PRIMARY, Effect.KILL, Context.NONE, Clocks.PRIMARY_AHEAD),
   PAUSE_PRIMARY_WITH_CLOCK_BEHIND(Scope.PRIMARY, Effect.PAUSE, Context.NONE, Clocks.PRIMARY_BEHIND),
@@ -55,6 +58,8 @@ public enum Fault {
     NONE,
     /** The primary's shards start to move to other servers just before the fault. */
     DRAIN,
+    /** Shards are split at peak load, and that of the log just before the fault. */
+    SPLIT,
     /** The primary and one other server continue with the controllers for some seconds. */
     STAGGERED,
     /** {@link OverlappingFaults} follow before the faulty nodes return. */

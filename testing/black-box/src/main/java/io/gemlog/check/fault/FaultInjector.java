@@ -19,6 +19,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -39,6 +41,10 @@ public final class FaultInjector implements AutoCloseable {
   private static final Duration MIN_FAULT_DURATION = Duration.ofSeconds(1);
   private static final Duration DISK_COPY_AGE = Duration.ofSeconds(1);
   private static final int MAX_EXTRA_STAGGER_MILLIS = 2_000;
+  private static final int MAX_SPLIT_COUNT = 16;
+
+  /** About the time from the request of a split to its end. */
+  private static final int MAX_SPLIT_LEAD_MILLIS = 20;
 
   private final LocalCluster cluster;
   private final int minReplicas;
@@ -78,7 +84,17 @@ public final class FaultInjector implements AutoCloseable {
     }
     workload.setAtPeak(true);
     Thread.sleep(PEAK_LEAD_TIME);
+    if (fault.context == Context.SPLIT) {
+      workload.getLogs().stream()
+          .limit(MAX_SPLIT_COUNT)
+          .forEach(other -> splitShardOf(other).join());
+    }
     ClusterView before = admin.getView().join();
+    CompletableFuture<?> split =
+        fault.context == Context.SPLIT ? splitShardOf(log) : CompletableFuture.allOf();
+    if (!split.isDone()) {
+      Thread.sleep(random.nextInt(MAX_SPLIT_LEAD_MILLIS));
+    }
     long injectionNanos = getTimeNanos();
     stopNodes(fault.effect, stoppedNodes);
     long startNanos = getTimeNanos();
@@ -122,6 +138,9 @@ public final class FaultInjector implements AutoCloseable {
       admin.undrain(firstFaultyNodeNumber).join();
     }
     boolean recovered = awaitRecovery();
+    if (recovered) {
+      split.join();
+    }
     if (fault.clocks != Clocks.UNCHANGED) {
       description += clockJumps.describeClocks();
     }
@@ -141,6 +160,15 @@ public final class FaultInjector implements AutoCloseable {
   @Override
   public void close() {
     admin.close();
+  }
+
+  /** Does nothing to a shard that has the minimum range, as it may after many rounds. */
+  private CompletableFuture<?> splitShardOf(String log) {
+    ShardMap map = admin.getView().join().getShardMap();
+    int shard = map.getShard(LogName.of(log));
+    return map.isSplittable(shard)
+        ? admin.split(shard, /* refusesOldClients= */ true)
+        : CompletableFuture.allOf();
   }
 
   private List<LocalNode> selectFaultyNodes(Fault.Scope scope, String log) {

@@ -9,6 +9,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.simulation.SimulatedMachine;
@@ -72,9 +73,27 @@ public final class ConfigurationMonitor implements SimulatedNetwork.MessageObser
   public void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (message instanceof ViewUpdate(ClusterDelta delta)) {
       delta.servers().forEach(this::checkServer);
+      inheritVersions(delta);
       delta.shards().forEach(configuration -> checkShard(configuration, delta.index()));
       if (view.applyDelta(delta)) {
         listeners.forEach(Runnable::run);
+      }
+    }
+  }
+
+  /** Gives each new child the earlier configurations of its ancestor, which precede the split. */
+  private void inheritVersions(ClusterDelta delta) {
+    int count = view.getShardCount();
+    if (count > 0 && delta.shardCount() > count && delta.afterIndex() <= view.getIndex()) {
+      ShardMap map = delta.applyTo(view.getShardMap());
+      CONFIGURATION_AGREEMENT.check(
+          map.continues(view.getShardMap()), "%s does not continue %s", map, view.getShardMap());
+      for (int child = count; child < map.getShardCount(); child++) {
+        int ancestor = map.getAncestor(child, count);
+        for (ShardConfiguration earlier :
+            getVersions(ancestor).headMap(view.getShard(ancestor).version(), true).values()) {
+          getVersions(child).put(earlier.version(), earlier.copyToChild(child));
+        }
       }
     }
   }

@@ -49,11 +49,25 @@ public final class SimulatedCluster {
 
   /** Starts all nodes, and runs until the shards are placed. */
   public void start() {
+    start(topology.serverCount());
+  }
+
+  /** Does the same, but may place the shards on the first {@code expectedServerCount} servers. */
+  public void start(int expectedServerCount) {
     nodes.forEach(ClusterNode::supervise);
     simulation.awaitResult(
-        admin.bootstrap(topology.shardCount(), topology.serverCount()),
-        ADMIN_TIMEOUT.plusSeconds(1));
-    simulation.runUntil(() -> monitor.getView().getShardCount() > 0, ADMIN_TIMEOUT);
+        admin.bootstrap(topology.shardCount(), expectedServerCount), ADMIN_TIMEOUT.plusSeconds(1));
+    simulation.runUntil(
+        () ->
+            monitor.getView().getShardCount() > 0
+                && monitor.getView().getServerCount() == topology.serverCount(),
+        ADMIN_TIMEOUT);
+  }
+
+  /** Starts a server with the next id. */
+  public void addServer() {
+    addNode(getServers().size() + 1, true);
+    nodes.getLast().supervise();
   }
 
   public List<ClusterNode> getNodes() {

@@ -4,6 +4,7 @@ import static io.gemlog.verification.history.Invariant.COPY_COUNT;
 import static io.gemlog.verification.history.Invariant.MIN_REPLICAS;
 
 import io.gemlog.client.Acknowledgment;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.ReplicationSettings;
@@ -112,8 +113,8 @@ public final class CopyLedger {
   /** Returns the servers that P1 relies on for {@code append}. They follow a completed move. */
   public List<Member> listHolders(AcknowledgedAppend append) {
 
-    ShardConfiguration complete =
-        monitor.listConfigurationsSinceFullStrength(append.configuration().shard()).getFirst();
+    int shard = monitor.getView().getShardMap().getShard(LogName.of(append.log().getName()));
+    ShardConfiguration complete = monitor.listConfigurationsSinceFullStrength(shard).getFirst();
     return complete.version() > append.configuration().version()
         ? complete.members()
         : append.holders();

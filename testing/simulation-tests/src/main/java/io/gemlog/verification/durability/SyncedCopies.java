@@ -2,6 +2,7 @@ package io.gemlog.verification.durability;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
@@ -46,12 +47,12 @@ final class SyncedCopies {
   }
 
   private static final class SentAppend {
-    final int shard;
+    final LogName name;
     final Copies current = new Copies(new TreeSet<>(), new HashSet<>());
     @Nullable Copies atResult;
 
-    SentAppend(int shard) {
-      this.shard = shard;
+    SentAppend(LogName name) {
+      this.name = name;
     }
   }
 
@@ -79,7 +80,7 @@ final class SyncedCopies {
       SentAppend append = appendsByTag.get(tag);
       if (append != null) {
         append.current.serverIds.add(server.getId());
-        view.getShard(append.shard).witnesses().stream()
+        view.getShard(append.name).witnesses().stream()
             .filter(witness -> Partitions.isSameServer(witness.member().serverId(), server.getId()))
             .forEach(append.current.witnesses::add);
       }
@@ -89,11 +90,11 @@ final class SyncedCopies {
   private void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (message instanceof Write write
         && write.operation() instanceof WriteOperation.Append operation) {
-      int shard = view.getShardMap().getShard(write.name());
+
       for (long tag : Append.findTags(operation.entries().encoded())) {
         appendsByRequest.put(
             new Request(source, write.requestId()),
-            appendsByTag.computeIfAbsent(tag, _ -> new SentAppend(shard)));
+            appendsByTag.computeIfAbsent(tag, _ -> new SentAppend(write.name())));
       }
     } else if (message instanceof WriteResult result) {
       SentAppend append = appendsByRequest.get(new Request(target, result.requestId()));

@@ -1,5 +1,6 @@
 package io.gemlog.verification.fault;
 
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ArbiterMessage;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.Message;
@@ -44,6 +45,7 @@ public final class FaultInjector {
   private final Choices choices;
   private final FaultContext context;
   private final StaggeredPowerCut staggeredCut;
+  private final Splits splits;
   private final List<Fault> faults = new ArrayList<>();
   private final int maxIntervalMillis;
   private final double controllerProbability;
@@ -51,6 +53,7 @@ public final class FaultInjector {
   private final boolean targeted;
   private Class<? extends Message> trigger = ControlMessage.Propose.class;
   private int messagesUntilTrigger;
+  private int seenShardCount;
   private boolean stopped;
 
   public FaultInjector(
@@ -73,6 +76,7 @@ public final class FaultInjector {
     ShardFaults shards = new ShardFaults(context, disks, network, workload);
     OperatorFaults commands = new OperatorFaults(context, budget, disks, network);
     ControllerFaults controllers = new ControllerFaults(context, budget);
+    this.splits = new Splits(cluster, choices, workload.getLogs());
     this.staggeredCut = new StaggeredPowerCut(context, processes, disks);
     while (faults.isEmpty()) {
       addFault("crash", 4, processes::crashProcess);
@@ -133,7 +137,12 @@ public final class FaultInjector {
 
   public void start() {
     simulation.getNetwork().addObserver(this::onSend);
+    seenShardCount = cluster.getMonitor().getView().getShardCount();
     scheduleNextFault();
+    if (choices.drawBoolean(0.6)) {
+      LOGGER.debug("Splitting shards throughout");
+      scheduleNextSplit(choices.drawLogUniform(500, 15_000));
+    }
     if (choices.drawBoolean(0.7)) {
       LOGGER.debug("Injecting short stalls throughout");
       new ProcessFaults(context).stallServersRepeatedly(choices.drawLogUniform(400, 3_000));
@@ -177,6 +186,15 @@ public final class FaultInjector {
         });
   }
 
+  private void scheduleNextSplit(int maxDelayMillis) {
+    context.scheduleFault(
+        choices.drawMillis(10, maxDelayMillis),
+        () -> {
+          splits.splitRandomShard();
+          scheduleNextSplit(maxDelayMillis);
+        });
+  }
+
   private void armTrigger() {
     if (targeted && choices.drawBoolean(0.6)) {
       trigger = choices.drawElement(TRIGGERS);
@@ -185,6 +203,13 @@ public final class FaultInjector {
   }
 
   private void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
+    ShardMap map = cluster.getMonitor().getView().getShardMap();
+    if (map.getShardCount() > seenShardCount) {
+      seenShardCount = map.getShardCount();
+      if (targeted && choices.drawBoolean(0.5)) {
+        injectIntoSplit(map.getParent(seenShardCount - 1), cluster.getNode(source));
+      }
+    }
     if (messagesUntilTrigger > 0 && trigger.isInstance(message) && --messagesUntilTrigger == 0) {
       ClusterNode faultyNode = cluster.getNode(choices.drawBoolean(0.6) ? source : target);
       simulation.schedule(
@@ -197,6 +222,19 @@ public final class FaultInjector {
             }
           });
     }
+  }
+
+  /** Strikes a member or the leader while the news of a split spreads. */
+  private void injectIntoSplit(int parent, ClusterNode leader) {
+    int memberId =
+        choices.drawElement(cluster.getMonitor().getView().getShard(parent).members()).serverId();
+    ClusterNode faultyNode = choices.drawBoolean(0.2) ? leader : cluster.getServer(memberId);
+    context.scheduleFault(
+        Duration.ofNanos(1_000L * choices.drawLogUniform(1, 50_000)),
+        () -> {
+          LOGGER.debug("Triggered by a split");
+          injectFault(faultyNode);
+        });
   }
 
   private void injectFault(ClusterNode faultyNode) {

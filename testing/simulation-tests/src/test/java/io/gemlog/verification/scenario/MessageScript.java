@@ -28,7 +28,11 @@ final class MessageScript {
     }
 
     Selection<T> to(ClusterNode node) {
-      return narrow((_, target, _) -> target.equals(node.getMachine()));
+      return toMachine(node.getMachine());
+    }
+
+    Selection<T> toMachine(SimulatedMachine machine) {
+      return narrow((_, target, _) -> target.equals(machine));
     }
 
     Selection<T> where(Predicate<T> condition) {
