@@ -36,6 +36,7 @@ public final class LocalCluster {
   public static final Duration DEFAULT_HEALTH_TIMEOUT = Duration.ofMinutes(2);
 
   private static final String CREDENTIALS_DIRECTORY = "credentials";
+  private static final int MIN_STARTING_NODES = 16;
 
   private final Path directory;
   private final LaunchOptions launchOptions;
@@ -170,7 +171,7 @@ public final class LocalCluster {
 
   /** Like {@link #start()}, and passes the reason of each unsuccessful health check. */
   public void start(Consumer<String> waitListener) throws IOException {
-    startNodes(getNodes());
+    startNodes(Stream.concat(getNodes(Role.CONTROLLER).stream(), getNodes(Role.SERVER).stream()).toList());
     if (!file.bootstrapped()) {
       ClusterHealth.bootstrap(this, DEFAULT_HEALTH_TIMEOUT);
       updateFile(new ClusterFile(getClusterId(), getLayout(), true));
@@ -192,14 +193,20 @@ public final class LocalCluster {
     settings.put("controllers", LaunchOptions.joinWithCommas(getControllerAddresses()));
     launchOptions.setServerCount(getNodes(Role.SERVER).size());
     List<Launch> launches = new ArrayList<>();
+    // More starting processes would leave the running ones no time for their heartbeats.
+    int maxStartingCount = Math.max(MIN_STARTING_NODES, Runtime.getRuntime().availableProcessors());
+    int listeningCount = 0;
     try {
       for (LocalNode node : nodes) {
+        if (launches.size() - listeningCount == maxStartingCount) {
+          launches.get(listeningCount++).waitUntilListening();
+        }
         if (!node.isRunning()) {
           launches.add(node.launch(launchOptions, settings));
         }
       }
-      for (Launch launch : launches) {
-        launch.node().waitUntilListening(launch);
+      while (listeningCount < launches.size()) {
+        launches.get(listeningCount++).waitUntilListening();
       }
     } catch (IOException e) {
       launches.forEach(launch -> launch.process().destroy());

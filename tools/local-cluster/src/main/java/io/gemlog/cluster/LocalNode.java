@@ -30,7 +30,11 @@ public final class LocalNode {
   private static final int MAX_QUOTED_LOG_LINES = 5;
 
   /** A process that has been created, and may not be listening yet. */
-  record Launch(LocalNode node, Process process, long logOffset) {}
+  record Launch(LocalNode node, Process process, long logOffset) {
+    void waitUntilListening() throws IOException {
+      node.waitUntilListening(this);
+    }
+  }
 
   private final NodeId id;
   private final Address address;
@@ -160,7 +164,7 @@ public final class LocalNode {
   }
 
   /** Returns once the node listens, or throws with the node's own message. */
-  void waitUntilListening(Launch launch) throws IOException {
+  private void waitUntilListening(Launch launch) throws IOException {
     Process process = launch.process();
     Optional<Long> expectedPid = Optional.of(process.pid());
     if (!Polling.waitUntil(
