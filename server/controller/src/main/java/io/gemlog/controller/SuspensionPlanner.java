@@ -12,6 +12,7 @@ import io.gemlog.protocol.cluster.WitnessRanking;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.shard.Position;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usablePeers returns the peers with which a server could continue a shard
  */
-record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usablePeers) {
+record SuspensionPlanner(ClusterState state, ShardIndex index, Function<Member, List<Member>> usablePeers) {
+  /** A larger decision would occupy the leader past its election timeout. The next one continues. */
+  private static final int MAX_PROPOSALS = 1024;
+
   /** Returns no proposal for a shard that would lose a copy, or its second member. */
   List<Propose> planSuspension(Member suspect) {
     String reason = suspect + " is suspended for its silence";
     List<Member> partitions = listPartitions(suspect);
     return planShards(
+        index.findShardsWithCopyOn(partitions),
         current -> {
           for (Member partition : partitions) {
             if (current.hasCopyOn(partition.serverId())) {
@@ -61,10 +66,8 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
     Map<Integer, Long> previousVersions = new HashMap<>(incompleteVersions);
     incompleteVersions.clear();
     return planShards(
+        index.findIncompleteShards(),
         current -> {
-          if (current.getCopyCount() >= current.targets().size()) {
-            return null;
-          }
           incompleteVersions.put(current.shard(), current.version());
           return previousVersions.getOrDefault(current.shard(), 0L) == current.version()
               ? planHandoff(current)
@@ -72,16 +75,18 @@ record SuspensionPlanner(ClusterState state, Function<Member, List<Member>> usab
         });
   }
 
-  private List<Propose> planShards(Function<ShardConfiguration, @Nullable Proposal> planner) {
+  private List<Propose> planShards(BitSet shards, Function<ShardConfiguration, @Nullable Proposal> planner) {
     ClusterView view = state.getView();
     Map<Member, Propose> requests = new LinkedHashMap<>();
-    for (int shard = 0; shard < view.getShardCount(); shard++) {
+    int proposalCount = 0;
+    for (int shard = shards.nextSetBit(0); shard >= 0 && proposalCount < MAX_PROPOSALS; shard = shards.nextSetBit(shard + 1)) {
       ShardConfiguration current = view.getShard(shard);
       Proposal proposal = current.isFenced() ? null : planner.apply(current);
       if (proposal != null && !RebootRules.isFrozen(state, current)) {
         Member primary = proposal.members().getFirst();
         requests.putIfAbsent(primary, new Propose(primary, new ArrayList<>()));
         requests.get(primary).proposals().add(proposal);
+        proposalCount++;
       }
     }
     return List.copyOf(requests.values());

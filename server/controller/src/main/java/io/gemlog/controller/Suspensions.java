@@ -34,6 +34,7 @@ final class Suspensions {
 
   private final EventLoop loop;
   private final ClusterState state;
+  private final ShardIndex shardIndex;
   private final CommandQueue commands;
   private final Liveness liveness;
   private final FailurePolicy policy = new FailurePolicy();
@@ -63,6 +64,7 @@ final class Suspensions {
     this.slowness = slowness;
     this.loop = loop;
     this.state = state;
+    this.shardIndex = new ShardIndex(state.getView());
     this.commands = commands;
     this.liveness = liveness;
     this.decisionTask = new DeferredTask(loop, this::applyPolicy);
@@ -120,6 +122,7 @@ final class Suspensions {
     Map<Member, List<Member>> usablePeers = new HashMap<>();
     return new SuspensionPlanner(
         state,
+        shardIndex,
         primary ->
             usablePeers.computeIfAbsent(
                 primary,
