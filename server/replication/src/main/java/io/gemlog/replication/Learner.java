@@ -88,6 +88,11 @@ final class Learner implements ReplicaRole {
     }
   }
 
+  @Override
+  public boolean hasTickWork() {
+    return !copying;
+  }
+
   /** The first attempt of a planned move waits for the throttle. */
   private boolean tryStart() {
     started =
@@ -260,6 +265,7 @@ final class Learner implements ReplicaRole {
 
     private void finish(boolean succeeded) {
       copying = false;
+      replica.activate();
       consecutiveFailures = succeeded ? 0 : consecutiveFailures + 1;
       nextAttemptNanos = context.loop().getNanoTime() + RETRY_INTERVAL_NANOS;
     }

@@ -197,13 +197,13 @@ public final class Primary implements ReplicaRole {
 
   /** Calls {@code read} back once it is certain that no other primary had taken over before now. */
   public void confirmRead(ReadCallback read) {
-    replica.activate();
+    replica.onRequest();
     reads.addRead(read);
   }
 
-  /** Starts the listener's ticks, if they have stopped. */
+  /** Notes a request, and starts the listener's ticks if they have stopped. */
   public void activate() {
-    replica.activate();
+    replica.onRequest();
   }
 
   /** Tells the backups the commit point now, instead of with the next record or tick. */
@@ -223,7 +223,7 @@ public final class Primary implements ReplicaRole {
 
   public ShardRecord appendRecord(
       @Nullable Receipt receipt, Change change, List<LogChange> slotChanges) {
-    replica.activate();
+    replica.onRequest();
     ShardRecord record =
         new ShardRecord(epoch, storage.getLastSequence() + 1, receipt, change, slotChanges);
     storage.appendRecord(record);

@@ -112,6 +112,11 @@ final class Recovering implements ReplicaRole {
   }
 
   @Override
+  public boolean hasTickWork() {
+    return true;
+  }
+
+  @Override
   public void evaluateMembership() {
     exchange.sendIfDue();
     if (fetcher.isFetching()

@@ -279,6 +279,8 @@ final class Replica {
     if (next.hasFenceState(Fence.State.SALVAGING) && isAwaited(next, previous.version() > 0)) {
       context.salvages().recordSalvage(getShard(), next.epoch(), context.self());
     }
+    context.sharingServers().addConfiguration(next);
+    context.sharingServers().removeConfiguration(previous);
     configuration = historyResolver.resolveHistory(next);
     checkCommitIsInherited();
     predecessor = next.version() == previous.version() + 1 ? previous : null;
@@ -523,15 +525,31 @@ final class Replica {
 
   /** Reacts to a change in the state of some peer. */
   void onPeersChanged() {
-    evaluateMembership();
-    if (role.hasTickWork()) {
-      activate();
+    if (!closed) {
+      evaluateMembership();
+      if (role.hasTickWork() || !isRunningMember()) {
+        activate();
+      }
     }
+  }
+
+  /** A request has arrived, which may have to wait for a change of members. */
+  void onRequest() {
+    activate();
+    context.evaluations().expediteReplica(this);
+  }
+
+  boolean isActivePrimary() {
+    return active && roleType == ReplicaRole.Type.PRIMARY;
+  }
+
+  boolean isRunningBackup() {
+    return roleType == ReplicaRole.Type.BACKUP;
   }
 
   /**
    * Returns whether this replica adds nothing to the server's reports and gauges but its role, and
-   * has no change of members, repair or deletion ahead. Any other is active.
+   * has no change of members, repair or deletion ahead.
    */
   boolean isSettled() {
     return closed
@@ -567,14 +585,18 @@ final class Replica {
       adoptWholeHistory();
     }
     role.onTick(nowNanos);
-    evaluateMembership();
+    if (!context.evaluations().isDeferred(this)) {
+      evaluateMembership();
+    }
     damageRepair.onTick(nowNanos);
-    active = role.hasTickWork() || !isSettled();
+    active = role.hasTickWork() || damageRepair.hasTickWork();
     return active;
   }
 
   void close() {
     closed = true;
+    context.sharingServers().removeConfiguration(configuration);
+    context.ticker().removeReplica(this);
     transitionToRole(ReplicaRole.Type.RETIRED);
   }
 }

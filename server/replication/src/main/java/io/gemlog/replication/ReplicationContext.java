@@ -31,6 +31,8 @@ record ReplicationContext(
     ReadConfirmer reads,
     StreamBuffers streamBuffers,
     ReplicaTicker ticker,
+    EvaluationQueue evaluations,
+    SharingServers sharingServers,
     ShardLoads loads,
     Departure departure,
     Throttle throttle,

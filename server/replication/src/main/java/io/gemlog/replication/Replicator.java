@@ -69,8 +69,6 @@ public final class Replicator {
   /** The shards that were on the disk at the start or were split there, and have no replica yet. */
   private final Set<Integer> recoveredShards;
 
-  private Set<Integer> sharingServerIds = new TreeSet<>();
-  private boolean sharingServersOutdated;
   private int remainingRehearsals = REHEARSAL_COUNT;
   private long nanosSinceTick;
   private boolean closed;
@@ -91,6 +89,7 @@ public final class Replicator {
     ReadConfirmer reads = new ReadConfirmer(loop);
     Throttle throttle =
         new Throttle(loop, settings.transferBytesPerSecond(), settings.transferPageBytes());
+    ProposalSender proposals = new ProposalSender(loop, self, controllers, peers::sendToAnyPeer);
     this.storage = storage;
     Segments segments = new Segments(storage, settings.transferPageBytes());
     this.transferSource =
@@ -110,11 +109,13 @@ public final class Replicator {
             controllers,
             peers,
             new FailureDetector(node, settings, self, storage, peers),
-            new ProposalSender(loop, self, controllers, peers::sendToAnyPeer),
+            proposals,
             new FloorRecorder(loop, self, controllers, reads::startRound),
             reads,
             new StreamBuffers(settings.maxPendingBytes()),
             new ReplicaTicker(loop, settings),
+            new EvaluationQueue(loop, proposals),
+            new SharingServers(self.serverId()),
             new ShardLoads(loop.getNanoTime()),
             new Departure(),
             throttle,
@@ -175,7 +176,6 @@ public final class Replicator {
     context.peers().retireSupersededPeers(delta.servers());
     int serverId = context.self().serverId();
     List<Replica> changedReplicas = new ArrayList<>();
-    boolean sharesWithNewServer = false;
     for (ShardConfiguration configuration : delta.shards()) {
       int shard = configuration.shard();
       if (configuration.involvesServer(serverId)
@@ -184,7 +184,6 @@ public final class Replicator {
         Replica replica = replicasByShard.computeIfAbsent(shard, this::createReplica);
         replica.installConfiguration(configuration);
         changedReplicas.add(replica);
-        sharesWithNewServer |= !sharingServerIds.containsAll(configuration.getServerIds());
       }
     }
     if (!changedReplicas.isEmpty()) {
@@ -195,12 +194,12 @@ public final class Replicator {
       evaluateReplicas();
     } else if (!changedReplicas.isEmpty()) {
       // Writes may be waiting, so dropping a peer is left to the next tick.
-      sharingServersOutdated = true;
-      if (sharesWithNewServer) {
+      if (context.sharingServers().hasAddedServer()) {
         watchPeers();
       }
       changedReplicas.forEach(Replica::evaluateMembership);
     }
+    context.evaluations().onViewChanged();
     context.peers().deliverHeldMessages();
   }
 
@@ -212,19 +211,11 @@ public final class Replicator {
   }
 
   private void watchPeers() {
-    sharingServerIds = new TreeSet<>();
-    sharingServersOutdated = false;
-    for (Replica replica : replicas) {
-      ShardConfiguration configuration = replica.getConfiguration();
-      if (configuration.involvesServer(context.self().serverId())) {
-        sharingServerIds.addAll(configuration.getServerIds());
-      }
-    }
-    context.peers().watchServers(sharingServerIds);
+    context.peers().watchServers(context.sharingServers().takeServerIds());
   }
 
   private void evaluateReplicas() {
-    replicas.forEach(Replica::onPeersChanged);
+    context.evaluations().addReplicas(replicas);
   }
 
   private void onDetectorTick(long elapsedNanos) {
@@ -261,7 +252,8 @@ public final class Replicator {
       replicas.forEach(Replica::activate);
     }
     context.ticker().onTick(replicas);
-    if (sharingServersOutdated) {
+    context.evaluations().onTick();
+    if (context.sharingServers().hasRemovedServer()) {
       watchPeers();
     }
     rehearseRemovals();

@@ -5,7 +5,9 @@ import static io.gemlog.protocol.message.SessionMessage.PROTOCOL_VERSION;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An immutable list that keeps each configuration in its latest wire format, and decodes it at each
@@ -13,10 +15,21 @@ import java.util.List;
  * them, and the encoding is a seventh of the size of the objects.
  */
 final class EncodedShards extends AbstractList<ShardConfiguration> {
+  /** A received list keeps this many decoded, since several listeners read it. */
+  private static final int MAX_DECODED_COUNT = 4096;
+
   private final List<byte[]> encodings;
 
+  /** The first configurations. */
+  private final List<ShardConfiguration> decoded;
+
   EncodedShards(List<byte[]> encodings) {
+    this(encodings, List.of());
+  }
+
+  private EncodedShards(List<byte[]> encodings, List<ShardConfiguration> decoded) {
     this.encodings = encodings;
+    this.decoded = decoded;
   }
 
   static EncodedShards of(List<ShardConfiguration> shards) {
@@ -43,7 +56,7 @@ final class EncodedShards extends AbstractList<ShardConfiguration> {
 
   @Override
   public ShardConfiguration get(int index) {
-    return decodeConfiguration(encodings.get(index));
+    return index < decoded.size() ? decoded.get(index) : decodeConfiguration(encodings.get(index));
   }
 
   @Override
@@ -65,7 +78,14 @@ final class EncodedShards extends AbstractList<ShardConfiguration> {
     if (reader.getVersion() < PROTOCOL_VERSION) {
       return of(reader.readList(ShardConfiguration::readFrom));
     }
-    return new EncodedShards(
-        reader.readList(input -> input.readEncoding(ShardConfiguration::readFrom)));
+    List<ShardConfiguration> decoded = new ArrayList<>();
+    Consumer<ByteReader> decoder =
+        input -> {
+          ShardConfiguration configuration = ShardConfiguration.readFrom(input);
+          if (decoded.size() < MAX_DECODED_COUNT) {
+            decoded.add(configuration);
+          }
+        };
+    return new EncodedShards(reader.readList(input -> input.readEncoding(decoder)), decoded);
   }
 }

@@ -252,10 +252,10 @@ public record RecoveryHistory(
     if (reader.getVersion() < 2) {
       return ofVersion1(RecoveryPoint.readFrom(reader));
     }
-    List<RecoveryPoint> points =
-        reader.readList(RecoveryPoint::readFrom).stream()
-            .dropWhile(point -> reader.getVersion() == 2 && isVersion2Boundary(point))
-            .toList();
-    return new RecoveryHistory(points, ShardLineage.readFrom(reader), reader.readVarLong());
+    List<RecoveryPoint> points = reader.readList(RecoveryPoint::readFrom);
+    if (reader.getVersion() == 2) {
+      points = points.stream().dropWhile(RecoveryHistory::isVersion2Boundary).toList();
+    }
+    return new RecoveryHistory(List.copyOf(points), ShardLineage.readFrom(reader), reader.readVarLong());
   }
 }

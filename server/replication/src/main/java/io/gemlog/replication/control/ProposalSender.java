@@ -59,6 +59,10 @@ public final class ProposalSender {
     sendTask.request();
   }
 
+  public int getUndecidedCount() {
+    return undecided.size();
+  }
+
   public void markDecided(int shard) {
     undecided.remove(shard);
   }

@@ -22,6 +22,8 @@ public final class Throttle {
 
   private static final int MAX_CONTINUATIONS = 1024;
   private static final long MAX_EXEMPT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final double EXPECTED_SIZE_DECAY = 0.98;
+  private static final int MAX_STEPS_PER_PAGE = 32;
   private static final double GROWTH_FACTOR = 1.2;
   private static final double SHRINK_FACTOR = 0.7;
 
@@ -68,6 +70,9 @@ public final class Throttle {
   private int activeStepCount;
   private long nextStepNanos;
 
+  /** The largest recent step. Thousands of small shards would otherwise be copied one by one. */
+  private long expectedStepBytes;
+
   /** The due time of the one scheduled call of {@link #startDueStep} that is still valid. */
   private long timerNanos = Long.MAX_VALUE;
 
@@ -83,6 +88,7 @@ public final class Throttle {
     this.loop = loop;
     this.fullBytesPerSecond = fullBytesPerSecond;
     this.pageBytes = pageBytes;
+    this.expectedStepBytes = pageBytes;
     this.nextStepNanos = loop.getNanoTime();
   }
 
@@ -132,7 +138,7 @@ public final class Throttle {
     }
   }
 
-  /** A step is charged for a page in advance, so that no two start together. */
+  /** A step is charged in advance for its expected size, so that no two large ones start together. */
   private void startDueStep(long dueNanos) {
     if (dueNanos != timerNanos) {
       return;
@@ -140,8 +146,8 @@ public final class Throttle {
     timerNanos = Long.MAX_VALUE;
     if (hasRunnableStep()) {
       double nanosPerByte = TimeUnit.SECONDS.toNanos(1) / (share * fullBytesPerSecond);
-      long pageNanos = (long) (pageBytes * nanosPerByte);
-      nextStepNanos = Math.max(nextStepNanos + pageNanos, loop.getNanoTime());
+      long chargedBytes = expectedStepBytes;
+      nextStepNanos = Math.max(nextStepNanos + (long) (chargedBytes * nanosPerByte), loop.getNanoTime());
       intervalsSinceWork = 0;
       activeStepCount++;
       (continuations.isEmpty() ? starts : continuations)
@@ -149,7 +155,12 @@ public final class Throttle {
           .start(
               sizeBytes -> {
                 activeStepCount--;
-                nextStepNanos += (long) ((sizeBytes - pageBytes) * nanosPerByte);
+                nextStepNanos += (long) ((sizeBytes - chargedBytes) * nanosPerByte);
+                expectedStepBytes =
+                    Math.clamp(
+                        Math.max(sizeBytes, (long) (expectedStepBytes * EXPECTED_SIZE_DECAY)),
+                        pageBytes / MAX_STEPS_PER_PAGE,
+                        pageBytes);
                 timerNanos = Long.MAX_VALUE;
                 scheduleStep();
               });
@@ -201,6 +212,9 @@ public final class Throttle {
       share = 1;
     } else if (intervalsSinceWork == IDLE_INTERVALS) {
       share = MIN_SHARE;
+    }
+    if (intervalsSinceWork == IDLE_INTERVALS) {
+      expectedStepBytes = pageBytes;
     }
     double fullChanges = Math.max(MIN_FULL_CHANGES, FULL_CHANGES_PER_REPLICA * replicaCount);
     changeCredit = Math.min(changeCredit, 0) + share * fullChanges;

@@ -37,6 +37,21 @@ class ThrottleTest {
   }
 
   @Test
+  void smallStepsOverlapOnceTheyAreUsual() {
+    for (int index = 0; index < 10_000; index++) {
+      throttle.submitStep(
+          Throttle.Priority.CONTINUATION,
+          onFinished -> {
+            pageCount++;
+            simulation.schedule(Duration.ofMillis(5), () -> onFinished.accept(10));
+          });
+    }
+    simulation.runFor(INTERVAL);
+
+    assertThat(pageCount).isGreaterThan(15 * FULL_PAGES_PER_INTERVAL);
+  }
+
+  @Test
   void shortPageCostsOnlyItsSize() {
     keepCopying(PAGE_BYTES / 2);
     simulation.runFor(INTERVAL);
