@@ -92,7 +92,11 @@ public final class BenchCluster implements AutoCloseable {
       List<Integer> serverCores,
       LaunchOptions options)
       throws IOException {
-    ClusterLayout layout = ClusterLayout.onFreePorts(shape.servers(), shape.controllers());
+    ClusterLayout layout =
+        ClusterLayout.of(
+            shape.servers(),
+            shape.controllers(),
+            ClusterLayout.onFreePorts(shape.maxServers(), shape.controllers()).basePort());
     if (!serverCores.isEmpty()) {
       options.pinServers(serverCores, shape.coresPerServer());
     }

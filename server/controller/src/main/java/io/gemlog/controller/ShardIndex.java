@@ -4,8 +4,8 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.BitSet;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

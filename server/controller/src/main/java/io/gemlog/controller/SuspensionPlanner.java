@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param usablePeers returns the peers with which a server could continue a shard
  */
-record SuspensionPlanner(ClusterState state, ShardIndex index, Function<Member, List<Member>> usablePeers) {
-  /** A larger decision would occupy the leader past its election timeout. The next one continues. */
+record SuspensionPlanner(
+    ClusterState state, ShardIndex index, Function<Member, List<Member>> usablePeers) {
+  /**
+   * A larger decision would occupy the leader past its election timeout. The next one continues.
+   */
   private static final int MAX_PROPOSALS = 1024;
 
   /** Returns no proposal for a shard that would lose a copy, or its second member. */
@@ -75,11 +78,14 @@ record SuspensionPlanner(ClusterState state, ShardIndex index, Function<Member, 
         });
   }
 
-  private List<Propose> planShards(BitSet shards, Function<ShardConfiguration, @Nullable Proposal> planner) {
+  private List<Propose> planShards(
+      BitSet shards, Function<ShardConfiguration, @Nullable Proposal> planner) {
     ClusterView view = state.getView();
     Map<Member, Propose> requests = new LinkedHashMap<>();
     int proposalCount = 0;
-    for (int shard = shards.nextSetBit(0); shard >= 0 && proposalCount < MAX_PROPOSALS; shard = shards.nextSetBit(shard + 1)) {
+    for (int shard = shards.nextSetBit(0);
+        shard >= 0 && proposalCount < MAX_PROPOSALS;
+        shard = shards.nextSetBit(shard + 1)) {
       ShardConfiguration current = view.getShard(shard);
       Proposal proposal = current.isFenced() ? null : planner.apply(current);
       if (proposal != null && !RebootRules.isFrozen(state, current)) {

@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Ticks the <i>active</i> replicas of a server. A replica is active from an event that may give it
- * periodic work, until a tick leaves it without any. Each tick also activates the
- * {@linkplain Replica#isSettled unsettled} replicas, up to a limit. A slow sweep activates every
- * replica in turn, for timers such as the expiry of sessions. Owned by the loop. See journal/idle-servers.md.
+ * periodic work, until a tick leaves it without any. Each tick also activates the {@linkplain
+ * Replica#isSettled unsettled} replicas, up to a limit. A slow sweep activates every replica in
+ * turn, for timers such as the expiry of sessions. Owned by the loop. See journal/idle-servers.md.
  */
 final class ReplicaTicker {
   private static final long MAX_SWEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -69,7 +69,9 @@ final class ReplicaTicker {
       sweepIndex = (sweepIndex + 1) % replicas.size();
       replicas.get(sweepIndex).activate();
     }
-    for (int count = Math.min(unsettledReplicas.size(), MAX_UNSETTLED_PER_TICK); count > 0; count--) {
+    for (int count = Math.min(unsettledReplicas.size(), MAX_UNSETTLED_PER_TICK);
+        count > 0;
+        count--) {
       Replica replica = unsettledReplicas.getFirst();
       unsettledReplicas.addLast(replica);
       replica.activate();

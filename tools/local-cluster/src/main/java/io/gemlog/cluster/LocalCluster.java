@@ -171,7 +171,8 @@ public final class LocalCluster {
 
   /** Like {@link #start()}, and passes the reason of each unsuccessful health check. */
   public void start(Consumer<String> waitListener) throws IOException {
-    startNodes(Stream.concat(getNodes(Role.CONTROLLER).stream(), getNodes(Role.SERVER).stream()).toList());
+    startNodes(
+        Stream.concat(getNodes(Role.CONTROLLER).stream(), getNodes(Role.SERVER).stream()).toList());
     if (!file.bootstrapped()) {
       ClusterHealth.bootstrap(this, DEFAULT_HEALTH_TIMEOUT);
       updateFile(new ClusterFile(getClusterId(), getLayout(), true));

@@ -26,6 +26,9 @@ public final class MembershipMonitor implements AutoCloseable {
   /** A removal that is undone between two polls shows only in the count of reconfigurations. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** A larger cluster is polled less often, since each poll copies its whole view. */
+  private static final int SERVERS_PER_INTERVAL = 10;
+
   private final AdminClient admin;
   private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
   private final Set<Integer> faultyServerIds = ConcurrentHashMap.newKeySet();
@@ -33,6 +36,9 @@ public final class MembershipMonitor implements AutoCloseable {
   private final AtomicLong falseRemovalCount = new AtomicLong();
   private final AtomicLong reconfigurationCount = new AtomicLong();
   private volatile ClusterView view;
+
+  /** Only the poller uses it. */
+  private long pollCount;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task ends only with the executor.
   public MembershipMonitor(AdminClient admin) {
@@ -71,6 +77,9 @@ public final class MembershipMonitor implements AutoCloseable {
   }
 
   private void pollView() {
+    if (++pollCount % Math.max(1, view.getServerCount() / SERVERS_PER_INTERVAL) != 0) {
+      return;
+    }
     ClusterView next;
     try {
       next = admin.getView().join();
@@ -82,7 +91,10 @@ public final class MembershipMonitor implements AutoCloseable {
     }
     List<ShardConfiguration> shards =
         IntStream.range(0, next.getShardCount()).mapToObj(next::getShard).toList();
-    shards.forEach(shard -> countChanges(view.getShard(shard.shard()), shard));
+    // The children of splits have no earlier version.
+    shards.stream()
+        .limit(view.getShardCount())
+        .forEach(shard -> countChanges(view.getShard(shard.shard()), shard));
     for (int serverId : faultyServerIds) {
       if (shards.stream().allMatch(shard -> shard.findMember(serverId) == null)) {
         removalNanosByServerId.putIfAbsent(serverId, System.nanoTime());

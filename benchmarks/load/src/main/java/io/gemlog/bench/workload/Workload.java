@@ -165,6 +165,7 @@ public record Workload(
   /** The temporary cluster that is started when none is given. */
   public record Cluster(
       int servers,
+      int maxServers,
       int coresPerServer,
       int controllers,
       int shards,
@@ -174,8 +175,10 @@ public record Workload(
     static Cluster readFrom(WorkloadFile file) {
       int controllers = file.getInt("cluster.controllers", 1, 5);
       checkArgument(controllers % 2 == 1, "cluster.controllers=%s is not odd", controllers);
+      int servers = file.getInt("cluster.servers", 1, 1000);
       return new Cluster(
-          file.getInt("cluster.servers", 1, 1000),
+          servers,
+          Math.max(servers, file.getInt("cluster.maxServers", 0, 1000)),
           file.getInt("cluster.coresPerServer", 0, 1024),
           controllers,
           file.getInt("cluster.shards", 0, Limits.MAX_SHARD_COUNT),

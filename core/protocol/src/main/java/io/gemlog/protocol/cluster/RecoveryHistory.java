@@ -256,6 +256,7 @@ public record RecoveryHistory(
     if (reader.getVersion() == 2) {
       points = points.stream().dropWhile(RecoveryHistory::isVersion2Boundary).toList();
     }
-    return new RecoveryHistory(List.copyOf(points), ShardLineage.readFrom(reader), reader.readVarLong());
+    return new RecoveryHistory(
+        List.copyOf(points), ShardLineage.readFrom(reader), reader.readVarLong());
   }
 }

@@ -138,7 +138,9 @@ public final class Throttle {
     }
   }
 
-  /** A step is charged in advance for its expected size, so that no two large ones start together. */
+  /**
+   * A step is charged in advance for its expected size, so that no two large ones start together.
+   */
   private void startDueStep(long dueNanos) {
     if (dueNanos != timerNanos) {
       return;
@@ -147,7 +149,8 @@ public final class Throttle {
     if (hasRunnableStep()) {
       double nanosPerByte = TimeUnit.SECONDS.toNanos(1) / (share * fullBytesPerSecond);
       long chargedBytes = expectedStepBytes;
-      nextStepNanos = Math.max(nextStepNanos + (long) (chargedBytes * nanosPerByte), loop.getNanoTime());
+      nextStepNanos =
+          Math.max(nextStepNanos + (long) (chargedBytes * nanosPerByte), loop.getNanoTime());
       intervalsSinceWork = 0;
       activeStepCount++;
       (continuations.isEmpty() ? starts : continuations)
