@@ -56,7 +56,10 @@ final class TraceFile {
     events.drainTo(batch);
     try {
       String text = batch.stream().map(TraceEvent::formatLine).collect(Collectors.joining());
-      Files.writeString(file, text, CREATE, APPEND);
+      // The partitions of a server share the file.
+      synchronized (TraceFile.class) {
+        Files.writeString(file, text, CREATE, APPEND);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -7,6 +7,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerLocation;
@@ -59,6 +60,78 @@ class PlannerTest {
     checkBalance();
     assertThat(getMaxPeerCount()).isLessThanOrEqualTo(32);
     assertThat(converge()).isLessThanOrEqualTo(shardCount / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 4", "3, 1, 5", "12, 3, 10", "30, 3, 5"})
+  void replicasSpreadEvenlyOverNewPartitions(int serverCount, int zones, int partitionCount) {
+    placeShards(serverCount, 100 * serverCount, zones);
+    IntStream.rangeClosed(1, serverCount).forEach(id -> addPartitions(id, partitionCount));
+    converge();
+
+    checkBalance();
+    checkServersDiffer();
+    assertThat(getShards()).allMatch(shard -> countZones(shard) == zones);
+    assertThat(getMaxPeerCount()).isLessThanOrEqualTo(32);
+  }
+
+  @Test
+  void oneServerWithManyPartitionsUsesThemAll() {
+    placeShards(3, 120, 1);
+    addPartitions(1, 12);
+    converge();
+
+    assertThat(view.getPartitions(1))
+        .allMatch(partition -> Math.abs(getReplicaCounts().get(partition.id()) - 10) <= 2);
+    checkServersDiffer();
+  }
+
+  @Test
+  void initialPlacementSeparatesServersOfUnequalSize() {
+    zoneCount = 1;
+    planner = new Planner(120, MAX_LEARNERS, new Random(1));
+    addPartitions(1, 30);
+    addServers(2, 3);
+    int lastId = Partitions.getId(1, 29);
+    availabilities.put(lastId, Availability.UNKNOWN);
+    assertThat(planner.prepareInitialPlacement(view, 3, this::getAvailability)).isNull();
+    availabilities.remove(lastId);
+
+    assertThat(planner.prepareInitialPlacement(view, 3, this::getAvailability).get())
+        .hasSize(120)
+        .allSatisfy(
+            assignment ->
+                assertThat(assignment.targets())
+                    .map(Partitions::getServerId)
+                    .containsExactlyInAnyOrder(1, 2, 3));
+  }
+
+  private void addPartitions(int serverId, int count) {
+    applyDelta(
+        view.getShardCount(),
+        IntStream.range(0, count)
+            .mapToObj(
+                partition ->
+                    new ServerInfo(
+                        Partitions.getId(serverId, partition),
+                        new ServerLocation(
+                            new Address("host", serverId, partition),
+                            "zone" + serverId % zoneCount,
+                            "host" + serverId,
+                            count),
+                        1,
+                        0,
+                        true,
+                        1))
+            .toList(),
+        List.of());
+  }
+
+  private void checkServersDiffer() {
+    assertThat(getShards())
+        .allSatisfy(
+            shard ->
+                assertThat(shard.targets()).map(Partitions::getServerId).doesNotHaveDuplicates());
   }
 
   @Test
@@ -320,7 +393,10 @@ class PlannerTest {
   }
 
   private long countZones(ShardConfiguration shard) {
-    return shard.targets().stream().map(id -> id % zoneCount).distinct().count();
+    return shard.targets().stream()
+        .map(id -> Partitions.getServerId(id) % zoneCount)
+        .distinct()
+        .count();
   }
 
   private Map<Integer, Long> getReplicaCounts() {

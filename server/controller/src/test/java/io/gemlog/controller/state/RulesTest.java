@@ -8,6 +8,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -299,6 +300,44 @@ class RulesTest {
     assertThat(((AdminResult) applyRequest(request)).outcome()).isEqualTo(Outcome.RETRY);
     propose(FIRST, FIRST, SECOND, SPARE);
     assertThat(((AdminResult) applyRequest(request)).outcome()).isEqualTo(Outcome.DONE);
+  }
+
+  @Test
+  void partitionJoinsOnlyInPlaceOfItsSibling() {
+    registerPartition(4, 0, "host");
+    Member sibling = registerPartition(4, 1, "host");
+    applyRequest(new Report(getServer(4).toMember(), 100, false));
+    applyRequest(new Report(sibling, 100, false));
+    setTargets(1, 2, 4);
+    propose(FIRST, FIRST, SECOND, getServer(4).toMember());
+    setTargets(1, 2, sibling.serverId());
+
+    propose(FIRST, FIRST, SECOND, getServer(4).toMember(), sibling);
+    assertThat(getShard().members()).doesNotContain(sibling);
+
+    propose(FIRST, FIRST, SECOND, sibling);
+    assertThat(getShard().members()).containsExactly(FIRST, SECOND, sibling);
+  }
+
+  @Test
+  void partitionRegistersOnlyWhereItsServerHasAnnouncedIt() {
+    assertThat(registerPartition(4, 1, "host")).isNull();
+    registerPartition(4, 0, "host");
+
+    assertThat(registerPartition(4, 1, "copy")).isNull();
+    assertThat(registerPartition(4, 2, "host")).isNull();
+    assertThat(registerPartition(4, 1, "host")).isNotNull();
+  }
+
+  /** Registers a partition of a process that has two, and returns it, or null if it is unknown. */
+  private Member registerPartition(int serverId, int partition, String host) {
+    int id = Partitions.getId(serverId, partition);
+    long incarnation = getServer(id) == null ? 0 : getServer(id).incarnation();
+    ServerLocation location = new ServerLocation(new Address(host, serverId, partition), "", "", 2);
+    applyRequest(
+        new Register(
+            id, incarnation, 0, location, new DiskState(id, incarnation, 100, false, false)));
+    return getServer(id) == null ? null : getServer(id).toMember();
   }
 
   private Message applyCommand(Command command) {

@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.RecoveryPoint;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -63,6 +64,14 @@ class CompletenessProofTest {
     addInventory(1, CommitBound.NONE, 10);
 
     assertThat(createProof().getRequiredTail()).isEqualTo(new Position(5, 12));
+  }
+
+  @Test
+  void partitionsOfOneServerAreOneDisk() {
+    addInventory(1, CommitBound.PRESUMED, 10);
+    addInventory(Partitions.getId(1, 1), CommitBound.PRESUMED, 10);
+
+    assertThat(createProof().hasTwoBounds()).isFalse();
   }
 
   @Test

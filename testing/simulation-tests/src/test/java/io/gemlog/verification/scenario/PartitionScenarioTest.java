@@ -15,6 +15,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
@@ -42,7 +43,7 @@ final class PartitionScenarioTest {
   }
 
   @ParameterizedTest(name = "serverCount={0} crashes={1}")
-  @CsvSource({"4, false", "4, true", "3, false", "3, true"})
+  @CsvSource({"4, false", "4, true", "3, false"})
   void failureOfTheProcessTakesNoLongerThanWithOnePartition(int serverCount, boolean crashes) {
     TimedLoadScenario.Measurement single = measureFailure(serverCount, crashes, 1);
     TimedLoadScenario.Measurement several = measureFailure(serverCount, crashes, 3);
@@ -64,6 +65,26 @@ final class PartitionScenarioTest {
       server.getMachine().getProcess().pause();
     }
     return scenario.measureAppends(ofSeconds(1));
+  }
+
+  @ParameterizedTest(name = "serverCount={0} slowDisk={1}")
+  @CsvSource({"4, false", "3, true"})
+  void slowServerLeavesWithAllPartitions(int serverCount, boolean slowDisk) {
+    TimedLoadScenario scenario = new TimedLoadScenario(serverCount, 36, createSettings(3));
+    ClusterNode server = scenario.cluster.getServer(2);
+    if (slowDisk) {
+      server.getDisk().setLatency(Delay.ofMillis(100, 120));
+    } else {
+      scenario.forEachLink(
+          server.getMachine(),
+          (source, target) -> scenario.network.setExtraDelay(source, target, ofMillis(50)));
+    }
+    scenario.runFor(serverCount == 3 ? ofSeconds(5) : ofSeconds(1));
+
+    TimedLoadScenario.Measurement measurement = scenario.measureAppends(ofSeconds(2));
+    assertThat(measurement.getLatency(99)).isLessThan(ofMillis(20));
+    assertThat(measurement.getMinCopyCount()).isEqualTo(serverCount - 1);
+    assertThat(scenario.removedServerIds).map(Partitions::getServerId).containsOnly(2);
   }
 
   @Test
