@@ -65,6 +65,8 @@ final class RandomValues {
       types[index] = component.getType();
       if (component.getName().equals("protocolVersion")) {
         values[index] = random.nextInt(1, SessionMessage.PROTOCOL_VERSION + 1);
+      } else if (component.getName().equals("paddingBytes")) {
+        values[index] = random.nextInt(1 << 10);
       } else if (!nullable || random.nextBoolean()) {
         values[index] = createValue(component.getGenericType());
       }

@@ -8,7 +8,6 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,9 +24,6 @@ import java.util.function.ToLongFunction;
  * the term. The leader's event loop calls it. See journal/online-splits.md.
  */
 public final class SplitPlanner {
-  /** A server with more replicas must give some away before its shards are split again. */
-  static final int MAX_REPLICAS_PER_SERVER = 360;
-
   /** A shard is an outlier at this multiple of the mean load or size, and above a minimum. */
   private static final int OUTLIER_FACTOR = 8;
 
@@ -121,36 +117,34 @@ public final class SplitPlanner {
   }
 
   /**
-   * Selects one round of the {@code dueShards}: the widest first, and one for each primary, whose
-   * clients then repeat their requests. Any thread may call this.
+   * Selects one round of the {@code dueShards}: of the widest, one for each primary, whose clients
+   * then repeat their requests. It selects none while replicas are being balanced, which takes the
+   * fewest moves before a split. Any thread may call this.
    *
    * @param healthyMembers the running servers that are neither slow nor draining
    */
   public static List<Split> selectSplits(
       ClusterView view, SortedMap<Integer, String> dueShards, Set<Member> healthyMembers) {
-    Map<Integer, Integer> replicaCounts = new HashMap<>();
     List<ShardConfiguration> candidates = new ArrayList<>();
     for (int id = 0; id < view.getShardCount(); id++) {
       ShardConfiguration shard = view.getShard(id);
-      shard.getServerIds().forEach(serverId -> replicaCounts.merge(serverId, 1, Integer::sum));
-      if (dueShards.containsKey(id)
-          && SplitRules.isSplittable(shard)
-          && healthyMembers.containsAll(shard.members())) {
+      if (!healthyMembers.containsAll(shard.members())) {
+        continue;
+      }
+      if (!shard.lacksCopies() && !shard.getLearners().isEmpty()) {
+        return List.of();
+      }
+      if (dueShards.containsKey(id) && SplitRules.isSplittable(shard)) {
         candidates.add(shard);
       }
     }
-    candidates.sort(Comparator.comparingInt(shard -> view.getShardMap().getDepth(shard.shard())));
-    int meanCount =
-        ShardConfiguration.REPLICATION_FACTOR
-            * view.getShardCount()
-            / Math.max(1, healthyMembers.size());
-    int maxCount = Math.max(MAX_REPLICAS_PER_SERVER, 2 * meanCount);
+    ShardMap map = view.getShardMap();
+    int minDepth =
+        candidates.stream().mapToInt(shard -> map.getDepth(shard.shard())).min().orElse(0);
     Set<Member> primaries = new HashSet<>();
     List<Split> splits = new ArrayList<>();
     for (ShardConfiguration shard : candidates) {
-      if (shard.targets().stream().allMatch(id -> replicaCounts.getOrDefault(id, 0) < maxCount)
-          && primaries.add(shard.getPrimary())) {
-        shard.targets().forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+      if (map.getDepth(shard.shard()) == minDepth && primaries.add(shard.getPrimary())) {
         splits.add(
             new Split(shard.shard(), shard.version(), dueShards.getOrDefault(shard.shard(), "")));
       }

@@ -3,6 +3,7 @@ package io.gemlog.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.controller.state.Command.Assignment;
+import io.gemlog.controller.state.Command.Split;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -296,6 +298,74 @@ class PlannerTest {
                 .values());
     assertThat(busiestCount).isLessThan(3);
     assertThat(planRound()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100, 1.4", "3, 100, 1.4", "3, 4, 3"})
+  void growthFromThreeServersSplitsEvenlyAndKeepsPeersBounded(
+      int zones, int step, double maxMovedShare) {
+    placeShards(3, 120, zones);
+    SplitPlanner splitter = new SplitPlanner(40);
+    double movedShare = 0;
+    for (int serverCount = 3; serverCount < 100; serverCount = view.getServerCount()) {
+      addServers(serverCount + 1, Math.min(100, serverCount * step));
+      boolean changed = true;
+      for (int round = 0; changed; round++) {
+        assertThat(round).isLessThan(1_000);
+        double share = moveRound();
+        movedShare += share;
+        changed = share > 0 || splitRound(splitter);
+      }
+    }
+    assertThat(view.getShardCount()).isEqualTo(3_840);
+    assertThat(movedShare).isLessThan(maxMovedShare);
+    checkBalance();
+    assertThat(getMaxPeerCount()).isLessThanOrEqualTo(32);
+  }
+
+  /** Returns whether it has split a shard. */
+  private boolean splitRound(SplitPlanner splitter) {
+    SortedMap<Integer, String> dueShards =
+        splitter.findDueShards(view.getShardMap(), view.getServerCount(), Set.of(), 0);
+    Set<Member> members =
+        view.getServers().stream().map(ServerInfo::toMember).collect(Collectors.toSet());
+    List<Integer> parents =
+        SplitPlanner.selectSplits(view, dueShards, members).stream().map(Split::shard).toList();
+    int count = view.getShardCount();
+    view.applyDelta(
+        new ClusterDelta(
+            view.getIndex(),
+            view.getIndex() + 1,
+            view.getMetadata(),
+            count + parents.size(),
+            List.of(),
+            List.of(),
+            IntStream.range(0, parents.size())
+                .mapToObj(index -> view.getShard(parents.get(index)).copyToChild(count + index))
+                .toList(),
+            parents,
+            List.of()));
+    return !parents.isEmpty();
+  }
+
+  /** Applies one plan, and returns the copied data as a multiple of all data. */
+  private double moveRound() {
+    List<Assignment> plan = planRound();
+    double share = 0;
+    for (Assignment move : plan) {
+      ShardConfiguration shard = view.getShard(move.shard());
+      share +=
+          (double) move.targets().stream().filter(id -> shard.findMember(id) == null).count()
+              / (3 * view.getShardMap().getInitialCount()
+                  << view.getShardMap().getDepth(move.shard()));
+    }
+    applyDelta(
+        view.getShardCount(),
+        List.of(),
+        plan.stream()
+            .map(move -> createShard(move.shard(), move.targets(), move.targets()))
+            .toList());
+    return share;
   }
 
   private void placeShards(int serverCount, int shardCount, int zones) {
