@@ -41,9 +41,9 @@ That fix first awaited all holders of any shard that was fenced or had one copy.
 
 ## What remains
 
-- A shard with several copies was fenced before the reboot, a former holder reopened it, and no member stored that. The model has no fence, and does not cover this.
+The decisions that no server had stored were [closed later](stored-decisions.md).
+
 - Several disks are rolled back across a reboot, and no current copy is intact. Blocking there would block after every power cut.
-- The controllers lose a decision that no server had stored, because a server writes its view in the background. The primary must lose power within that write. Holding commits until it ends would close the gap, but about every second write of a failover replaces the file, with two syncs and a rename, and a full disk would then stop commits. That was not built.
 - A paused leader can commit one entry that it had prepared before two other controllers were rolled back.
 - If the late server's index is the higher one, the leader still stops for a forced recovery. Servers that registered meanwhile then halt once, and need a restart.
 

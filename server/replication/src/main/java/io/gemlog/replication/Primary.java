@@ -76,6 +76,17 @@ public final class Primary implements ReplicaRole {
   /** The end of the current slice while a backlog commits, and otherwise unlimited. */
   private long commitLimit = Long.MAX_VALUE;
 
+  /**
+   * The changes of the copies that this disk may still lack. Nothing commits meanwhile, since
+   * controllers with old disks could not learn of them. A new epoch's first record has that effect
+   * too. The sync runs beside that of the new witness.
+   */
+  private int unstoredChangeCount;
+
+  /** Whether a new witness must hear of the next commit at once. */
+  private boolean announcesCommit;
+
+  private final Runnable storedTask = this::onChangeStored;
   private final Runnable sliceTask = this::commitSlice;
   private long sliceRecords;
   private long backlogEndSequence;
@@ -96,6 +107,7 @@ public final class Primary implements ReplicaRole {
     this.inheritedTail = storage.getPosition(epochStartSequence - 1);
     this.reportedSequence = epochStartSequence;
     this.replicaSet = new ReplicaSet(context, replica, this::onProgress);
+    this.announcesCommit = hasNewWitness(List.of());
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
     this.listener = context.listeners().createListener(this);
@@ -248,7 +260,7 @@ public final class Primary implements ReplicaRole {
     }
     long target = Math.min(replicaSet.getReplicatedSequence(), commitLimit);
     // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
-    if (target < epochStartSequence) {
+    if (target < epochStartSequence || unstoredChangeCount > 0) {
       return;
     }
     // In a short loop of their own, the cache misses of the records overlap.
@@ -257,11 +269,16 @@ public final class Primary implements ReplicaRole {
         context.metrics().recordCommit(change);
       }
     }
+    boolean advances = storage.getCommitSequence() < target;
     while (storage.getCommitSequence() < target) {
       stalledTickCount = 0;
       if (storage.commitNextRecord().change() instanceof LogChange change) {
         listener.onCommit(change);
       }
+    }
+    if (announcesCommit && advances) {
+      announcesCommit = false;
+      replicaSet.sendCommitPoint();
     }
     if (timedSequence != 0 && timedSequence <= target) {
       recordCommitLatency();
@@ -366,7 +383,37 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void onReconfigured() {
+    List<OutboundStream> previousCopies = List.copyOf(replicaSet.getCopies());
     replicaSet.onReconfigured();
+    if (previousCopies.equals(replicaSet.getCopies())) {
+      onProgress();
+      return;
+    }
+    unstoredChangeCount++;
+    context.storage().sync(storedTask);
+    if (hasNewWitness(previousCopies)) {
+      // A recovery relies on a witness alone only once that has seen a commit.
+      if (storage.getCommitSequence() == storage.getLastSequence()) {
+        appendRecord(null, Change.NONE);
+      }
+      announcesCommit = true;
+    }
+    reads.requestProgress();
+  }
+
+  private boolean hasNewWitness(List<OutboundStream> previousCopies) {
+    for (OutboundStream copy : replicaSet.getCopies()) {
+      if (copy.getWitnessVersion() > 0 && !previousCopies.contains(copy)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void onChangeStored() {
+    if (--unstoredChangeCount > 0 || state == State.STOPPED) {
+      return;
+    }
     if (state == State.SERVING && commitLimit == Long.MAX_VALUE) {
       long backlog = storage.getLastSequence() - storage.getCommitSequence();
       sliceRecords = Math.max(backlog / BACKLOG_SLICE_COUNT, MIN_SLICE_RECORDS);

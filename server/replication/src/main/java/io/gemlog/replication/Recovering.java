@@ -167,7 +167,7 @@ final class Recovering implements ReplicaRole {
     long waitedNanos = context.loop().getNanoTime() - twoBoundsSinceNanos;
     // After a forced recovery, a later configuration may have committed without any given member.
     boolean isLatestConfiguration = requireNonNull(configuration.fence()).floorExact();
-    if (!isLatestConfiguration && !hasAllResponses(proof)) {
+    if (isLatestConfiguration ? !proof.hasAwaitedResponder() : !hasAllResponses(proof)) {
       return;
     }
     boolean proven =

@@ -456,8 +456,25 @@ final class Replica {
         proposedFloor = proposal.durablePosition();
       }
       context.metrics().add(Metric.PROPOSALS_TOTAL, 1);
-      context.proposals().sendUntilDecided(proposal);
+      sendProposal(proposal);
     }
+  }
+
+  /** Controllers with old disks must learn from this disk which servers a decision let continue. */
+  private void sendProposal(Proposal proposal) {
+    if (configuration.isFenced() || proposal.getPossibleSuccessorIds(configuration).isEmpty()) {
+      context.proposals().sendUntilDecided(proposal);
+      return;
+    }
+    context
+        .viewLog()
+        .writeProposal(
+            proposal,
+            () -> {
+              if (proposal.equals(undecidedProposal) && isRunningMember()) {
+                context.proposals().sendUntilDecided(proposal);
+              }
+            });
   }
 
   private Proposal createProposal(

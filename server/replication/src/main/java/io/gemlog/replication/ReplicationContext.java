@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.replication.control.ViewLog;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.replication.control.ControllerLink;
@@ -23,6 +24,7 @@ record ReplicationContext(
     Storage storage,
     Segments segments,
     SalvageFile salvages,
+    ViewLog viewLog,
     ControllerLink controllers,
     Peers peers,
     FailureDetector detector,

@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.replication.control.ViewLog;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
@@ -77,6 +78,7 @@ public final class Replicator {
       Member self,
       Storage storage,
       SalvageFile salvages,
+      ViewLog viewLog,
       ViewTracker views,
       ControllerLink controllers,
       ServerMetrics metrics,
@@ -105,6 +107,7 @@ public final class Replicator {
             storage,
             segments,
             salvages,
+            viewLog,
             controllers,
             peers,
             new FailureDetector(node, settings, self, storage, peers),

@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.replication.control.ViewLog;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
@@ -84,7 +85,7 @@ abstract class ReplicatorFixture {
               node,
               new Member(1, 1),
               storage,
-              new SalvageFile(node),
+              new SalvageFile(node), new ViewLog(storage, views.getView()),
               views,
               new ControllerLink(node, views),
               new ServerMetrics(process),

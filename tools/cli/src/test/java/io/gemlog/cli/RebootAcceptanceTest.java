@@ -86,7 +86,7 @@ final class RebootAcceptanceTest {
     saveDisks(controllers);
     LocalNode.killAll(backups);
     appendEntry("informed", "b");
-    // The primary stores its view in the background.
+    // Every shard has then replaced the backups.
     CLUSTER.runCommand("list").assertSuccess();
     members.getFirst().stop();
     rebootNodes(controllers);

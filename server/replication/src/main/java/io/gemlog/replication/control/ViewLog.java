@@ -48,7 +48,7 @@ public final class ViewLog {
   private long loggedBytes;
   private long mergeLimitBytes;
 
-  ViewLog(Storage storage, ClusterView view) {
+  public ViewLog(Storage storage, ClusterView view) {
     this.storage = storage;
     this.view = view;
     for (byte[] encoding : storage.getViewFrames()) {

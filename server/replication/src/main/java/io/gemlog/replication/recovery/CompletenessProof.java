@@ -48,6 +48,25 @@ public record CompletenessProof(
             && reachesPosition(fence.floor()));
   }
 
+  /**
+   * Returns whether a responder has stored the fence which controllers with old disks would await.
+   * They may not know a witness until a commit has followed its appointment, nor a target.
+   */
+  public boolean hasAwaitedResponder() {
+    return hasAllHolders()
+        || (configuration.getCopyCount() == 1
+            ? !Collections.disjoint(inventories.keySet(), configuration.getHolders())
+            : inventories.entrySet().stream()
+                .anyMatch(entry -> isEstablishedCopy(entry.getKey(), entry.getValue())));
+  }
+
+  private boolean isEstablishedCopy(int serverId, Inventory inventory) {
+    List<SegmentRange> segments = inventory.segments();
+    return inventory.bound() != CommitBound.NONE
+        && (configuration.findMember(serverId) != null
+            || (!segments.isEmpty() && segments.getLast().commit().isAfter(segments.getLast().start())));
+  }
+
   /** Returns whether it is, unless two disks were rolled back too little to be detected. */
   public boolean hasTwoBounds() {
     return countBounds(CommitBound.PRESUMED) >= 2;

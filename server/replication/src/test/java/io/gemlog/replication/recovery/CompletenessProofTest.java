@@ -75,6 +75,28 @@ class CompletenessProofTest {
   }
 
   @Test
+  void witnessRespondsForTheMembersOnlyOnceItHasSeenACommit() {
+    members = listMembers(1, 2);
+    witnesses = listMembers(4);
+    addInventory(3, CommitBound.NONE, 10);
+
+    addWitnessInventory(4, /* startSequence= */ 10, /* commitSequence= */ 10);
+    assertThat(createProof().hasAwaitedResponder()).isFalse();
+    addWitnessInventory(4, /* startSequence= */ 10, /* commitSequence= */ 11);
+    assertThat(createProof().hasAwaitedResponder()).isTrue();
+  }
+
+  @Test
+  void targetAtTheFloorNeedsTheResponseOfAHolder() {
+    members = listMembers(1);
+    addInventory(4, CommitBound.NONE, FLOOR.sequence());
+    assertThat(createProof().hasAwaitedResponder()).isFalse();
+
+    addInventory(2, CommitBound.NONE, 10);
+    assertThat(createProof().hasAwaitedResponder()).isTrue();
+  }
+
+  @Test
   void oneCertainTailSuffices() {
     addInventory(2, CommitBound.CERTAIN, 10);
     assertThat(createProof().isCertain()).isTrue();
@@ -241,6 +263,16 @@ class CompletenessProofTest {
             Position.ZERO,
             new Position(1, sequence),
             List.of()));
+  }
+
+  private void addWitnessInventory(int serverId, long startSequence, long commitSequence) {
+    SegmentRange segment =
+        new SegmentRange(
+            1, new Position(1, startSequence), new Position(1, commitSequence), new Position(1, 11));
+    inventories.put(
+        serverId,
+        new Inventory(
+            0, 9, CommitBound.CERTAIN, 1, true, Position.ZERO, Position.ZERO, List.of(segment)));
   }
 
   private void addReplacedDisk(int serverId) {
