@@ -1,5 +1,6 @@
 package io.gemlog.controller;
 
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -33,6 +34,8 @@ record SuspensionPlanner(
    * A larger decision would occupy the leader past its election timeout. The next one continues.
    */
   private static final int MAX_PROPOSALS = 1024;
+
+  private static final String HANDOFF_REASON = "handoff to a member that reaches a spare server";
 
   /** Returns no proposal for a shard that would lose a copy, or its second member. */
   List<Propose> planSuspension(Member suspect) {
@@ -78,6 +81,37 @@ record SuspensionPlanner(
         });
   }
 
+  /**
+   * Returns a change by which another member than {@code proposer} continues {@code current} with
+   * all copies, or null. It keeps as many members as possible.
+   */
+  @Nullable Proposal planAlternative(ShardConfiguration current, Member proposer) {
+    Proposal best = null;
+    for (Member primary : current.members()) {
+      List<Member> usable = usablePeers.apply(primary);
+      List<Member> members = new ArrayList<>(current.members());
+      List<Member> witnesses = listWitnesses(current);
+      members.removeIf(member -> !member.equals(primary) && !usable.contains(member));
+      witnesses.retainAll(usable);
+      Proposal plan =
+          primary.equals(proposer)
+              ? null
+              : planWithPrimary(current, primary, members, witnesses, HANDOFF_REASON);
+      if (plan != null && (best == null || plan.members().size() > best.members().size())) {
+        best = plan;
+      }
+    }
+    return best;
+  }
+
+  /** Returns whether a holder of {@code current} other than {@code proposer} reaches two peers. */
+  boolean hasConnectedHolder(ShardConfiguration current, Member proposer) {
+    return current.getHolders().stream()
+        .filter(serverId -> serverId != proposer.serverId())
+        .map(serverId -> usablePeers.apply(state.getView().getServer(serverId).toMember()))
+        .anyMatch(peers -> Partitions.countServers(peers) >= 2);
+  }
+
   private List<Propose> planShards(
       BitSet shards, Function<ShardConfiguration, @Nullable Proposal> planner) {
     ClusterView view = state.getView();
@@ -111,15 +145,10 @@ record SuspensionPlanner(
   }
 
   private @Nullable Proposal planHandoff(ShardConfiguration current) {
-    String reason = "handoff to a backup that reaches a spare server";
-    if (current.members().size() < 2
-        || planWithPrimary(
-                current, current.getPrimary(), current.members(), listWitnesses(current), reason)
-            != null) {
-      return null;
-    }
-    return planWithPrimary(
-        current, current.selectSuccessor(), current.members(), listWitnesses(current), reason);
+    Member primary = current.getPrimary();
+    return planWithPrimary(current, primary, current.members(), listWitnesses(current), "") == null
+        ? planAlternative(current, primary)
+        : null;
   }
 
   private static List<Member> listWitnesses(ShardConfiguration current) {
@@ -149,12 +178,13 @@ record SuspensionPlanner(
       return null;
     }
     // During a move, a shard has more copies than it needs.
-    if (copySet.size() < current.targets().size()) {
+    while (copySet.size() < current.targets().size()) {
       Member witness = selectWitness(current, copySet, usable);
       if (witness == null) {
         return null;
       }
       witnesses.add(witness);
+      copySet.add(witness);
     }
     return new Proposal(
         current.shard(),
@@ -167,6 +197,15 @@ record SuspensionPlanner(
         /* recovery= */ null);
   }
 
+  private static boolean includesServer(List<Member> copySet, Member candidate) {
+    for (Member copy : copySet) {
+      if (Partitions.isSameServer(copy.serverId(), candidate.serverId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private @Nullable Member selectWitness(
       ShardConfiguration current, List<Member> copySet, List<Member> candidates) {
     ClusterView view = state.getView();
@@ -174,6 +213,7 @@ record SuspensionPlanner(
     long bestCost = Long.MAX_VALUE;
     for (Member candidate : candidates) {
       if (!current.hasCopyOn(candidate.serverId())
+ && !includesServer(copySet, candidate)
           && !current.hasSiblingOf(candidate.serverId())
           && state.isReady(candidate)
           && !view.getServer(candidate.serverId()).draining()

@@ -1,5 +1,8 @@
 package io.gemlog.controller;
 
+import java.util.Optional;
+import io.gemlog.protocol.cluster.Proposal;
+import java.util.ArrayList;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.protocol.cluster.Member;
@@ -39,6 +42,7 @@ final class Suspensions {
   private final Liveness liveness;
   private final FailurePolicy policy = new FailurePolicy();
   private final SlownessPolicy slowness;
+  private final ThirdCopyGuard thirdCopies;
   private final Runnable verdictTask = this::updateVerdicts;
 
   /** It follows all input that is ready, which may withdraw a report. */
@@ -67,6 +71,7 @@ final class Suspensions {
     this.shardIndex = new ShardIndex(state.getView());
     this.commands = commands;
     this.liveness = liveness;
+    this.thirdCopies = new ThirdCopyGuard(state, this::createPlanner, request -> commands.submitCommand(new Request(request)));
     this.decisionTask = new DeferredTask(loop, this::applyPolicy);
   }
 
@@ -95,6 +100,11 @@ final class Suspensions {
           .planMissingCopies(incompleteVersions)
           .forEach(request -> commands.submitCommand(new Request(request)));
     }
+  }
+
+  /** As {@link ThirdCopyGuard#filterProposal}. */
+  Optional<Proposal> filterProposal(Member proposer, Proposal proposal) {
+    return thirdCopies.filterProposal(proposer, proposal, loop.getNanoTime());
   }
 
   private void updateVerdicts() {
@@ -128,8 +138,18 @@ final class Suspensions {
                 primary,
                 _ ->
                     liveness.isRunning(primary)
-                        ? policy.getUsablePeers(primary, nowNanos)
+                        ? listRunningServers(policy.getUsablePeers(primary, nowNanos))
                         : List.of()));
+  }
+
+  private List<Member> listRunningServers(List<Member> servers) {
+    List<Member> running = new ArrayList<>(servers.size());
+    for (Member server : servers) {
+      if (liveness.isRunning(server)) {
+        running.add(server);
+      }
+    }
+    return running;
   }
 
   private void applyPolicy() {

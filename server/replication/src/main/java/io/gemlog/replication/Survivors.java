@@ -21,7 +21,7 @@ final class Survivors {
    *
    * <p>A suspected one is removed only in favor of a healthy server, and only if this server does
    * not seem to be the problem. Everything else waits for the longer timeouts, so that the larger
-   * side of a partition wins the compare-and-set. A slow one must also be dispensable.
+   * side of a partition wins the compare-and-set. A slow one, or one that is quarantined for a slow disk, must also be dispensable.
    */
   static List<Member> selectFailed(ReplicationContext context, ShardConfiguration configuration) {
     Peers peers = context.peers();
@@ -38,15 +38,17 @@ final class Survivors {
     PeerStatus threshold = confident ? PeerStatus.SUSPECTED : PeerStatus.FAILED;
     List<Member> failed = new ArrayList<>();
     for (Member member : others) {
-      if (peers.getStatus(member).isAtLeast(threshold)) {
+      if (peers.getStatus(member).isAtLeast(threshold) && !hasOnlySlowDisk(context, member)) {
         failed.add(member);
       }
     }
-    if (!confident && isAwaitingLastTimeout(context, others)) {
-      return List.of();
-    }
     int removableCount =
         confident ? new WitnessSelector(context, configuration).countDispensableCopies() : 0;
+    for (Member member : others) {
+      if (hasOnlySlowDisk(context, member) && failed.size() < removableCount) {
+        failed.add(member);
+      }
+    }
     // A shard waits long for a failed sole member, so only one member is absent for being slow.
     boolean lacksSlowMember = hasSlowLearner(peers, configuration);
     for (Member member : others) {
@@ -80,6 +82,11 @@ final class Survivors {
       }
     }
     return false;
+  }
+
+  private static boolean hasOnlySlowDisk(ReplicationContext context, Member member) {
+    Peer peer = context.peers().findPeer(member);
+    return peer != null && peer.isUsableDespiteQuarantine(context.loop().getNanoTime()) && context.view().hasSpareServer();
   }
 
   /** Only lasting slowness justifies leaving a sole member. */

@@ -102,6 +102,11 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       // A slow copy is better than none, except where no spare server could ever replace it.
       lastResort |=
           responsive && peer.getStatus() == PeerStatus.SLOW && context.view().hasSpareServer();
+      // The same holds for a quarantined one, and for a late one in place of a removed copy.
+      boolean late = peer.getStatus() == PeerStatus.LATE && peer.isConnected();
+      lastResort |=
+          (peer.isUsableDespiteQuarantine(context.loop().getNanoTime()) || (stalled && late))
+              && context.view().hasSpareServer();
       int healthRank = usable ? (isPreferred(peer) ? 0 : 1) : (responsive ? 2 : 3);
       long score =
           ((long) healthRank << WitnessRanking.COST_BITS)

@@ -61,7 +61,7 @@ final class ScriptedPeer implements ConnectionHandler {
         0,
         0,
         false,
-        Pace.FULL);
+        /* failingReads= */ false, Pace.FULL);
   }
 
   void sendMessage(Message message) {

@@ -43,6 +43,7 @@ public sealed interface PeerMessage extends Message {
       long stallMicros,
       long syncMicros,
       boolean quarantined,
+      boolean failingReads,
       Pace pace)
       implements PeerMessage {
 
@@ -52,6 +53,7 @@ public sealed interface PeerMessage extends Message {
       sender.writeTo(writer);
       writer.writeVarLong(counter).writeVarLong(echoedCounter).writeBoolean(replyRequested);
       writer.writeVarLong(stallMicros).writeVarLong(syncMicros).writeBoolean(quarantined);
+      writer.writeBoolean(failingReads);
       writer.writeBoolean(pace.quiet).writeBoolean(pace.alert).writeBoolean(pace.monitorRequested);
     }
 
@@ -64,6 +66,7 @@ public sealed interface PeerMessage extends Message {
           reader.readBoolean(),
           reader.readVarLong(),
           reader.readVarLong(),
+          reader.readBoolean(),
           reader.readBoolean(),
           new Pace(reader.readBoolean(), reader.readBoolean(), reader.readBoolean()));
     }

@@ -157,6 +157,7 @@ public final class FailureDetector {
             TimeUnit.NANOSECONDS.toMicros(storage.getStallNanos()),
             TimeUnit.NANOSECONDS.toMicros(storage.getSyncLatencyNanos()),
             diskMonitor.isQuarantined(),
+            storage.hasFailingReads(),
             schedule.getPace(peer));
     node.network().sendDatagram(peer.getAddress(), heartbeat);
   }

@@ -135,6 +135,16 @@ public final class Peer {
         || (status == PeerStatus.HEALTHY && (!suspectedAlone || peers.hasSpareServer()));
   }
 
+  /**
+   * Returns whether the peer can store a copy although it is quarantined. In a cluster with spare
+   * servers, that is better than none.
+   */
+  public boolean isUsableDespiteQuarantine(long nowNanos) {
+    return status == PeerStatus.SUSPECTED
+        && isConnected()
+        && health.hasOnlySlowDisk(nowNanos);
+  }
+
   /** Returns false for a while after the peer was slow, or lacked a path to another server. */
   public boolean mayBecomePrimary(long nowNanos) {
     return nowNanos >= handoffAllowedNanos && handoffBackoff.isAdmitted(nowNanos);

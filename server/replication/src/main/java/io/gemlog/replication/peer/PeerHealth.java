@@ -38,6 +38,7 @@ final class PeerHealth {
   /** The counter of the last heartbeat that this server sent while it was quiet. */
   private long requestedCounter;
 
+  private boolean failingReads;
   private boolean leaving;
   private boolean stopped;
   private SpaceReport spaceReport = SpaceReport.AMPLE;
@@ -87,6 +88,7 @@ final class PeerHealth {
     stallNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.stallMicros());
     syncNanos = TimeUnit.MICROSECONDS.toNanos(heartbeat.syncMicros());
     quarantined = heartbeat.quarantined();
+    failingReads = heartbeat.failingReads();
     pace = heartbeat.pace();
     if (heartbeat.echoedCounter() > echoedCounter) {
       // The first heartbeat may follow a start, and a silence past the timeout was a failure.
@@ -149,6 +151,16 @@ final class PeerHealth {
 
   boolean isQuarantined() {
     return quarantined;
+  }
+
+  /** Returns whether the peer responds, and is quarantined for a disk that is or was only slow. */
+  boolean hasOnlySlowDisk(long nowNanos) {
+    return quarantined
+        && !failingReads
+        && !leaving
+        && stallNanos < settings.stallTimeoutNanos()
+        && getSilenceNanos(nowNanos) < getTimeoutNanos()
+        && !getSpace(nowNanos).isFull();
   }
 
   long getStallNanos() {
