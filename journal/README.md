@@ -10,6 +10,7 @@ One entry for each design decision, with the options, their measurements and the
 - [A spare server always means three copies](spare-servers.md)
 - [Recovery and salvage behind a fence](fenced-recovery.md)
 - [The boot marker, and waiting where disks prove nothing](boot-marker.md)
+- [Storing a decision before anything depends on it](stored-decisions.md)
 - [Memory for inherited records](inherited-records.md)
 - [Trusting a disk that returns](returning-disks.md)
 - [Keeping a running client out of another history](replaced-history.md)

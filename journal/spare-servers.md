@@ -32,6 +32,21 @@ Both are one mistake: a mechanism that protects latency was allowed to cost a co
 | The backoff only ranks | Fixes both. In a cluster of three, a process that pauses for 1 s in every 4 then delayed saves in 20 of 20 rounds, where `FailureDetectionTest` allows 5. It returned as its own witness. |
 | **Both, and the backoff still excludes in a cluster of three, if this incarnation was suspected alone** | Chosen. Such a cluster has no spare server, and a slow member must stop delaying its logs. A restart or a shared outage costs no time there either. |
 
+## Two copies for an instant
+
+A later tester (a model) still counted appends on two copies in three cases. The earlier rules restored a copy quickly, but let the removal go first.
+
+| Case | Appends on two copies, on real processes | Cause | Now |
+|---|--:|---|---|
+| A member is killed while the only spare is quarantined after a stall | 37, 78 | A crash is decided in milliseconds, and the spare ends its quarantine a tick and a heartbeat later. | The proposer names the quarantined spare, and no such copy is removed without a replacement. A disk that is stalled now, full or failing reads is excluded, for which the heartbeat got a flag. |
+| The same with a disk that stays slow | 1,442, 1,462 | The same, and the spare ends its quarantine only between its slow syncs. | The same |
+| Four one-way cuts among five servers | 450 | A member that reached one peer won the compare-and-set, although another reached two. | The leader replaces such a proposal by a handoff, at most once a second for each shard, since its observations may be outdated. |
+| The same, after that fix | 119, 118 | The badly connected server had already become the only member, with two witnesses. | Its proposal waits for up to 3 s while another holder reaches two servers. The others then fence the shard and reopen it. |
+
+Two real runs of each of the first two faults had no append on two copies.
+
+Delaying every such proposal at the leader would have covered all of them with one rule. It was rejected by reasoning: each second failure would wait for the whole delay, and a copy would still be lost when that is too short.
+
 ## Wrong guesses
 
 - Four quarantined servers of six seemed enough to lose a copy. They are not: the others then find most peers late, suspect themselves, and remove nobody. It takes a real failure besides.
@@ -39,6 +54,6 @@ Both are one mistake: a mechanism that protects latency was allowed to cost a co
 
 ## Tests
 
-`PromptWitnessScenarioTest`, `DistantSpareScenarioTest` and `ThirdCopyScenarioTest` failed before. The simulation's invariant `SPARE_COPY` failed in 1 of 200 seeds before. That was its first version, which also raised three false alarms in later seeds: it compared only the primary's incarnation number, ignored adopted verdicts, and blamed the primary for an undecided proposal. Whether the final version catches the old code was not run.
+`QuarantinedSpareScenarioTest`, `OneWayCutsScenarioTest`, `PromptWitnessScenarioTest`, `DistantSpareScenarioTest` and `ThirdCopyScenarioTest` failed before. The simulation's invariant `SPARE_COPY` failed in 1 of 200 seeds before. That was its first version, which also raised three false alarms in later seeds: it compared only the primary's incarnation number, ignored adopted verdicts, and blamed the primary for an undecided proposal. Whether the final version catches the old code was not run.
 
 On six real servers, the tester's two scripts now show no shard on two copies after the outages, none of 1,000 appends lost, and three copies at the first sample, 1 s after the spares returned.

@@ -28,8 +28,14 @@ final class Survivors {
     List<Member> others = new ArrayList<>(configuration.getCopySet());
     others.remove(context.self());
     boolean anyHealthy = false;
+    boolean allSuspected = true;
     for (Member member : others) {
       anyHealthy |= peers.getStatus(member) == PeerStatus.HEALTHY;
+      allSuspected &= peers.getStatus(member).isAtLeast(PeerStatus.SUSPECTED);
+    }
+    if (allSuspected && !peers.mayBecomeOnlyMember()) {
+      // Removing only the first to time out would commit nothing, and weaken the other side.
+      return List.of();
     }
     boolean confident =
         (anyHealthy || new WitnessSelector(context, configuration).hasCandidate())
