@@ -186,7 +186,8 @@ final class Leader {
                     proposal ->
                         canDecide(proposal) && !isNeedlessFence(propose.proposer(), proposal))
                 .flatMap(proposal -> liveness.filterProposal(propose.proposer(), proposal).stream())
-                .flatMap(proposal -> suspensions.filterProposal(propose.proposer(), proposal).stream())
+                .flatMap(
+                    proposal -> suspensions.filterProposal(propose.proposer(), proposal).stream())
                 .toList();
         if (!undecided.isEmpty()) {
           commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));

@@ -1,10 +1,10 @@
 package io.gemlog.controller;
 
-import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -213,7 +213,7 @@ record SuspensionPlanner(
     long bestCost = Long.MAX_VALUE;
     for (Member candidate : candidates) {
       if (!current.hasCopyOn(candidate.serverId())
- && !includesServer(copySet, candidate)
+          && !includesServer(copySet, candidate)
           && !current.hasSiblingOf(candidate.serverId())
           && state.isReady(candidate)
           && !view.getServer(candidate.serverId()).draining()

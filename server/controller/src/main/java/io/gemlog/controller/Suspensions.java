@@ -1,12 +1,10 @@
 package io.gemlog.controller;
 
-import java.util.Optional;
-import io.gemlog.protocol.cluster.Proposal;
-import java.util.ArrayList;
 import io.gemlog.controller.state.ClusterState;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
+import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RequestObservation;
@@ -14,9 +12,11 @@ import io.gemlog.protocol.message.ControlMessage.SlowServers;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,7 +71,9 @@ final class Suspensions {
     this.shardIndex = new ShardIndex(state.getView());
     this.commands = commands;
     this.liveness = liveness;
-    this.thirdCopies = new ThirdCopyGuard(state, this::createPlanner, request -> commands.submitCommand(new Request(request)));
+    this.thirdCopies =
+        new ThirdCopyGuard(
+            state, this::createPlanner, request -> commands.submitCommand(new Request(request)));
     this.decisionTask = new DeferredTask(loop, this::applyPolicy);
   }
 

@@ -1,12 +1,12 @@
 package io.gemlog.replication;
 
-import io.gemlog.replication.control.ViewLog;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.FloorRecorder;
 import io.gemlog.replication.control.ProposalSender;
 import io.gemlog.replication.control.SalvageFile;
+import io.gemlog.replication.control.ViewLog;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peers;
 import io.gemlog.replication.transfer.Throttle;

@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import io.gemlog.replication.control.ViewLog;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
@@ -22,6 +21,7 @@ import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.FloorRecorder;
 import io.gemlog.replication.control.ProposalSender;
 import io.gemlog.replication.control.SalvageFile;
+import io.gemlog.replication.control.ViewLog;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peer;

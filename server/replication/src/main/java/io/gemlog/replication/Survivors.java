@@ -21,7 +21,8 @@ final class Survivors {
    *
    * <p>A suspected one is removed only in favor of a healthy server, and only if this server does
    * not seem to be the problem. Everything else waits for the longer timeouts, so that the larger
-   * side of a partition wins the compare-and-set. A slow one, or one that is quarantined for a slow disk, must also be dispensable.
+   * side of a partition wins the compare-and-set. A slow one, or one that is quarantined for a slow
+   * disk, must also be dispensable.
    */
   static List<Member> selectFailed(ReplicationContext context, ShardConfiguration configuration) {
     Peers peers = context.peers();
@@ -92,7 +93,9 @@ final class Survivors {
 
   private static boolean hasOnlySlowDisk(ReplicationContext context, Member member) {
     Peer peer = context.peers().findPeer(member);
-    return peer != null && peer.isUsableDespiteQuarantine(context.loop().getNanoTime()) && context.view().hasSpareServer();
+    return peer != null
+        && peer.isUsableDespiteQuarantine(context.loop().getNanoTime())
+        && context.view().hasSpareServer();
   }
 
   /** Only lasting slowness justifies leaving a sole member. */

@@ -1,6 +1,5 @@
 package io.gemlog.replication;
 
-import io.gemlog.replication.control.ViewLog;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
@@ -23,6 +22,7 @@ import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.SalvageFile;
+import io.gemlog.replication.control.ViewLog;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
@@ -85,7 +85,8 @@ abstract class ReplicatorFixture {
               node,
               new Member(1, 1),
               storage,
-              new SalvageFile(node), new ViewLog(storage, views.getView()),
+              new SalvageFile(node),
+              new ViewLog(storage, views.getView()),
               views,
               new ControllerLink(node, views),
               new ServerMetrics(process),

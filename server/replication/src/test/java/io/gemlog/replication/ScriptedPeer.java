@@ -61,7 +61,8 @@ final class ScriptedPeer implements ConnectionHandler {
         0,
         0,
         false,
-        /* failingReads= */ false, Pace.FULL);
+        /* failingReads= */ false,
+        Pace.FULL);
   }
 
   void sendMessage(Message message) {

@@ -128,7 +128,9 @@ public final class DataServer implements Node {
   private void startReplication(Member self) {
     tenantRules = views.getView().getTenantRules();
     viewStore.startWriting(self);
-    replicator = new Replicator(node, self, storage, salvages, viewStore.getLog(), views, controllers, metrics, shards);
+    replicator =
+        new Replicator(
+            node, self, storage, salvages, viewStore.getLog(), views, controllers, metrics, shards);
   }
 
   private void onDatagram(Message message) {

@@ -140,9 +140,7 @@ public final class Peer {
    * servers, that is better than none.
    */
   public boolean isUsableDespiteQuarantine(long nowNanos) {
-    return status == PeerStatus.SUSPECTED
-        && isConnected()
-        && health.hasOnlySlowDisk(nowNanos);
+    return status == PeerStatus.SUSPECTED && isConnected() && health.hasOnlySlowDisk(nowNanos);
   }
 
   /** Returns false for a while after the peer was slow, or lacked a path to another server. */

@@ -64,7 +64,8 @@ public record CompletenessProof(
     List<SegmentRange> segments = inventory.segments();
     return inventory.bound() != CommitBound.NONE
         && (configuration.findMember(serverId) != null
-            || (!segments.isEmpty() && segments.getLast().commit().isAfter(segments.getLast().start())));
+            || (!segments.isEmpty()
+                && segments.getLast().commit().isAfter(segments.getLast().start())));
   }
 
   /** Returns whether it is, unless two disks were rolled back too little to be detected. */

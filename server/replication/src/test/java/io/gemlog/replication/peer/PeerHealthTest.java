@@ -100,7 +100,17 @@ class PeerHealthTest {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(intervalMillis);
       counter++;
       health.recordHeartbeat(
-          new Heartbeat(0, new Member(2, 1), counter, counter, false, 0, 0, false, /* failingReads= */ false, Pace.FULL),
+          new Heartbeat(
+              0,
+              new Member(2, 1),
+              counter,
+              counter,
+              false,
+              0,
+              0,
+              false,
+              /* failingReads= */ false,
+              Pace.FULL),
           nowNanos);
     }
   }

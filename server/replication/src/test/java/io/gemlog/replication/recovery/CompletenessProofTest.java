@@ -268,7 +268,10 @@ class CompletenessProofTest {
   private void addWitnessInventory(int serverId, long startSequence, long commitSequence) {
     SegmentRange segment =
         new SegmentRange(
-            1, new Position(1, startSequence), new Position(1, commitSequence), new Position(1, 11));
+            1,
+            new Position(1, startSequence),
+            new Position(1, commitSequence),
+            new Position(1, 11));
     inventories.put(
         serverId,
         new Inventory(
