@@ -24,7 +24,10 @@ final class Growth {
   /** Placement pauses between its rounds, so one settled status does not end a step. */
   private static final int SETTLED_POLL_COUNT = 3;
 
-  private Growth() {}
+  /** The controllers split one shard of each primary in this time. */
+  private static final Duration SPLIT_ROUND_INTERVAL = Duration.ofMillis(250);
+
+private Growth() {}
 
   /** The later phase follows the last step, and has no fault. */
   static void growCluster(FailureRun run) throws IOException, InterruptedException {
@@ -47,7 +50,18 @@ final class Growth {
     Thread.sleep(run.workload.warmup());
   }
 
-  private static void injectFault(FailureRun run, LocalNode server, boolean crashes)
+  /** Splits each shard once, at the pace of the controllers, and moves nothing. */
+  static void splitEachShard(FailureRun run) throws IOException, InterruptedException {
+    run.beginFault();
+    int shardCount = run.admin.getView().join().getShardCount();
+    for (int shard = 0; shard < shardCount; shard++) {
+      run.admin.split(shard, /* refusesOldClients= */ true).join();
+      Thread.sleep(SPLIT_ROUND_INTERVAL.dividedBy(run.getServers().size()));
+    }
+    run.putFigure(Figure.SHARDS, run.admin.getView().join().getShardCount());
+  }
+
+private static void injectFault(FailureRun run, LocalNode server, boolean crashes)
       throws IOException, InterruptedException {
     run.expectRemoval(server);
     if (crashes) {

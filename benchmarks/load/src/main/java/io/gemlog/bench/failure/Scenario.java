@@ -45,6 +45,7 @@ enum Scenario {
   DRAIN(Repairs::drainServer, Map.of()),
   ROLLING_RESTART(ProcessFaults::restartEachServer, Map.of()),
   ADD_SERVERS(Repairs::addServers, Map.of()),
+  SPLIT(Growth::splitEachShard, Map.of()),
   GROWTH(Growth::growCluster, withServers(3, Map.of("cluster.maxServers", "400"))),
   LARGE_RESTART(ProcessFaults::crashMachine, withServers(3, Map.of("logs.count", "2000000"))),
   CLUSTER_CRASH(ProcessFaults::crashCluster, withServers(3, Map.of("logs.count", "2000000")));
