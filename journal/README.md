@@ -38,6 +38,7 @@ One entry for each design decision, with the options, their measurements and the
 - [How a controller restarts](controller-recovery.md)
 - [A majority of the controllers after a power cut](controller-arbiters.md)
 - [Placement on a ring](ring-placement.md)
+- [Splitting shards online](online-splits.md)
 - [Scaling to a fleet](fleet-scale.md)
 
 ## Failures and overload

@@ -27,7 +27,7 @@ final class Growth {
   /** The controllers split one shard of each primary in this time. */
   private static final Duration SPLIT_ROUND_INTERVAL = Duration.ofMillis(250);
 
-private Growth() {}
+  private Growth() {}
 
   /** The later phase follows the last step, and has no fault. */
   static void growCluster(FailureRun run) throws IOException, InterruptedException {
@@ -61,7 +61,7 @@ private Growth() {}
     run.putFigure(Figure.SHARDS, run.admin.getView().join().getShardCount());
   }
 
-private static void injectFault(FailureRun run, LocalNode server, boolean crashes)
+  private static void injectFault(FailureRun run, LocalNode server, boolean crashes)
       throws IOException, InterruptedException {
     run.expectRemoval(server);
     if (crashes) {
