@@ -41,7 +41,8 @@ final class LogLimits {
       boolean setsSummary =
           !LogProperties.EMPTY.matches(
               append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS));
-      fullIndex = setsSummary ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED) : null;
+      // A deleted name may have left the heap.
+      fullIndex = setsSummary || !before.exists() ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED) : null;
     }
     return fullIndex == null
         ? null

@@ -55,13 +55,13 @@ final class Compactor {
   /** Every second rewrite is the oldest, so that new garbage cannot starve an erasure. */
   private boolean oldestIsNext;
 
-  Compactor(Store store, SpaceMonitor space, IndexPurger purger, Settings settings) {
+  Compactor(Store store, SpaceMonitor space, IndexPurger purger, NameEvictor evictor, Settings settings) {
     this.purger = purger;
     this.store = store;
     this.space = space;
     workers = store.workers;
     properties = new PropertyCompactor(store, space, this);
-    indexes = new IndexCompactor(store, space);
+    indexes = new IndexCompactor(store, space, evictor);
     policy = new MergePolicy(Math.max(2, settings.get(StorageSettings.COMPACTION_FAN_IN)));
     maxRunBytes = settings.get(StorageSettings.MAX_RUN_SIZE);
     blockBytes = settings.get(StorageSettings.BLOCK_SIZE);

@@ -1,12 +1,15 @@
 package io.gemlog.storage;
 
 import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +22,18 @@ final class IndexCompactor {
   private static final int MIN_MERGED_FILES = 8;
   private static final int MAX_FILES = 64;
 
-  /** The whole index of one replica. */
-  record Replacement(int logCount, byte[] updates) {}
+  /** The whole index of one replica. {@code logCount} excludes the {@code deletedNames}. */
+  record Replacement(int logCount, byte[] updates, @Nullable DeletedNames deletedNames) {}
+
+  /** What one merge takes from the loop. */
+  private record Merge(
+      Checkpoint checkpoint,
+      Map<Long, Replacement> replacements,
+      boolean inputsFit,
+      boolean evictsNames,
+      int filterBitsPerName) {}
+
+  final NameEvictor evictor;
 
   private final Store store;
   private final SpaceMonitor space;
@@ -31,7 +44,8 @@ final class IndexCompactor {
   /** Whether a merge may start without room for its inputs. False once one has run out of space. */
   private BooleanSupplier mayAssumeSmallerOutput = () -> true;
 
-  IndexCompactor(Store store, SpaceMonitor space) {
+  IndexCompactor(Store store, SpaceMonitor space, NameEvictor evictor) {
+    this.evictor = evictor;
     this.store = store;
     this.space = space;
   }
@@ -91,7 +105,8 @@ final class IndexCompactor {
     boolean hasGrown =
         files.size() >= MIN_MERGED_FILES
             && (files.size() >= MAX_FILES || totalBytes >= 2 * files.getFirst().getSizeBytes());
-    return (hasGrown || mergeRequested) && mayOutputFit(totalBytes);
+    return (hasGrown || mergeRequested || evictor.isEvictionDue(store.getCheckpoint()))
+        && mayOutputFit(totalBytes);
   }
 
   /** The output can be far smaller than the inputs, which may be what has filled the disk. */
@@ -107,21 +122,26 @@ final class IndexCompactor {
   private void mergeFiles(Map<Long, Replacement> replacements) {
     mergeRequested = false;
     Checkpoint checkpoint = store.getCheckpoint();
-    boolean inputsFit = space.hasRoomFor(sumSizes(checkpoint.indexFiles()));
+    Merge merge =
+        new Merge(
+            checkpoint,
+            replacements,
+            space.hasRoomFor(sumSizes(checkpoint.indexFiles())),
+            evictor.isEvictionDue(checkpoint),
+            evictor.getFilterBitsPerName(checkpoint));
     store.workers.submitTask(
         store.workers.maintenance,
         "merging index files",
-        () -> writeOutput(checkpoint, replacements, inputsFit),
+        () -> writeOutput(merge),
         Runnable::run);
   }
 
   /** Writes one file with the effect of all index files, on a worker. Returns the loop's task. */
-  private Runnable writeOutput(
-      Checkpoint checkpoint, Map<Long, Replacement> replacements, boolean inputsFit)
+  private Runnable writeOutput(Merge merge)
       throws IOException {
     IndexFile.Builder builder = new IndexFile.Builder(store.directory);
     try {
-      return copyIndexes(checkpoint, replacements, inputsFit, builder);
+      return copyIndexes(merge, builder);
     } catch (IOException e) {
       store.directory.rethrowUnlessFull(e);
       return abandonOutput(builder);
@@ -138,23 +158,24 @@ final class IndexCompactor {
   }
 
   private Runnable copyIndexes(
-      Checkpoint checkpoint,
-      Map<Long, Replacement> replacements,
-      boolean inputsFit,
-      IndexFile.Builder builder)
+Merge merge, IndexFile.Builder builder)
       throws IOException {
+    Checkpoint checkpoint = merge.checkpoint();
+    Map<Long, ByteWriter> evictedRows = new HashMap<>();
     List<IndexFile> inputs = checkpoint.indexFiles();
     // A table for each replica, or the page cache, would touch new pages for the whole index.
     LogIndex index = new LogIndex();
     for (long replicaId : checkpoint.image().getReplicaIds()) {
       index.clear();
+      DeletedNamesMerge deleted =
+          new DeletedNamesMerge(IndexFile.findDeletedNames(inputs, replicaId), index);
       try {
-        Replacement replacement = replacements.get(replicaId);
+        Replacement replacement = merge.replacements().get(replicaId);
         if (replacement == null) {
-          IndexFile.applyUpdates(inputs, replicaId, index, /* cached= */ false);
+          IndexFile.applyUpdates(inputs, replicaId, index, /* cached= */ false, deleted::supersedeName);
         } else {
           index.reserveCapacity(replacement.logCount());
-          index.applyUpdates(new ByteReader(replacement.updates()));
+          index.applyUpdates(new ByteReader(replacement.updates()), deleted::supersedeName);
         }
       } catch (IOException _) {
         store.directory.deleteFile(builder.getName());
@@ -163,12 +184,16 @@ final class IndexCompactor {
           reportDamage(replicaId);
         };
       }
+      if (merge.evictsNames()) {
+        deleted.evictDeletedLogs(evictedRows.computeIfAbsent(replicaId, _ -> new ByteWriter(0)));
+      }
       index.writeAllUpdates(builder.getSectionWriter());
-      long extraFreeBytes = inputsFit ? 0 : space.getExtraFreeBytes(builder.getSizeBytes());
+      long extraFreeBytes = merge.inputsFit() ? 0 : space.getExtraFreeBytes(builder.getSizeBytes());
       if (!store.directory.hasSpace(builder.getSectionWriter().getSize() + extraFreeBytes)) {
         return abandonOutput(builder);
       }
       builder.finishSection(replicaId, index.getLogCount());
+      builder.addDeletedNames(replicaId, deleted, merge.filterBitsPerName());
     }
     IndexFile output = builder.finishFile();
     return () ->
@@ -177,6 +202,7 @@ final class IndexCompactor {
             () -> {
               merging = false;
               damagedReplicaIds.clear();
+              evictor.installPages(output, evictedRows, merge.evictsNames());
             });
   }
 }

@@ -8,14 +8,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of {@link LogIndex} updates. Applying a checkpoint's index files in order
  * yields the index as of that checkpoint.
  *
  * @param sections the updates by replica id
+ * @param deletedNames by replica id. Only the output of a merge, which is the oldest file, has any.
  */
-record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Section> sections) {
+record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Section> sections, SortedMap<Long, DeletedNames> deletedNames) {
   /**
    * The updates of one replica, after which it has {@code logCount} logs. That is 0 for removals.
    */
@@ -25,6 +28,7 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
   static final class Builder {
     private final ExtentWriter output;
     private final SortedMap<Long, Section> sections = new TreeMap<>();
+    private final SortedMap<Long, DeletedNames> deletedNames = new TreeMap<>();
 
     Builder(DataDirectory directory) throws IOException {
       output = new ExtentWriter(directory, DataDirectory.INDEX_PREFIX, _ -> {});
@@ -47,19 +51,31 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
       sections.put(replicaId, new Section(logCount, output.finishExtent()));
     }
 
+    /** Must follow a finished section. */
+    void addDeletedNames(long replicaId, DeletedNamesWriter.Rows rows, int filterBitsPerName) throws IOException {
+      DeletedNames table = DeletedNamesWriter.writeTable(output, rows, filterBitsPerName);
+      if (table != null) {
+        deletedNames.put(replicaId, table);
+      }
+    }
+
     IndexFile finishFile() throws IOException {
-      writeSections(sections, output.buffer);
-      return new IndexFile(output.name, output.file, output.finishFile(), sections);
+      writeFooter(sections, deletedNames, output.buffer);
+      return new IndexFile(output.name, output.file, output.finishFile(), sections, deletedNames);
     }
   }
 
   static LogIndex loadIndex(List<IndexFile> files, long replicaId) throws IOException {
     LogIndex index = new LogIndex();
-    applyUpdates(files, replicaId, index, /* cached= */ true);
+    applyUpdates(files, replicaId, index, /* cached= */ true, /* onRemoval= */ _ -> {});
     return index;
   }
 
-  static void applyUpdates(List<IndexFile> files, long replicaId, LogIndex index, boolean cached)
+  static @Nullable DeletedNames findDeletedNames(List<IndexFile> files, long replicaId) {
+    return files.isEmpty() ? null : files.getFirst().deletedNames.get(replicaId);
+  }
+
+  static void applyUpdates(List<IndexFile> files, long replicaId, LogIndex index, boolean cached, Consumer<NameHasher.Fingerprint> onRemoval)
       throws IOException {
     List<IndexFile> sources =
         files.stream().filter(source -> source.sections.containsKey(replicaId)).toList();
@@ -68,21 +84,22 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     for (IndexFile source : sources) {
       index.applyUpdates(
           new ByteReader(
-              source.getSection(replicaId).updates.readBytes(source.name, source.file, cached)));
+              source.getSection(replicaId).updates.readBytes(source.name, source.file, cached)), onRemoval);
     }
   }
 
   byte[] encodeFooter() {
-    return ByteWriter.encode(writer -> writeSections(sections, writer));
+    return ByteWriter.encode(writer -> writeFooter(sections, deletedNames, writer));
   }
 
-  private static void writeSections(SortedMap<Long, Section> sections, ByteWriter output) {
+  private static void writeFooter(SortedMap<Long, Section> sections, SortedMap<Long, DeletedNames> deletedNames, ByteWriter output) {
     output.writeList(
         sections.entrySet(),
         (section, writer) -> {
           writer.writeVarLong(section.getKey()).writeVarLong(section.getValue().logCount);
           section.getValue().updates.writeTo(writer);
         });
+    deletedNames.forEach((replicaId, table) -> table.writeTo(output.writeVarLong(replicaId)));
   }
 
   long getSizeBytes() {
@@ -103,7 +120,11 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       sections.put(reader.readVarLong(), new Section(reader.readVarInt(), Extent.readFrom(reader)));
     }
-    return new IndexFile(name, file, footer, sections);
+    SortedMap<Long, DeletedNames> deletedNames = new TreeMap<>();
+    while (reader.hasRemaining()) {
+      deletedNames.put(reader.readVarLong(), DeletedNames.readFrom(name, file, reader));
+    }
+    return new IndexFile(name, file, footer, sections, deletedNames);
   }
 
   private Section getSection(long replicaId) {

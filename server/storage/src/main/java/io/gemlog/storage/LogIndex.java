@@ -4,9 +4,12 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,7 @@ final class LogIndex {
   private static final int MAX_STAGGERED_CAPACITY = 256;
 
   /** Covers the table, and the part of the runs' summaries that a short log causes. */
-  private static final int MAX_BYTES_PER_LOG = 64;
+  static final int MAX_BYTES_PER_LOG = 64;
 
   /** A replica's part of the name and the timer that the primary keeps for an expiring log. */
   private static final int TIMER_BYTES = 256;
@@ -66,9 +69,18 @@ final class LogIndex {
   private long[] words = new long[MIN_CAPACITY * SLOT_WORDS];
   private int capacity = MIN_CAPACITY;
   private int logCount;
+  private int deletedLogCount;
 
   int getLogCount() {
     return logCount;
+  }
+
+  int getDeletedLogCount() {
+    return deletedLogCount;
+  }
+
+  boolean containsLog(NameHasher.Fingerprint fingerprint) {
+    return getSequence(findSlot(fingerprint)) != 0;
   }
 
   /** Removes all logs, and keeps the capacity. */
@@ -78,6 +90,7 @@ final class LogIndex {
     trimmedCreatedAfters.clear();
     summaries = null;
     logCount = 0;
+    deletedLogCount = 0;
   }
 
   boolean hasExpiringLogs() {
@@ -156,6 +169,10 @@ final class LogIndex {
     return new LogState(low < 0, first, joinHalves(high, low), getSummary(slot), createdAfter);
   }
 
+  private boolean exists(int slot) {
+    return words[slot + ENTRY_NUMBERS] < 0;
+  }
+
   private boolean hasCreatedAfter(int slot) {
     return words[slot + SEQUENCE] < 0;
   }
@@ -169,7 +186,10 @@ final class LogIndex {
       int tailPointer) {
     if (getSequence(slot) == 0) {
       logCount++;
+    } else if (!exists(slot)) {
+      deletedLogCount--;
     }
+    deletedLogCount += state.exists() ? 0 : 1;
     if (!state.properties().equals(getSummary(slot))) {
       replaceSummary(slot, state.properties());
     }
@@ -195,6 +215,7 @@ final class LogIndex {
       replaceSummary(freeSlot, LogProperties.EMPTY);
     }
     trimmedCreatedAfters.remove(fingerprint);
+    deletedLogCount -= exists(freeSlot) ? 0 : 1;
     // Moves back each later log of the probe sequence that the free slot would hide.
     for (int slot = getNextSlot(freeSlot); getSequence(slot) != 0; slot = getNextSlot(slot)) {
       int homeSlot = getHomeSlot(words[slot + FINGERPRINT_HIGH]);
@@ -244,16 +265,26 @@ final class LogIndex {
   void writeAllUpdates(ByteWriter writer) {
     for (int slot = 0; slot < words.length; slot += SLOT_WORDS) {
       if (getSequence(slot) != 0) {
-        LogState state = getState(slot);
-        IndexUpdate.of(
-                getFingerprint(slot),
-                getSequence(slot),
-                state,
-                !state.properties().isEmpty(),
-                false)
-            .writeTo(writer);
+        toUpdate(slot).writeTo(writer);
       }
     }
+  }
+
+  /** Returns a new list with each deleted log, as an update to an empty index. */
+  List<IndexUpdate> listDeletedLogs() {
+    List<IndexUpdate> rows = new ArrayList<>(deletedLogCount);
+    for (int slot = 0; slot < words.length; slot += SLOT_WORDS) {
+      if (getSequence(slot) != 0 && !exists(slot)) {
+        rows.add(toUpdate(slot));
+      }
+    }
+    return rows;
+  }
+
+  private IndexUpdate toUpdate(int slot) {
+    LogState state = getState(slot);
+    return IndexUpdate.of(
+        getFingerprint(slot), getSequence(slot), state, !state.properties().isEmpty(), false);
   }
 
   /**
@@ -266,16 +297,22 @@ final class LogIndex {
     }
   }
 
-  void applyUpdates(ByteReader reader) {
+  /** Also passes each removal to {@code onRemoval}, whether or not the index had the log. */
+  void applyUpdates(ByteReader reader, Consumer<NameHasher.Fingerprint> onRemoval) {
     while (reader.hasRemaining()) {
       IndexUpdate update = IndexUpdate.readFrom(reader);
       if (update.sequence() == 0) {
         removeLog(update.fingerprint());
-        continue;
+        onRemoval.accept(update.fingerprint());
+      } else {
+        applyUpdate(update);
       }
-      int slot = prepareSlot(update.fingerprint());
-      putState(slot, update.fingerprint(), update.sequence(), update.toState(getSummary(slot)), 0);
     }
+  }
+
+  void applyUpdate(IndexUpdate update) {
+    int slot = prepareSlot(update.fingerprint());
+    putState(slot, update.fingerprint(), update.sequence(), update.toState(getSummary(slot)), 0);
   }
 
   private LogProperties getSummary(int slot) {

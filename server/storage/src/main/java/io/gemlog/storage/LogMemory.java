@@ -17,12 +17,21 @@ final class LogMemory {
 
   private static final int MAX_DIRECTORY_DIVISOR = 4;
 
+  /** A full index evicts its deleted names once they take this part of it. */
+  private static final int FULL_EVICTION_DIVISOR = 1024;
+
+  /** The filters of the evicted names take at most this part of the capacity, beside it. */
+  private static final int FILTER_DIVISOR = 16;
+
   private final MemoryAccount index;
+  private final long maxDeletedBytes;
+  private long deletedLogCount;
   private final PropertyCache properties;
   private long recoveredIndexBytes;
 
   LogMemory(Settings settings) {
     index = new MemoryAccount(settings, StorageSettings.LOG_INDEX_SIZE);
+    maxDeletedBytes = settings.get(StorageSettings.DELETED_NAMES_SIZE);
     properties = new PropertyCache(settings.get(StorageSettings.PROPERTY_CACHE_SIZE));
   }
 
@@ -37,6 +46,26 @@ final class LogMemory {
   /** A server that starts above its capacity needs the reserve too, to copy what it has missed. */
   void markRecovered() {
     recoveredIndexBytes = index.getUsedBytes();
+  }
+
+  void addDeletedLogs(int count) {
+    deletedLogCount += count;
+  }
+
+  /** Returns how many deleted logs have a slot. */
+  long getDeletedLogCount() {
+    return deletedLogCount;
+  }
+
+  boolean hasExcessDeletedNames() {
+    long deletedBytes = deletedLogCount * LogIndex.MAX_BYTES_PER_LOG;
+    return deletedBytes > maxDeletedBytes
+        || (getIndexSpace() != IndexSpace.AMPLE
+            && deletedBytes > index.getLimitBytes() / FULL_EVICTION_DIVISOR);
+  }
+
+  long getMaxFilterBytes() {
+    return index.getLimitBytes() / FILTER_DIVISOR;
   }
 
   IndexSpace getIndexSpace() {

@@ -19,7 +19,7 @@ final class MetadataScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataScrubber.class);
 
   private record Damage(
-      boolean checkpoint, List<Long> indexReplicaIds, Set<String> unlinkedNames) {}
+      boolean checkpoint, List<Long> indexReplicaIds, boolean deletedNames, Set<String> unlinkedNames) {}
 
   private final Store store;
   private final Identity identity;
@@ -64,6 +64,10 @@ final class MetadataScrubber {
     if (!damage.indexReplicaIds().isEmpty()) {
       damage.indexReplicaIds().forEach(compactor.indexes::reportDamage);
       groupCommit.requestCheckpoint();
+    }
+    if (damage.deletedNames()) {
+      LOG.warn("Rewriting a damaged page of deleted names from its copy");
+      compactor.indexes.requestMerge();
     }
     if (!damage.unlinkedNames().isEmpty()) {
       replaceFiles(damage.unlinkedNames());
@@ -118,6 +122,9 @@ final class MetadataScrubber {
     return new Damage(
         !store.directory.isIntact(DataDirectory.CHECKPOINT),
         damagedReplicaIds,
+        !checkpoint.indexFiles().stream()
+            .flatMap(index -> index.deletedNames().values().stream())
+            .allMatch(DeletedNames::areAllCopiesIntact),
         store.directory.listUnlinkedFiles());
   }
 

@@ -4,6 +4,7 @@ import io.gemlog.protocol.LogName;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Comparator;
 
 /**
  * Computes SipHash-1-3 with a 128-bit output. The key never leaves the disk, so unlike with {@link
@@ -11,7 +12,14 @@ import java.nio.ByteOrder;
  */
 record NameHasher(long key0, long key1) {
   /** The first 96 bits of a name's hash, which identify the log in the index. */
-  record Fingerprint(long high, int low) {}
+  record Fingerprint(long high, int low) {
+    /** That of the home slots in a {@link LogIndex}. */
+    static final Comparator<Fingerprint> ORDER =
+        (first, second) ->
+            first.high == second.high
+                ? Integer.compare(first.low, second.low)
+                : Long.compareUnsigned(first.high, second.high);
+  }
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

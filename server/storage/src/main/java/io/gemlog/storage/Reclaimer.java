@@ -52,6 +52,7 @@ final class Reclaimer {
   private void checkSpace() {
     space.startMeasurement();
     groupCommit.resumeCheckpoint();
+    beginDueEviction();
     if (compactor.indexes.isRepairDue() && groupCommit.hasRoomForFlush()) {
       groupCommit.requestCheckpoint();
     }
@@ -67,7 +68,14 @@ final class Reclaimer {
     return space.getSpace() != DiskSpace.AMPLE;
   }
 
+  private void beginDueEviction() {
+    if (compactor.indexes.evictor.tryBeginEviction(store.getCheckpoint())) {
+      groupCommit.requestCheckpoint();
+    }
+  }
+
   private void reclaimSpace() {
+    beginDueEviction();
     if ((shardDropped || memtables.getActive().hasReset()) && groupCommit.hasRoomForFlush()) {
       shardDropped = false;
       groupCommit.requestCheckpoint();

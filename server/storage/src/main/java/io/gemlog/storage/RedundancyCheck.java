@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.shard.LogChange;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,8 +69,9 @@ record RedundancyCheck(
   @Override
   public Boolean run(ShardView view) throws DamagedChunkException {
     LogIndex index = new LogIndex();
-    index.reserveCapacity(encodedIndex.logCount());
-    index.applyUpdates(new ByteReader(encodedIndex.updates()));
+    if (!tryLoadIndex(index)) {
+      return false;
+    }
     ResetTable resets = ResetTable.load(view.runs(), view.replicaId());
     Set<ChunkId> skippedChunks = new HashSet<>(view.repairedChunks());
     damagedChunks.forEach(chunk -> skippedChunks.add(chunk.getId()));
@@ -89,6 +91,26 @@ record RedundancyCheck(
       }
     }
     return logCount == index.getLogCount() && resets.getUnreadableRuns().isEmpty();
+  }
+
+  private boolean tryLoadIndex(LogIndex index) {
+    DeletedNames deleted = encodedIndex.deletedNames();
+    index.reserveCapacity(
+        Math.toIntExact(encodedIndex.logCount() + (deleted == null ? 0 : deleted.nameCount())));
+    index.applyUpdates(new ByteReader(encodedIndex.updates()), /* onRemoval= */ _ -> {});
+    try {
+      if (deleted != null) {
+        deleted.forEachRow(
+            row -> {
+              if (!index.containsLog(row.fingerprint())) {
+                index.applyUpdate(row);
+              }
+            });
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private boolean mayBeDamaged(LogName name) {

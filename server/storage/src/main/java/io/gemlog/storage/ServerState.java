@@ -46,11 +46,30 @@ final class ServerState {
       ShardLogs sibling = logsByReplicaId.get(shard.replicaId());
       ShardState loaded =
           sibling == null
-              ? createShard(shard, IndexFile.loadIndex(checkpoint.indexFiles(), shard.replicaId()))
+              ? loadShard(shard, checkpoint.indexFiles())
               : new ShardState(shard, new ShardLogs(sibling, getRange(shard.shard())), memtables);
       logsByReplicaId.put(shard.replicaId(), loaded.logs);
       shards.put(shard.shard(), loaded);
     }
+  }
+
+  private ShardState loadShard(ShardImage image, List<IndexFile> files) throws IOException {
+    ShardState shard = createShard(image, IndexFile.loadIndex(files, image.replicaId()));
+    DeletedNames deletedNames = IndexFile.findDeletedNames(files, image.replicaId());
+    if (deletedNames != null) {
+      // A page without an intact copy would otherwise stop every later process too.
+      deletedNames.verifyPages();
+      shard.logs.setDeletedNames(deletedNames);
+    }
+    return shard;
+  }
+
+  /** Returns the logs of one shard for each replica id. */
+  List<ShardLogs> listLogsOfEachReplicaId() {
+    return shards.values().stream()
+        .map(shard -> shard.logs)
+        .filter(logs -> logs.equals(logs.getOwners().getFirst()))
+        .toList();
   }
 
   ShardMap getShardMap() {
@@ -140,10 +159,8 @@ final class ServerState {
 
   /** Returns the indexes of those of {@code replicaIds} that have not been dropped. */
   Map<Long, IndexCompactor.Replacement> encodeIndexes(Set<Long> replicaIds) {
-    return shards.values().stream()
-        .map(shard -> shard.logs)
-        .filter(
-            logs -> replicaIds.contains(logs.replicaId) && logs.equals(logs.getOwners().getFirst()))
+    return listLogsOfEachReplicaId().stream()
+        .filter(logs -> replicaIds.contains(logs.replicaId))
         .collect(Collectors.toMap(logs -> logs.replicaId, ShardLogs::encodeIndex));
   }
 

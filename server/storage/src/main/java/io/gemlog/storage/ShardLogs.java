@@ -13,6 +13,8 @@ import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.runtime.NodeFailureException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -102,24 +104,58 @@ final class ShardLogs {
   void markDropped() {
     dropped = true;
     shared.owners.remove(this);
+    if (shared.owners.isEmpty()) {
+      shared.deletedNames = null;
+    }
     chargeIndex();
   }
 
   LogState getState(LogName name) {
-    return index.getState(findSlot(name));
+    return getState(hasher.computeFingerprint(name));
+  }
+
+  private LogState getState(NameHasher.Fingerprint fingerprint) {
+    int slot = index.findSlot(fingerprint);
+    IndexUpdate evicted = findEvictedRow(fingerprint, slot);
+    return evicted == null ? index.getState(slot) : evicted.toState(LogProperties.EMPTY);
+  }
+
+  /** Returns null unless {@code slot} is free, and the name is among the {@link DeletedNames}. */
+  private @Nullable IndexUpdate findEvictedRow(NameHasher.Fingerprint fingerprint, int slot) {
+    DeletedNames deletedNames = shared.deletedNames;
+    if (deletedNames == null || index.getSequence(slot) != 0) {
+      return null;
+    }
+    try {
+      return deletedNames.findRow(fingerprint);
+    } catch (IOException e) {
+      throw new NodeFailureException(
+          "can read neither copy of a page of file=" + deletedNames.fileName(), e);
+    }
+  }
+
+  void setDeletedNames(@Nullable DeletedNames deletedNames) {
+    shared.deletedNames = deletedNames;
+  }
+
+  /** Frees the slot of a {@code row} of the {@link DeletedNames}, unless the log has changed. */
+  void evictLog(IndexUpdate row) {
+    if (index.getSequence(index.findSlot(row.fingerprint())) == row.sequence()) {
+      removeLog(row.fingerprint());
+    }
   }
 
   /** Implements {@link ShardStorage#findProperties}. */
   @Nullable LogProperties findProperties(LogName name) {
     NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(name);
     LogProperties properties =
-        addCachedProperties(fingerprint, index.getState(index.findSlot(fingerprint))).properties();
+        addCachedProperties(fingerprint, getState(fingerprint)).properties();
     return PropertySummary.isPartial(properties) ? null : properties;
   }
 
   IndexCompactor.Replacement encodeIndex() {
     return new IndexCompactor.Replacement(
-        index.getLogCount(), ByteWriter.encode(index::writeAllUpdates));
+        index.getLogCount(), ByteWriter.encode(index::writeAllUpdates), shared.deletedNames);
   }
 
   boolean hasExpiringLogs() {
@@ -132,7 +168,10 @@ final class ShardLogs {
 
   /** Returns the sequence of the log's last change, or 0. */
   long getLastSequence(LogName name) {
-    return index.getSequence(findSlot(name));
+    NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(name);
+    int slot = index.findSlot(fingerprint);
+    IndexUpdate evicted = findEvictedRow(fingerprint, slot);
+    return evicted == null ? index.getSequence(slot) : evicted.sequence();
   }
 
   EntrySearch.LastChange getLastChange(LogName name) {
@@ -150,7 +189,7 @@ final class ShardLogs {
     LogState previous = getState(change.name());
     LogProperties summary =
         PropertySummary.summarizeProperties(change.applyTo(previous).properties());
-    return getLastSequence(change.name()) == 0
+    return index.getSequence(findSlot(change.name())) == 0
         || !(summary.isEmpty() || summary.equals(previous.properties()));
   }
 
@@ -164,11 +203,12 @@ final class ShardLogs {
     }
     NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(change.name());
     int slot = index.prepareSlot(fingerprint);
-    long previousSequence = index.getSequence(slot);
+    IndexUpdate evicted = findEvictedRow(fingerprint, slot);
+    long previousSequence = evicted == null ? index.getSequence(slot) : evicted.sequence();
     if (sequence <= previousSequence) {
       return;
     }
-    LogState previous = index.getState(slot);
+    LogState previous = evicted == null ? index.getState(slot) : evicted.toState(LogProperties.EMPTY);
     boolean changesProperties = change.changesProperties(previous);
     LogState state =
         changesProperties
@@ -178,7 +218,10 @@ final class ShardLogs {
     int pointer = buffer.getNextPointer();
     int previousPointer = index.getTailPointer(slot);
     index.putState(slot, fingerprint, sequence, state, pointer);
-    boolean summaryChanged = !state.properties().equals(previous.properties());
+    // A start may apply this update to an index that the deleted predecessor has left.
+    boolean summaryChanged =
+        !state.properties().equals(previous.properties())
+            || (!previous.exists() && !state.properties().isEmpty());
     IndexUpdate update =
         IndexUpdate.of(fingerprint, sequence, state, summaryChanged, changesProperties);
     buffer.addChange(
@@ -186,7 +229,7 @@ final class ShardLogs {
     if (existenceListener != null && state.exists() != previous.exists()) {
       existenceListener.onExistenceChanged(change.name(), state.exists());
     }
-    if (previousSequence == 0 || summaryChanged || state.createdAfter() > 0) {
+    if (!previous.exists() || !state.exists() || summaryChanged || state.createdAfter() > 0) {
       chargeIndex();
     }
   }
@@ -211,7 +254,7 @@ final class ShardLogs {
     return cached == null ? state : state.withProperties(cached);
   }
 
-  /** Removes a log of a dropped sibling from the shared index. */
+  /** Removes an evicted log, or one of a dropped sibling, from the shared index. */
   void removeLog(NameHasher.Fingerprint fingerprint) {
     index.removeLog(fingerprint);
     chargeIndex();
@@ -221,6 +264,9 @@ final class ShardLogs {
     long heapBytes = shared.owners.isEmpty() ? 0 : index.estimateHeapBytes();
     memory.index().addBytes(heapBytes - shared.chargedIndexBytes);
     shared.chargedIndexBytes = heapBytes;
+    int deletedLogCount = shared.owners.isEmpty() ? 0 : index.getDeletedLogCount();
+    memory.addDeletedLogs(deletedLogCount - shared.chargedDeletedLogCount);
+    shared.chargedDeletedLogCount = deletedLogCount;
   }
 
   /** Stores another copy of a change that has been applied before. */

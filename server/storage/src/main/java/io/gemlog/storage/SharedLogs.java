@@ -20,5 +20,8 @@ final class SharedLogs {
   /** The highest sequence in a buffer that has left memory since the start. */
   long maxEvictedSequence;
 
+  @Nullable DeletedNames deletedNames;
+
   long chargedIndexBytes;
+  int chargedDeletedLogCount;
 }

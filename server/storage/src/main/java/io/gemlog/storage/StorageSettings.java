@@ -50,6 +50,12 @@ public final class StorageSettings {
               Setting.AUTOMATIC,
               "Memory for log replicas, at 64 bytes each, beyond which no log is created.")
           .withAutomaticValue(MemoryShare.LOG_INDEX.toSize());
+  public static final Setting<Long> DELETED_NAMES_SIZE =
+      Setting.ofBytes(
+              "deleted-names-size",
+              Setting.AUTOMATIC,
+              "The part of log-index-size above which the names of deleted logs move to the disk.")
+          .withAutomaticValue(settings -> settings.get(LOG_INDEX_SIZE) / 8 + "B");
   public static final Setting<Long> PROPERTY_CACHE_SIZE =
       Setting.ofBytes(
               "property-cache-size",
@@ -90,6 +96,7 @@ public final class StorageSettings {
           READ_CACHE_SIZE,
           READ_AHEAD_SIZE,
           LOG_INDEX_SIZE,
+          DELETED_NAMES_SIZE,
           PROPERTY_CACHE_SIZE,
           BLOCK_SIZE,
           COMPACTION_FAN_IN,

@@ -33,7 +33,7 @@ class LogIndexTest {
       index.putState(index.prepareSlot(fingerprint), fingerprint, heapBytes.size() + 1, state, 0);
       heapBytes.add(index.estimateHeapBytes());
       LogIndex loaded = new LogIndex();
-      loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)));
+      loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)), _ -> {});
       assertThat(loaded.getState(loaded.findSlot(fingerprint))).isEqualTo(state);
       assertThat(loaded.getSequence(loaded.findSlot(fingerprint))).isEqualTo(heapBytes.size());
     }
@@ -60,7 +60,7 @@ class LogIndexTest {
 
     LogIndex loaded = new LogIndex();
     loaded.reserveCapacity(index.getLogCount());
-    loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)));
+    loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)), _ -> {});
     assertThat(loaded.getTableBytes()).isLessThanOrEqualTo(maxBytesPerLog * 20_000);
     for (int number = 1; number <= 20_000; number++) {
       assertThat(loaded.getState(loaded.findSlot(computeFingerprint(number))))

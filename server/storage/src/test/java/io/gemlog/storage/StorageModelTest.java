@@ -39,6 +39,16 @@ class StorageModelTest {
         seed, StorageFixture.SMALL_SETTINGS.with(StorageSettings.ERASURE_TIME, "100ms"));
   }
 
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void matchesModelAcrossFaultsWhileDeletedNamesAreEvicted(long seed) {
+    compareWithModel(
+        seed,
+        StorageFixture.SMALL_SETTINGS
+            .with(StorageSettings.DELETED_NAMES_SIZE, "0B")
+            .with(StorageSettings.RECLAIM_INTERVAL, "10ms"));
+  }
+
   private void compareWithModel(long seed, Settings baseSettings) {
     Settings settings =
         baseSettings

@@ -55,6 +55,7 @@ public record Topology(
         .with(StorageSettings.READ_CACHE_SIZE, drawBytes(choices, 1 << 10, 64 << 10))
         .with(StorageSettings.READ_AHEAD_SIZE, "4KiB")
         .with(StorageSettings.PROPERTY_CACHE_SIZE, "0B")
+        .with(StorageSettings.DELETED_NAMES_SIZE, drawBytes(choices, 1, 4 << 10))
         .with(StorageSettings.BLOCK_SIZE, drawBytes(choices, 128, 16 << 10))
         .with(StorageSettings.COMPACTION_FAN_IN, choices.drawInt(2, 6))
         .with(StorageSettings.MAX_RUN_SIZE, drawBytes(choices, 32 << 10, 16 << 20))

@@ -43,6 +43,24 @@ final class IndexCapacityScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void deletingLogsMakesRoomForAsManyAndKeepsTheirNumbers() {
+    List<String> names = selectLogsWithBackup(backup, 3 * LOG_CAPACITY);
+    for (int start = 0; start < names.size(); start += LOG_CAPACITY) {
+      List<String> batch = names.subList(start, start + LOG_CAPACITY);
+      batch.forEach(log -> awaitResult(client.append(log, encode("a"))));
+      batch.forEach(log -> awaitResult(client.delete(log)));
+      runFor(Duration.ofSeconds(2));
+    }
+    crash(cluster.getServers().toArray(ClusterNode[]::new));
+    recoverCluster();
+
+    assertThat(getIndexBytes()).isLessThanOrEqualTo(CAPACITY_BYTES / 8);
+    for (String log : names.subList(0, 20)) {
+      assertThat(awaitResult(client.append(log, encode("b"))).lastEntryNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void deleteSucceedsBehindManyRefusedCreations() {
     assertThatThrownBy(this::createLogs).hasCauseInstanceOf(RejectedException.class);
     runFor(Duration.ofSeconds(2)); // Every primary gets the report of the backup.
