@@ -35,6 +35,20 @@ public final class LaunchOptions {
   /** A server that shares the cores with other nodes sizes itself for this many. */
   private static final int MAX_SHARED_CORE_COUNT = 2;
 
+
+  /** With more servers than this, and than two a core, the machine is <i>crowded</i>. */
+  private static final int MAX_UNCROWDED_SERVERS = 16;
+
+  /** Five times the defaults, since work that all servers get at once makes each wait for a core. */
+  private static final Map<String, String> CROWDED_TIMEOUTS =
+      Map.of(
+          "GEMLOG_MIN_SUSPENSION_TIMEOUT", "75ms",
+          "GEMLOG_SLOW_PEER_DELAY", "200ms",
+          "GEMLOG_STALL_TIMEOUT", "1500ms",
+          "GEMLOG_FAILURE_TIMEOUT", "2s",
+          "GEMLOG_SOLE_FAILURE_TIMEOUT", "7500ms",
+          "GEMLOG_SOLE_STALL_TIMEOUT", "25s");
+
   private static final Predicate<String> SELECTS_COLLECTOR =
       Pattern.compile("-XX:\\+Use\\w+GC").asMatchPredicate();
 
@@ -120,7 +134,7 @@ public final class LaunchOptions {
 
   /**
    * Starts each node in its own session where {@code setsid} exists, so that a signal to the
-   * caller's process group does not reach it.
+   * caller's process group does not reach it. The servers of a crowded machine are exempt.
    */
   public synchronized LaunchOptions detachProcesses() {
     detached = true;
@@ -136,7 +150,10 @@ public final class LaunchOptions {
   synchronized ProcessBuilder createCommand(
       NodeId id, String marker, Map<String, String> nodeSettings) {
     List<String> command = new ArrayList<>();
-    if (detached && isInstalled("setsid")) {
+    if (isCrowdedServer(id)) {
+      // Linux divides its time among sessions first, so a controller would get one server's share.
+      command.addAll(List.of("nice", "-n", "15"));
+    } else if (detached && isInstalled("setsid")) {
       command.add("setsid");
     }
     if (cores.containsKey(id)) {
@@ -161,6 +178,9 @@ public final class LaunchOptions {
     ProcessBuilder builder = new ProcessBuilder(command);
     // Otherwise glibc keeps the memory of freed socket buffers.
     builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "1048576");
+    if (isCrowdedServer(id)) {
+      CROWDED_TIMEOUTS.forEach(builder.environment()::putIfAbsent);
+    }
 
     builder.environment().putAll(environments.getOrDefault(id, Map.of()));
     return builder;
@@ -184,7 +204,10 @@ public final class LaunchOptions {
       options.add("-XX:ActiveProcessorCount=" + coreCount);
       options.add("-XX:ErgoHeapSizeLimit=" + Math.clamp(coreCount, 4, 31) + "g");
     }
-    if (role == Role.SERVER && areHugePagesOptional()) {
+    if (isCrowdedServer(id)) {
+      options.removeIf(SELECTS_COLLECTOR);
+      options.addAll(readJvmOptions("crowded-server"));
+    } else if (role == Role.SERVER && areHugePagesOptional()) {
       options.add("-XX:+UseTransparentHugePages");
     }
     if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
@@ -192,6 +215,12 @@ public final class LaunchOptions {
     }
     options.addAll(overrides);
     return options;
+  }
+
+  private boolean isCrowdedServer(NodeId id) {
+    return id.role() == Role.SERVER
+        && serverCount
+            > Math.max(MAX_UNCROWDED_SERVERS, 2 * Runtime.getRuntime().availableProcessors());
   }
 
   /** Divides the machine among the servers, with one more part for the other processes. */

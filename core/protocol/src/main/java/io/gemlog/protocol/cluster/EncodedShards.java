@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  */
 final class EncodedShards extends AbstractList<ShardConfiguration> {
   /** A received list keeps this many decoded, since several listeners read it. */
-  private static final int MAX_DECODED_COUNT = 4096;
+  private static final int MAX_DECODED_COUNT = 1 << 15;
 
   private final List<byte[]> encodings;
 
