@@ -42,7 +42,10 @@ final class LogLimits {
           !LogProperties.EMPTY.matches(
               append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS));
       // A deleted name may have left the heap.
-      fullIndex = setsSummary || !before.exists() ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED) : null;
+      fullIndex =
+          setsSummary || !before.exists()
+              ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED)
+              : null;
     }
     return fullIndex == null
         ? null

@@ -55,7 +55,8 @@ final class Compactor {
   /** Every second rewrite is the oldest, so that new garbage cannot starve an erasure. */
   private boolean oldestIsNext;
 
-  Compactor(Store store, SpaceMonitor space, IndexPurger purger, NameEvictor evictor, Settings settings) {
+  Compactor(
+      Store store, SpaceMonitor space, IndexPurger purger, NameEvictor evictor, Settings settings) {
     this.purger = purger;
     this.store = store;
     this.space = space;

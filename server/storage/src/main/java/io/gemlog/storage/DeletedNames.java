@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a replica's index that has left the heap: the states of deleted logs, sorted by
- * fingerprint, in the pages of an {@link IndexFile}. A slot in the {@link LogIndex} supersedes a row
- * here. Memory holds a Bloom filter of each page, so few other names cost a read. Nothing else has
- * these states, so the file has each page twice. Immutable. See journal/deleted-names.md.
+ * fingerprint, in the pages of an {@link IndexFile}. A slot in the {@link LogIndex} supersedes a
+ * row here. Memory holds a Bloom filter of each page, so few other names cost a read. Nothing else
+ * has these states, so the file has each page twice. Immutable. See journal/deleted-names.md.
  *
  * @param copyDistance the offset of each page's second copy, less that of its first
  * @param filterWords the filters of all pages, which have equal sizes. They may be empty.

@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one replica's {@link DeletedNames} after a merge of index files: the earlier ones that
- * nothing supersedes, and any that leave the index now. Owned by the merge's worker.
+ * The rows of one replica's {@link DeletedNames} after a merge of index files: the earlier ones
+ * that nothing supersedes, and any that leave the index now. Owned by the merge's worker.
  */
 final class DeletedNamesMerge implements DeletedNamesWriter.Rows {
   private final @Nullable DeletedNames previous;

@@ -93,7 +93,12 @@ public final class DiskStorage implements Storage {
         new WalSegments(directory, workers, space, settings, recovery.segments());
     wal = new WriteAheadLog(context.loop(), workers, segments, marker, image);
     Compactor compactor =
-        new Compactor(store, space, new IndexPurger(context.loop(), state), new NameEvictor(context.loop(), state), settings);
+        new Compactor(
+            store,
+            space,
+            new IndexPurger(context.loop(), state),
+            new NameEvictor(context.loop(), state),
+            settings);
     Flusher flusher = new Flusher(context, state, memtables, store, segments, compactor);
     groupCommit =
         new GroupCommit(

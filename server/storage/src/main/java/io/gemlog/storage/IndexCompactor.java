@@ -130,15 +130,11 @@ final class IndexCompactor {
             evictor.isEvictionDue(checkpoint),
             evictor.getFilterBitsPerName(checkpoint));
     store.workers.submitTask(
-        store.workers.maintenance,
-        "merging index files",
-        () -> writeOutput(merge),
-        Runnable::run);
+        store.workers.maintenance, "merging index files", () -> writeOutput(merge), Runnable::run);
   }
 
   /** Writes one file with the effect of all index files, on a worker. Returns the loop's task. */
-  private Runnable writeOutput(Merge merge)
-      throws IOException {
+  private Runnable writeOutput(Merge merge) throws IOException {
     IndexFile.Builder builder = new IndexFile.Builder(store.directory);
     try {
       return copyIndexes(merge, builder);
@@ -157,9 +153,7 @@ final class IndexCompactor {
     };
   }
 
-  private Runnable copyIndexes(
-Merge merge, IndexFile.Builder builder)
-      throws IOException {
+  private Runnable copyIndexes(Merge merge, IndexFile.Builder builder) throws IOException {
     Checkpoint checkpoint = merge.checkpoint();
     Map<Long, ByteWriter> evictedRows = new HashMap<>();
     List<IndexFile> inputs = checkpoint.indexFiles();
@@ -172,7 +166,8 @@ Merge merge, IndexFile.Builder builder)
       try {
         Replacement replacement = merge.replacements().get(replicaId);
         if (replacement == null) {
-          IndexFile.applyUpdates(inputs, replicaId, index, /* cached= */ false, deleted::supersedeName);
+          IndexFile.applyUpdates(
+              inputs, replicaId, index, /* cached= */ false, deleted::supersedeName);
         } else {
           index.reserveCapacity(replacement.logCount());
           index.applyUpdates(new ByteReader(replacement.updates()), deleted::supersedeName);

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param sections the updates by replica id
  * @param deletedNames by replica id. Only the output of a merge, which is the oldest file, has any.
  */
-record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Section> sections, SortedMap<Long, DeletedNames> deletedNames) {
+record IndexFile(
+    String name,
+    DiskFile file,
+    Extent footer,
+    SortedMap<Long, Section> sections,
+    SortedMap<Long, DeletedNames> deletedNames) {
   /**
    * The updates of one replica, after which it has {@code logCount} logs. That is 0 for removals.
    */
@@ -52,7 +57,8 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     }
 
     /** Must follow a finished section. */
-    void addDeletedNames(long replicaId, DeletedNamesWriter.Rows rows, int filterBitsPerName) throws IOException {
+    void addDeletedNames(long replicaId, DeletedNamesWriter.Rows rows, int filterBitsPerName)
+        throws IOException {
       DeletedNames table = DeletedNamesWriter.writeTable(output, rows, filterBitsPerName);
       if (table != null) {
         deletedNames.put(replicaId, table);
@@ -75,7 +81,12 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     return files.isEmpty() ? null : files.getFirst().deletedNames.get(replicaId);
   }
 
-  static void applyUpdates(List<IndexFile> files, long replicaId, LogIndex index, boolean cached, Consumer<NameHasher.Fingerprint> onRemoval)
+  static void applyUpdates(
+      List<IndexFile> files,
+      long replicaId,
+      LogIndex index,
+      boolean cached,
+      Consumer<NameHasher.Fingerprint> onRemoval)
       throws IOException {
     List<IndexFile> sources =
         files.stream().filter(source -> source.sections.containsKey(replicaId)).toList();
@@ -84,7 +95,8 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     for (IndexFile source : sources) {
       index.applyUpdates(
           new ByteReader(
-              source.getSection(replicaId).updates.readBytes(source.name, source.file, cached)), onRemoval);
+              source.getSection(replicaId).updates.readBytes(source.name, source.file, cached)),
+          onRemoval);
     }
   }
 
@@ -92,7 +104,10 @@ record IndexFile(String name, DiskFile file, Extent footer, SortedMap<Long, Sect
     return ByteWriter.encode(writer -> writeFooter(sections, deletedNames, writer));
   }
 
-  private static void writeFooter(SortedMap<Long, Section> sections, SortedMap<Long, DeletedNames> deletedNames, ByteWriter output) {
+  private static void writeFooter(
+      SortedMap<Long, Section> sections,
+      SortedMap<Long, DeletedNames> deletedNames,
+      ByteWriter output) {
     output.writeList(
         sections.entrySet(),
         (section, writer) -> {

@@ -19,7 +19,10 @@ final class MetadataScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataScrubber.class);
 
   private record Damage(
-      boolean checkpoint, List<Long> indexReplicaIds, boolean deletedNames, Set<String> unlinkedNames) {}
+      boolean checkpoint,
+      List<Long> indexReplicaIds,
+      boolean deletedNames,
+      Set<String> unlinkedNames) {}
 
   private final Store store;
   private final Identity identity;

@@ -8,9 +8,9 @@ import java.util.Deque;
 import java.util.Map;
 
 /**
- * Moves the names of deleted logs from the heap to {@link DeletedNames}. A checkpoint puts them into
- * the index files, the next merge of those writes their pages, and their slots are then freed in
- * slices. Owned by the loop.
+ * Moves the names of deleted logs from the heap to {@link DeletedNames}. A checkpoint puts them
+ * into the index files, the next merge of those writes their pages, and their slots are then freed
+ * in slices. Owned by the loop.
  */
 final class NameEvictor {
   /** Below 2% of the other names then cost a read. */

@@ -148,8 +148,7 @@ final class ShardLogs {
   /** Implements {@link ShardStorage#findProperties}. */
   @Nullable LogProperties findProperties(LogName name) {
     NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(name);
-    LogProperties properties =
-        addCachedProperties(fingerprint, getState(fingerprint)).properties();
+    LogProperties properties = addCachedProperties(fingerprint, getState(fingerprint)).properties();
     return PropertySummary.isPartial(properties) ? null : properties;
   }
 
@@ -208,7 +207,8 @@ final class ShardLogs {
     if (sequence <= previousSequence) {
       return;
     }
-    LogState previous = evicted == null ? index.getState(slot) : evicted.toState(LogProperties.EMPTY);
+    LogState previous =
+        evicted == null ? index.getState(slot) : evicted.toState(LogProperties.EMPTY);
     boolean changesProperties = change.changesProperties(previous);
     LogState state =
         changesProperties

@@ -7,9 +7,12 @@ import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -21,7 +24,13 @@ final class ClusterHealth {
   /** How long a shard may be reported as blocked although every server is live. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A status visits every shard. Without a pause, the attempts would occupy the leader. */
+  private static final long PAUSE_NANOS_PER_SHARD = 30_000;
+
+  private static final int MAX_CONCURRENT_PROBES = 2048;
+
   private final LocalCluster cluster;
+  private final Set<String> answeredNames = new HashSet<>();
   private final List<LocalNode> runningNodes;
   private final Consumer<String> waitListener;
   private String lastWaitReason = "";
@@ -66,12 +75,21 @@ final class ClusterHealth {
             if (!goal.test(health.getStatus(admin))) {
               return false;
             }
-            admin.getView().join().getShardMap().createProbeNames("health-check/").stream()
-                .map(client::getLastEntryNumber)
-                .toList()
-                .forEach(CompletableFuture::join);
+            health.probeShards(
+                client, admin.getView().join().getShardMap().createProbeNames("health-check/"));
             return goal.test(health.getStatus(admin));
           });
+    }
+  }
+
+  /** A repeated attempt continues where the last one failed. */
+  private void probeShards(GemlogClient client, List<String> names) {
+    List<String> remaining = names.stream().filter(name -> !answeredNames.contains(name)).toList();
+    for (int start = 0; start < remaining.size(); start += MAX_CONCURRENT_PROBES) {
+      List<String> batch =
+          remaining.subList(start, Math.min(remaining.size(), start + MAX_CONCURRENT_PROBES));
+      batch.stream().map(client::getLastEntryNumber).toList().forEach(CompletableFuture::join);
+      answeredNames.addAll(batch);
     }
   }
 
@@ -97,6 +115,7 @@ final class ClusterHealth {
       lastWaitReason = String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage());
     }
     waitListener.accept(lastWaitReason);
+    LockSupport.parkNanos(cluster.getLayout().shardCount() * PAUSE_NANOS_PER_SHARD);
     return false;
   }
 

@@ -35,11 +35,12 @@ public final class LaunchOptions {
   /** A server that shares the cores with other nodes sizes itself for this many. */
   private static final int MAX_SHARED_CORE_COUNT = 2;
 
-
   /** With more servers than this, and than two a core, the machine is <i>crowded</i>. */
   private static final int MAX_UNCROWDED_SERVERS = 16;
 
-  /** Five times the defaults, since work that all servers get at once makes each wait for a core. */
+  /**
+   * Five times the defaults, since work that all servers get at once makes each wait for a core.
+   */
   private static final Map<String, String> CROWDED_TIMEOUTS =
       Map.of(
           "GEMLOG_MIN_SUSPENSION_TIMEOUT", "75ms",
