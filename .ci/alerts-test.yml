@@ -45,6 +45,27 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: "Some shards have no primary, so their logs are unavailable" }
 
+  - name: a new server takes shards and is not a target, and then a shard loses all members
+    interval: 1m
+    input_series:
+      - { series: 'up{job="gemlog",instance="a"}', values: 1x20 }
+      - { series: 'gemlog_cluster_servers{instance="a"}', values: 1 2x19 }
+      - { series: 'gemlog_cluster_shards{instance="a"}', values: 4x20 }
+      - { series: 'gemlog_primary_shards{instance="a"}', values: 4 2x19 }
+      - { series: 'gemlog_controller_unavailable_shards{instance="c"}', values: 0x14 1x5 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: GemlogShardsWithoutPrimary }
+      - eval_time: 11m
+        alertname: GemlogServerNotScraped
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The job gemlog lacks 1 of the cluster's servers" }
+      - eval_time: 17m
+        alertname: GemlogShardsWithoutPrimary
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "Some shards have no primary, so their logs are unavailable" }
+
   - name: writes have one copy for three minutes
     interval: 1m
     input_series:

@@ -6,9 +6,12 @@ An operator needs latency, the hottest logs and the time that a catch-up still t
 
 ## Decisions
 
-- **Counters are a `long[]` on the event loop**, indexed by the `Metric` enum. A scrape runs a task on the loop, so `/health` also fails for a stuck loop. The Prometheus client library would add atomic updates to the hot path, or a callback around the same array; the text format is 20 lines.
+- **Counters are a `long[]` on the event loop**, indexed by the `Metric` enum. A scrape runs a task on the loop, so `/health` also fails for a stuck loop. Each HTTP loop has an array of its own.
+- **The Prometheus client library runs only in a scrape**, off the loops. It writes the text format and reads the JVM's metrics. Its counters and histograms are not used, because they would add atomic updates to the hot path. Its thread metrics are left out, because reading the states of threads needs a safepoint.
+- **A controller answers HTTP on its only port.** As a frame length, `GET ` exceeds the limit, so the first four bytes tell the protocols apart. A second port would need a setting, a firewall rule and a listener with its own TLS, and its default could collide with another node's port after an upgrade.
+- **`admin diagnose` samples instead of tracing.** For one second the primary looks every millisecond at what the log's shard is waiting for. Timestamps in each request would give a finer breakdown, but every request would pay for them. It observes writes only; the read latency is known for each server.
 - **Commit latency is sampled**: each shard times one write at a time. That needs two clock reads per batch instead of per write, and under-represents busy shards.
-- **Hottest logs come from at most 2,048 samples** per 5 s, with a stride that doubles when the buffer fills. A space-saving sketch would be tighter, but costs a hash lookup on every write.
+- **Hottest logs come from at most 2,048 samples** per 5 s for each of writes, reads and their bytes, with a stride that doubles when the buffer fills. A space-saving sketch would be tighter, but costs a hash lookup on every write.
 - **Catch-up time** extrapolates from the fraction of shards copied. A transfer runs in hash order, so its cursor gives the fraction within a shard without knowing any size. One huge log makes the estimate wrong.
 - **Status asks every server directly.** Carrying these values in the reports to the controllers would make every fleet pay for them every second, whether or not anyone looks.
 
@@ -23,7 +26,7 @@ The rules and the metrics had never met Prometheus. Its `promtool` 2.42, and wri
 | `gemlog_sync_latency_microseconds` failed the lint for base units | Exported in seconds |
 | With every server down, the critical rules have no series, so only warnings fired | `GemlogClusterDown` |
 | `rate(...[1m])` has one sample at the default scrape interval, so `GemlogSingleCopyWrites` could never fire | A window of 3 minutes, and tests at that interval |
-| Controllers export nothing, so the loss of one was silent until a second restarted and could not vote | Servers count the controllers that they cannot reach. A paused controller keeps its connection and is not counted; `admin status` shows it |
+| Controllers exported nothing, so the loss of one was silent until a second restarted and could not vote | Servers count the controllers that they cannot reach. A paused controller keeps its connection and is not counted; `admin status` shows it |
 
 A real Prometheus then scraped four servers through TLS and a token, started with the unit's command line from the sample files. After SIGKILL of one server and one controller, `GemlogServerDown` and `GemlogControllerDown` fired, `GemlogShardsDegraded` was pending until the repair, and all cleared after the restarts. `systemd-analyze verify` accepts the unit, which has not run under systemd itself.
 

@@ -73,7 +73,7 @@ spec:
           ports:
             - { name: native, containerPort: 7500 }
           readinessProbe:
-            tcpSocket: { port: native }
+            httpGet: { path: /health, port: native, scheme: HTTPS }
           # A CPU limit would pause the node, and its peers would replace it.
           resources:
             requests: { cpu: "1", memory: 2Gi }

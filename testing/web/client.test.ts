@@ -424,6 +424,21 @@ test("works behind nginx with the documented location, and says why not without 
   await pollValue(() => texts).toEqual(["a"]);
 });
 
+test("the root package, which npm installs from a git URL, exports the client", async () => {
+  const [root, client] = await Promise.all(
+    ["package.json", "client/browser/package.json"].map((path) =>
+      readFile(path, "utf8"),
+    ),
+  );
+  const expected = JSON.parse(
+    client.replace(/"(\.\/)?dist/g, '"$1client/browser/dist'),
+  );
+  delete expected.description;
+  delete expected.scripts;
+
+  expect(JSON.parse(root)).toMatchObject(expected);
+});
+
 test("the packed package compiles and runs the manual's example in another project", async () => {
   const cwd = await mkdtemp(join(tmpdir(), "gemlog-package-"));
   onTestFinished(() => rm(cwd, { recursive: true }));

@@ -58,6 +58,10 @@ export class Cluster {
     return (await this.getNodes()).filter((node) => node.role === "server");
   }
 
+  async getControllers(): Promise<NodeStatus[]> {
+    return (await this.getNodes()).filter((node) => node.role === "controller");
+  }
+
   /** Also prints the end of the log of each node that has exited since the last call. */
   private async getNodes(): Promise<NodeStatus[]> {
     const status = JSON.parse(await this.runClusterCommand("status", "--json"));

@@ -83,6 +83,7 @@ test("the lookup shows the servers of a log, or why its name is invalid", async 
   const primary = await cluster.findPrimary(log);
   await page.getByRole("columnheader", { name: "Witnesses" }).waitFor();
   const cells = await page.locator("#description td").allTextContents();
+  await page.getByRole("heading", { name: `${log} does not exist` }).waitFor();
   expect(cells[1]).toBe(primary.id);
   expect([cells[1], ...cells[2].split(", ")].sort()).toEqual(
     servers.map((server) => server.id),
@@ -91,6 +92,69 @@ test("the lookup shows the servers of a log, or why its name is invalid", async 
   await lookUpLog(page, "x".repeat(513));
   await page.getByText(/parameter log is invalid.*512/).waitFor();
 });
+
+test("the lookup shows the entries of a log that exists", async () => {
+  await appendEntry();
+  const page = await openDashboard();
+
+  await lookUpLog(page, LOG);
+
+  await page.getByRole("heading", { name: `Servers of ${LOG}` }).waitFor();
+  await page.getByRole("columnheader", { name: "Last entry" }).waitFor();
+});
+
+test("a log that is only read is among the hottest logs", async () => {
+  const url = `${servers[0].httpUrl}/v1/stream/popular`;
+  await fetch(url, { method: "PUT", body: "entry" });
+  const page = await openDashboard();
+  const row = page.getByRole("row", { name: "popular" });
+
+  await expect
+    .poll(async () => {
+      await Promise.all(
+        servers.map(async ({ httpUrl }) =>
+          (await fetch(`${httpUrl}/v1/stream/popular`)).text(),
+        ),
+      );
+      const [, , writes, , reads] = await row.locator("td").allTextContents();
+      return writes === "0" && Number(reads) > 0;
+    }, POLL)
+    .toBe(true);
+  expect(await sumMetric("gemlog_read_bytes_total")).toBeGreaterThan(0);
+}, 60_000);
+
+test("a shard with a running member is not called unavailable", async () => {
+  const page = await openDashboard();
+
+  await page.route("**/status", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.servingShardCount -= 40;
+    await route.fulfill({ json });
+  });
+
+  await page
+    .locator("#summary.warning", {
+      hasText: /^40 of 120 shards are changing their primary$/,
+    })
+    .waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("the servers' own report is shown while the controllers have no leader", async () => {
+  const controllers = await cluster.getControllers();
+  const page = await browser.newPage();
+  onTestFinished(() => page.close());
+  controllers.forEach(({ pid }) => process.kill(pid!, "SIGSTOP"));
+  try {
+    await page.goto(servers[0].httpUrl);
+    await page.getByText("The controllers have no leader").waitFor();
+    await page.getByRole("cell", { name: servers[2].address }).waitFor();
+    expect(await page.locator("#report.stale").count()).toBe(0);
+  } finally {
+    controllers.forEach(({ pid }) => process.kill(pid!, "SIGCONT"));
+  }
+  await page.getByText("All 120 shards are at full strength").waitFor();
+}, 90_000);
 
 test("a refresh keeps the selection and the scroll offset, and a down server without shards is a warning", async () => {
   const page = await openDashboard();

@@ -110,7 +110,7 @@ test("the pods' commands and variables form a ready cluster", async () => {
   const probedPods = pods.filter(
     (pod) => pod.container.readinessProbe?.httpGet,
   );
-  expect(probedPods).toHaveLength(4);
+  expect(probedPods).toHaveLength(7);
   for (const { ipAddress, container } of probedPods) {
     const { path, port } = container.readinessProbe!.httpGet!;
     const { containerPort } = container.ports!.find(

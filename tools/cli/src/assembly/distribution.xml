@@ -33,6 +33,23 @@
       <directory>${project.basedir}/../../docs</directory>
       <outputDirectory>docs</outputDirectory>
     </fileSet>
+    <!-- What the manual links to, at the same relative paths. -->
+    <fileSet>
+      <directory>${project.basedir}/../..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>testing/model/*.md</include>
+        <include>testing/model/*.pml</include>
+        <include>tools/cli/src/distribution/*</include>
+      </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+      </excludes>
+    </fileSet>
     <fileSet>
       <directory>src/distribution</directory>
       <outputDirectory>etc</outputDirectory>

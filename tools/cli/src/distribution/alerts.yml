@@ -1,5 +1,6 @@
-# Prometheus alert rules for Gemlog's data servers. docs/runbooks.md has the response to each.
-# They assume one cluster, in a job named gemlog that is scraped at least once a minute.
+# Prometheus alert rules for Gemlog. docs/runbooks.md has the response to each.
+# They assume one cluster, with its servers in a job named gemlog that is scraped at least once a
+# minute. Its controllers may be in a job named gemlog-controllers.
 groups:
   - name: gemlog
     rules:
@@ -15,10 +16,19 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No server answers" }
       - alert: GemlogShardsWithoutPrimary
-        expr: sum(gemlog_primary_shards) < max(gemlog_cluster_shards)
+        # The sum is also too low while a new server is not a target yet.
+        expr: >-
+          sum(gemlog_primary_shards) < max(gemlog_cluster_shards)
+          unless count(up{job="gemlog"}) < max(gemlog_cluster_servers)
+          or max(gemlog_controller_unavailable_shards) > 0
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "Some shards have no primary, so their logs are unavailable" }
+      - alert: GemlogServerNotScraped
+        expr: max(gemlog_cluster_servers) - count(up{job="gemlog"}) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The job gemlog lacks {{ $value }} of the cluster's servers" }
       - alert: GemlogSingleCopyWrites
         expr: sum(rate(gemlog_single_copy_writes_total[3m])) > 0
         for: 1m

@@ -150,6 +150,16 @@ public final class Controller implements Node {
     return tenantRules;
   }
 
+  /** Only the event loop may call this. */
+  public ControllerMeasurements getMeasurements() {
+    return new ControllerMeasurements(
+        leader != null,
+        group.hasLeader(),
+        serverIdsByConnection.size(),
+        getView().copy(),
+        leader == null ? null : leader.findRunningMembers());
+  }
+
   private static Hello createHello(NodeContext context) {
     Settings settings = context.settings();
     return new Hello(

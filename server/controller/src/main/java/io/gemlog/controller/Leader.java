@@ -71,6 +71,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of a controller during one term as leader, once it has applied all committed entries.
@@ -153,6 +155,11 @@ final class Leader {
 
   RebootGuard getRebootGuard() {
     return reboots;
+  }
+
+  /** Returns null until every running server has had the time to report. */
+  @Nullable Set<Member> findRunningMembers() {
+    return liveness.isWarm() ? statuses.selectRunningMembers() : null;
   }
 
   boolean isRolledBack() {

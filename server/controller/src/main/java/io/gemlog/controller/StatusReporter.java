@@ -60,6 +60,13 @@ final class StatusReporter {
     startScan();
   }
 
+  Set<Member> selectRunningMembers() {
+    return state.getView().getServers().stream()
+        .map(ServerInfo::toMember)
+        .filter(liveness::isRunning)
+        .collect(Collectors.toSet());
+  }
+
   private void startScan() {
     if (scanning || waiting.isEmpty()) {
       return;
@@ -68,11 +75,7 @@ final class StatusReporter {
     List<Connection> recipients = List.copyOf(waiting);
     waiting.clear();
     ClusterView view = state.getView().copy();
-    Set<Member> runningMembers =
-        view.getServers().stream()
-            .map(ServerInfo::toMember)
-            .filter(liveness::isRunning)
-            .collect(Collectors.toSet());
+    Set<Member> runningMembers = selectRunningMembers();
     BlockedShardSearch search = new BlockedShardSearch(view, runningMembers, state, liveness);
     worker.execute(
         () -> {

@@ -67,8 +67,9 @@ public final class HttpGateway {
     seeds.add(redirectOwnAddress(settings, runtime)); // It knows of replaced controllers.
     AdminClient admin = new AdminClient(runtime, runtime, seeds, STATUS_TIMEOUT);
     Drain drain = new Drain(settings);
+    CompletableFuture<HttpListener> started = new CompletableFuture<>();
     Map<String, Route> operationsRoutes =
-        new OperationsApi(admin, measurements, readiness, drain).createRoutes();
+        new OperationsApi(admin, measurements, () -> started.join().getMetrics(), readiness, drain).createRoutes();
     Duration operationTimeout = Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT));
     operationsRoutes.putAll(
         new TenantApi(new AdminClient(runtime, runtime, seeds, operationTimeout).getTenants())
@@ -96,6 +97,7 @@ public final class HttpGateway {
                       .createRoutes());
               return routes;
             });
+    started.complete(listener);
     listener.bind(address);
     LOGGER.info("The HTTP API listens on {}", address);
     return listener;

@@ -162,6 +162,11 @@ public final class Primary implements ReplicaRole {
     return replica.getHistoryMark();
   }
 
+  /** Returns the servers that lack the oldest uncommitted record, which must exist. */
+  public List<Integer> listAwaitedServerIds() {
+    return replicaSet.listAwaitedServerIds(storage.getCommitSequence() + 1);
+  }
+
   public FullDisks getFullDisks() {
     return context.detector().getFullDisks();
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Everything that a primary waits for: its own disk, every backup and witness, every learner that
@@ -201,6 +202,18 @@ final class ReplicaSet implements FloorRecorder.Client {
    */
   long getJoinSequence() {
     return Math.max(replica.getStorage().getCommitSequence(), requestedFloorSequence);
+  }
+
+  /** Returns the servers for which the commit of {@code sequence} is waiting. */
+  List<Integer> listAwaitedServerIds(long sequence) {
+    List<Integer> serverIds = new ArrayList<>();
+    if (replica.getStorage().getDurableSequence() < sequence) {
+      serverIds.add(replica.getConfiguration().getPrimary().serverId());
+    }
+    Stream.concat(copies.stream(), learners.stream().filter(OutboundStream::isAwaited))
+        .filter(stream -> stream.getAcknowledgedSequence() < sequence)
+        .forEach(stream -> serverIds.add(stream.getMember().serverId()));
+    return serverIds;
   }
 
   private long getStoredSequence() {

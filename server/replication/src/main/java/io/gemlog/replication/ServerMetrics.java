@@ -4,16 +4,10 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.LatencyHistogram;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerStatistics;
-import io.gemlog.protocol.cluster.ServerStatistics.Activity;
-import io.gemlog.protocol.cluster.ServerStatistics.HotLog;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * The measurements of one data server, in memory that does not grow with the logs. Owned by the
@@ -21,26 +15,27 @@ import java.util.stream.Collectors;
  */
 @SuppressWarnings("EnumOrdinal")
 public final class ServerMetrics {
+  /** What {@link #startRead} returns for a read that is not timed. */
+  public static final long UNTIMED = -1;
+
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int MAX_SAMPLES = 2048;
-  private static final int HOT_LOG_COUNT = 10;
+  private static final int TIMED_READS_PER_INTERVAL = 1024;
 
   private final EventLoop loop;
   private final long[] values = new long[Metric.values().length];
   private final LatencyHistogram commitLatency = new LatencyHistogram();
-  private LatencyHistogram intervalLatency = new LatencyHistogram();
+  private final LatencyHistogram readLatency = new LatencyHistogram();
+  private ActivityInterval current;
+  private ActivityInterval previous;
+  private long startedReadCount;
 
-  /** The log of every {@link #sampleStride}th write of the interval. */
-  private final List<LogName> samples = new ArrayList<>();
-
-  private long sampleStride = 1;
-  private long writeCount;
-  private long intervalStartNanos;
-  private Activity recent = Activity.NONE;
+  /** One less than the power of two at whose multiples a read is timed. */
+  private long timedReadMask;
 
   public ServerMetrics(EventLoop loop) {
     this.loop = loop;
-    this.intervalStartNanos = loop.getNanoTime();
+    this.previous = new ActivityInterval(loop.getNanoTime());
+    this.current = new ActivityInterval(loop.getNanoTime());
     loop.scheduleRepeatedly(INTERVAL_NANOS, this::endInterval);
   }
 
@@ -61,59 +56,58 @@ public final class ServerMetrics {
     return commitLatency.copy();
   }
 
+  /** Returns the sampled times from receiving a read to answering it, since the start. */
+  public LatencyHistogram getReadLatency() {
+    return readLatency.copy();
+  }
+
   public ServerStatistics toStatistics(int serverId) {
-    return new ServerStatistics(serverId, Arrays.stream(values).boxed().toList(), recent);
+    return new ServerStatistics(
+        serverId, Arrays.stream(values).boxed().toList(), previous.getSummary());
   }
 
   void recordCommitLatency(long nanos) {
     commitLatency.recordMicros(TimeUnit.NANOSECONDS.toMicros(nanos));
-    intervalLatency.recordMicros(TimeUnit.NANOSECONDS.toMicros(nanos));
+    current.commitLatency.recordMicros(TimeUnit.NANOSECONDS.toMicros(nanos));
   }
 
   void recordCommit(LogChange change) {
     if (change instanceof LogChange.Append append) {
       add(Metric.APPENDED_ENTRIES_TOTAL, append.entries().count());
       add(Metric.APPENDED_BYTES_TOTAL, append.entries().encoded().length);
+      current.writtenBytes.record(change.name(), append.entries().encoded().length);
     }
-    if ((++writeCount & (sampleStride - 1)) == 0) {
-      samples.add(change.name());
-      if (samples.size() == MAX_SAMPLES) {
-        halveSamples();
-      }
+    current.writes.record(change.name(), 1);
+  }
+
+  /** Returns the argument of {@link #finishRead}. Only a sample of the reads reads the clock. */
+  public long startRead() {
+    return (++startedReadCount & timedReadMask) == 0 ? loop.getNanoTime() : UNTIMED;
+  }
+
+  public void finishRead(LogName name, long bytes, long startNanos) {
+    add(Metric.READ_BYTES_TOTAL, bytes);
+    current.reads.record(name, 1);
+    current.readBytes.record(name, bytes);
+    if (startNanos != UNTIMED) {
+      long micros = TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - startNanos);
+      readLatency.recordMicros(micros);
+      current.readLatency.recordMicros(micros);
     }
   }
 
-  private void halveSamples() {
-    for (int index = 0; index < MAX_SAMPLES / 2; index++) {
-      samples.set(index, samples.get(2 * index + 1));
-    }
-    samples.subList(MAX_SAMPLES / 2, MAX_SAMPLES).clear();
-    sampleStride *= 2;
+  /** Counts one delivery of {@code bytes} to each of {@code receiverCount} subscriptions. */
+  public void recordDelivery(LogName name, long bytes, int receiverCount) {
+    add(Metric.DELIVERED_BYTES_TOTAL, bytes * receiverCount);
+    current.reads.record(name, receiverCount);
+    current.readBytes.record(name, bytes * receiverCount);
   }
 
   private void endInterval() {
-    double seconds = (loop.getNanoTime() - intervalStartNanos) / 1e9;
-    List<HotLog> hotLogs =
-        samples.stream()
-            .collect(Collectors.groupingBy(name -> name, Collectors.counting()))
-            .entrySet()
-            .stream()
-            .sorted(Map.Entry.<LogName, Long>comparingByValue().reversed())
-            .limit(HOT_LOG_COUNT)
-            .map(
-                log ->
-                    new HotLog(log.getKey(), Math.round(log.getValue() * sampleStride / seconds)))
-            .toList();
-    recent =
-        new Activity(
-            Math.round(writeCount / seconds),
-            intervalLatency.getQuantileMicros(0.5),
-            intervalLatency.getQuantileMicros(0.99),
-            hotLogs);
-    samples.clear();
-    sampleStride = 1;
-    writeCount = 0;
-    intervalLatency = new LatencyHistogram();
-    intervalStartNanos = loop.getNanoTime();
+    previous = current;
+    previous.end(loop.getNanoTime());
+    current = new ActivityInterval(loop.getNanoTime());
+    timedReadMask = Long.highestOneBit(1 + startedReadCount / TIMED_READS_PER_INTERVAL) - 1;
+    startedReadCount = 0;
   }
 }

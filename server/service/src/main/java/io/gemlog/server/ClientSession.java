@@ -45,6 +45,8 @@ import io.gemlog.runtime.ConnectionHandler;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import io.gemlog.protocol.message.AdminMessage.InspectLog;
+import io.gemlog.replication.ServerMetrics;
 
 /** One client connection: validates each request and routes it to the primary of its shard. */
 final class ClientSession implements ConnectionHandler {
@@ -125,6 +127,8 @@ final class ClientSession implements ConnectionHandler {
           connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
       case Ping _ -> connection.send(new Pong(view.getIndex()));
       case FetchView fetch -> server.views().respondToFetch(connection, fetch);
+      case InspectLog inspect ->
+          LogInspector.start(server.shards(), inspect.name(), connection::send);
       case FetchRules _ -> connection.send(new ViewUpdate(view.getDeltaAfter(0)));
       case Goodbye _ -> close();
       default -> {
@@ -442,6 +446,10 @@ final class ClientSession implements ConnectionHandler {
   void sendDelivery(ClientMessage delivery, long entryCount) {
     server.metrics().add(Metric.DELIVERED_ENTRIES_TOTAL, entryCount);
     connection.sendBatched(delivery);
+  }
+
+  ServerMetrics getMetrics() {
+    return server.metrics();
   }
 
   SessionSubscriptions getSubscriptions() {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import io.gemlog.protocol.cluster.Partitions;
 
 /**
  * Starts and stops a data server, or one partition of a {@link PartitionedServer}: storage,
@@ -176,6 +177,12 @@ public final class DataServer implements Node {
   /** Returns the current measurements. Only the event loop may call this. */
   public ServerStatistics getStatistics() {
     metrics.set(Metric.CLUSTER_SHARDS, views.getView().getShardCount());
+    metrics.set(
+        Metric.CLUSTER_SERVERS,
+        views.getView().getServers().stream()
+            .filter(server -> Partitions.getPartition(server.id()) == 0)
+            .filter(server -> !server.draining() && server.hasDiskOf(server.toMember()))
+            .count());
     metrics.set(Metric.READY, replicator == null ? 0 : 1);
     metrics.set(Metric.UNREACHABLE_CONTROLLERS, controllers.countUnreachableControllers());
     metrics.set(

@@ -35,6 +35,9 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
 
   abstract long measureResult(T result);
 
+  /** Counts the response in the metrics. */
+  void recordAnswer(long resultBytes) {}
+
   /** Drops what an attempt has read, which is not charged while the query waits. */
   void discardState() {}
 
@@ -76,10 +79,12 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
         shard.isReadable() && session.getQueries().admitsBypass()
             ? findInMemory(shard.getStorage())
             : null;
-    if (result == null || !session.getQueries().admitResult(measureResult(result))) {
+    long resultBytes = result == null ? 0 : measureResult(result);
+    if (result == null || !session.getQueries().admitResult(resultBytes)) {
       return false;
     }
     session.send(createResponse(result));
+    recordAnswer(resultBytes);
     session.getQueries().releaseQuery(chargedBytes);
     return true;
   }
@@ -116,6 +121,7 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
     long resultBytes = measureResult(result);
     if (session.getQueries().admitResult(resultBytes)) {
       session.send(createResponse(result));
+      recordAnswer(resultBytes);
       finishQuery(resultBytes);
     } else {
       enqueueQuery();

@@ -22,6 +22,7 @@ final class ReadQuery extends Query<List<Entry>> {
   private static final int STRING_OVERHEAD_BYTES = 48;
 
   private final Read request;
+  private final long startNanos;
   private LogState state = LogState.NEVER_WRITTEN;
   private EntryRange range = EntryRange.ofRetained(state);
   private boolean sealed;
@@ -29,6 +30,7 @@ final class ReadQuery extends Query<List<Entry>> {
   ReadQuery(ClientSession session, ShardService shard, Read request) {
     super(session, shard, request.requestId(), estimateFieldBytes(request));
     this.request = request;
+    this.startNanos = session.getMetrics().startRead();
   }
 
   private static int estimateFieldBytes(Read request) {
@@ -167,6 +169,11 @@ final class ReadQuery extends Query<List<Entry>> {
     }
     Refusal refusal = shard.getSealedLogs().createRefusal(request.requestId(), request.name());
     return new SealedReadResult(result, refusal.message());
+  }
+
+  @Override
+  void recordAnswer(long resultBytes) {
+    session.getMetrics().finishRead(request.name(), resultBytes, startNanos);
   }
 
   @Override

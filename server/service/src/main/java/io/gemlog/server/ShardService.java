@@ -82,6 +82,19 @@ final class ShardService implements PrimaryListener {
         || primary.getState() == Primary.State.READ_ONLY;
   }
 
+  Primary getPrimary() {
+    return primary;
+  }
+
+  /** Returns why a write is waiting in a queue, or null. */
+  @Nullable String findQueueDelay() {
+    return writes.findQueueDelay();
+  }
+
+  int countSubscriptions(LogName name) {
+    return feeds.countSubscriptions(name);
+  }
+
   ShardStorage getStorage() {
     return primary.getStorage();
   }

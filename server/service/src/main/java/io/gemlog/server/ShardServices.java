@@ -32,6 +32,9 @@ final class ShardServices implements PrimaryListener.Factory {
   final ListingQueue listings;
   final TenantService tenants;
 
+  /** The running {@link LogInspector}s. */
+  int inspectionCount;
+
   /** The open session in which each client last subscribed. */
   final Long2ObjectHashMap<ClientSession> subscribersByClientId = new Long2ObjectHashMap<>();
 

@@ -389,6 +389,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       requireNonNull(receiver).advancePast(entries);
       requestIds.add(receiver.requestId);
     }
+    session.getMetrics().recordDelivery(name, Entry.getCostBytes(entries), requestIds.size());
     session.sendDelivery(
         new SharedDelivery(requestIds, entries, nextEntryNumber - 1, feeds.historyMark.get()),
         (long) requestIds.size() * entries.size());
@@ -406,6 +407,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void sendDelivery(List<Entry> entries, long lastEntryNumber, HistoryMark mark) {
+    session.getMetrics().recordDelivery(name, Entry.getCostBytes(entries), 1);
     session.sendDelivery(new Delivery(requestId, entries, lastEntryNumber, mark), entries.size());
   }
 

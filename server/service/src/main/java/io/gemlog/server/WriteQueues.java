@@ -107,6 +107,14 @@ final class WriteQueues extends FairTask {
     }
   }
 
+  /** Returns why the first queue cannot advance, or null. */
+  @Nullable String findQueueDelay() {
+    if (readyQueues.isEmpty()) {
+      return queuesByClient.isEmpty() ? null : "the state of a log is being read from the disk";
+    }
+    return readyQueues.getFirst().findFirstDelay();
+  }
+
   void resumeWrites() {
     if (!readyQueues.isEmpty()) {
       requestSteps();

@@ -26,6 +26,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       AdminStatusCommand.class,
       AdminDescribeCommand.class,
+      AdminDiagnoseCommand.class,
       AdminWaitCommand.class,
       AdminCommand.BootstrapCommand.class,
       AdminCommand.DrainCommand.class,

@@ -150,10 +150,10 @@ final class AdminStatusCommand extends Subcommand {
       Instant time = Instant.ofEpochMilli(row.timestampMillis());
       changes.addRow(time, row.shard(), row.version(), row.members(), row.reason());
     }
-    Table hotLogs = new Table("HOT LOG", "PRIMARY", "WRITES/S");
+    Table hotLogs = new Table("HOT LOG", "PRIMARY", "WRITES/S", "WRITTEN B/S", "READS/S", "READ B/S");
     report
         .hotLogs()
-        .forEach(row -> hotLogs.addRow(row.log(), row.primary(), row.writesPerSecond()));
+        .forEach(row -> hotLogs.addRow(row.log(), row.primary(), row.writesPerSecond(), row.writtenBytesPerSecond(), row.readsPerSecond(), row.readBytesPerSecond()));
     return List.of(
         controllers,
         servers,
@@ -187,6 +187,8 @@ final class AdminStatusCommand extends Subcommand {
             "WRITES/S",
             "COMMIT P50",
             "COMMIT P99",
+            "READS/S",
+            "READ P99",
             "SYNC",
             "SUBSCRIPTIONS",
             "CATCH-UP LEFT");
@@ -198,6 +200,8 @@ final class AdminStatusCommand extends Subcommand {
             load.writesPerSecond(),
             formatMillis(load.commitP50Millis()),
             formatMillis(load.commitP99Millis()),
+            load.readsPerSecond(),
+            formatMillis(load.readP99Millis()),
             formatMillis(load.syncMillis()),
             load.subscriptionCount(),
             load.catchUpSeconds() == 0 ? "-" : load.catchUpSeconds() + " s");

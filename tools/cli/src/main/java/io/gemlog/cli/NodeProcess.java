@@ -41,6 +41,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.gemlog.controller.Controller;
+import io.gemlog.controller.ControllerMeasurements;
+import io.gemlog.http.operations.ControllerEndpoint;
 
 /** Runs one node as this process: startup, clean shutdown on SIGTERM, and halting on failure. */
 final class NodeProcess {
@@ -109,6 +112,9 @@ final class NodeProcess {
             ? process.startSiblings(new Partition(runtime, server), runtime, settings, factory)
             : first;
     process.logger.info("{} listens on {}", id, NodeSettings.getBindAddress(settings));
+    if (node instanceof Controller controller) {
+      serveControllerEndpoint(controller, runtime, credentials);
+    }
     if (node instanceof PartitionedServer server) {
       HeapPrefaulter.start();
       if (server.partitions().size() == 1) {
@@ -119,6 +125,7 @@ final class NodeProcess {
               new Measurements(
                   partition.getStatistics(),
                   partition.getMetrics().getCommitLatency(),
+                  partition.getMetrics().getReadLatency(),
                   credentials == null ? null : credentials.getCertificateExpiry());
       process.httpListener =
           HttpGateway.start(
@@ -149,6 +156,19 @@ final class NodeProcess {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
       Reference.reachabilityFence(process.disks);
     }
+  }
+
+  private static void serveControllerEndpoint(
+      Controller controller, NettyRuntime runtime, @Nullable NodeCredentials credentials) {
+    ControllerEndpoint endpoint =
+        new ControllerEndpoint(
+            credentials,
+            () -> {
+              ControllerMeasurements measurements = controller.getMeasurements();
+              return page -> ControllerMetrics.addMetrics(measurements, page);
+            });
+    CompletableFuture.runAsync(() -> runtime.setInputFilter(endpoint::createDetector), runtime)
+        .join();
   }
 
   private LocalDisk openDisk(Path directory) throws IOException {

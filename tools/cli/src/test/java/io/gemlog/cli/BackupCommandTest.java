@@ -46,6 +46,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import io.gemlog.client.admin.AdminClient;
+import io.gemlog.protocol.tenant.QuotaLimits;
+import io.gemlog.protocol.tenant.TenantRule;
 
 class BackupCommandTest {
   private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));
@@ -145,6 +148,30 @@ class BackupCommandTest {
       assertThatThrownBy(() -> pinned.read("grown", 1, 1).join())
           .hasCauseInstanceOf(RejectedException.class)
           .hasMessageContaining(source.getClusterId());
+    }
+  }
+
+  @Test
+  void restoresRevocationsAndAQuotaThatItsLogsExceed() throws IOException {
+    client.append("acme/1", encode("a")).join();
+    client.append("acme/2", encode("b")).join();
+    List<TenantRule> rules;
+    try (AdminClient admin = connectAdmin(source)) {
+      admin.getTenants().setQuota("acme/", new QuotaLimits(1L, null, null)).join();
+      admin.getTenants().revokeSubject("mallory").join();
+      rules = admin.getTenants().listRules().join();
+    }
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 3);
+
+    runBackup(target, "restore").assertSuccess();
+
+    try (AdminClient admin = connectAdmin(target)) {
+      assertThat(admin.getTenants().listRules().join())
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("id")
+          .containsExactlyInAnyOrderElementsOf(rules)
+          .hasSize(2);
+      assertThat(admin.getTenants().getUsage("acme/").join().logCount()).isEqualTo(2);
     }
   }
 
@@ -399,6 +426,10 @@ class BackupCommandTest {
     TemporaryCluster temporary = TemporaryCluster.start(directory, layout, new LaunchOptions());
     resources.add(temporary);
     return temporary.getCluster();
+  }
+
+  private static AdminClient connectAdmin(LocalCluster cluster) {
+    return AdminClient.connect(cluster.getBootstrapAddresses(), ClusterExtension.TIMEOUT);
   }
 
   private BackupClient connect(LocalCluster cluster) throws IOException {

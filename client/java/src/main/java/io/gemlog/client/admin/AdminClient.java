@@ -44,6 +44,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import io.gemlog.protocol.LogName;
 
 /**
  * Administers a cluster. Any thread may call it, and futures complete on its event loop. Each
@@ -178,6 +179,19 @@ public final class AdminClient implements AutoCloseable {
                     result.getReplies(StatisticsResult.class).stream()
                         .map(StatisticsResult::statistics)
                         .toList())));
+  }
+
+  /**
+   * Returns the servers' own measurements, which needs no leader. The report has no controllers,
+   * degraded shards or reconfigurations, and counts the shards whose primary answers as serving.
+   */
+  public CompletableFuture<ClusterReport> getLeaderlessReport() {
+    return startOperation(LeaderlessStatus::fetchReport);
+  }
+
+  /** Has the primary of {@code log} observe it for a second. It needs no leader. */
+  public CompletableFuture<LogDiagnosis> diagnoseLog(LogName log) {
+    return startOperation(operation -> LogDiagnosis.start(operation, log));
   }
 
   /** Returns the operations on revocations, quotas and prefixes. */

@@ -36,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import io.gemlog.protocol.message.AdminMessage.InspectLog;
 
 /**
  * The steps of one call of an {@link AdminClient}, which stop when its future completes. Owned by
@@ -271,7 +272,7 @@ final class AdminOperation<T> {
 
   private static boolean isChange(Message request) {
     return request instanceof ChangeRules
-        || (request instanceof AdminMessage && !(request instanceof GetStatus));
+        || (request instanceof AdminMessage && !(request instanceof GetStatus) && !(request instanceof InspectLog));
   }
 
   private static boolean isFinalReply(Message reply) {

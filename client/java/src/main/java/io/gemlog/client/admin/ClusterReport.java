@@ -21,6 +21,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import io.gemlog.protocol.cluster.ServerStatistics.HotLog;
 
 /**
  * The state of a cluster as an operator reads it, in {@code admin status} and on the dashboard. The
@@ -65,12 +68,30 @@ public record ClusterReport(
       long writesPerSecond,
       double commitP50Millis,
       double commitP99Millis,
+      long readsPerSecond,
+      double readP99Millis,
       double syncMillis,
       long subscriptionCount,
       long catchUpSeconds) {}
 
-  /** One of the most written logs. */
-  public record HotLogRow(String log, String primary, long writesPerSecond) {}
+  /** A log with one of the highest of these rates. A delivery to a subscriber counts as a read. */
+  public record HotLogRow(
+      String log,
+      String primary,
+      long writesPerSecond,
+      long writtenBytesPerSecond,
+      long readsPerSecond,
+      long readBytesPerSecond) {
+    private HotLogRow combineWith(HotLogRow other) {
+      return new HotLogRow(
+          log,
+          writesPerSecond >= other.writesPerSecond ? primary : other.primary,
+          writesPerSecond + other.writesPerSecond,
+          writtenBytesPerSecond + other.writtenBytesPerSecond,
+          readsPerSecond + other.readsPerSecond,
+          readBytesPerSecond + other.readBytesPerSecond);
+    }
+  }
 
   /** One decided change of a shard's members. */
   public record ReconfigurationRow(
@@ -102,11 +123,7 @@ public record ClusterReport(
             .toList(),
         status.degradedShards(),
         status.blockedShards(),
-        statistics.stream()
-            .flatMap(ClusterReport::createHotLogRows)
-            .sorted(Comparator.comparingLong(HotLogRow::writesPerSecond).reversed())
-            .limit(HOT_LOG_COUNT)
-            .toList(),
+        selectHotLogs(statistics),
         status.reconfigurations().stream().map(ClusterReport::createRow).toList());
   }
 
@@ -115,15 +132,41 @@ public record ClusterReport(
         server.recent().writesPerSecond(),
         server.recent().commitP50Micros() / 1e3,
         server.recent().commitP99Micros() / 1e3,
+        server.recent().readsPerSecond(),
+        server.recent().readP99Micros() / 1e3,
         server.getValue(Metric.SYNC_LATENCY_MICROSECONDS) / 1e3,
         server.getValue(Metric.SUBSCRIPTIONS),
         server.getValue(Metric.CATCH_UP_REMAINING_SECONDS));
   }
 
-  private static Stream<HotLogRow> createHotLogRows(ServerStatistics server) {
-    String primary = ServerInfo.formatId(server.serverId());
-    return server.recent().hotLogs().stream()
-        .map(log -> new HotLogRow(log.name().toString(), primary, log.writesPerSecond()));
+  /** Returns the hottest logs by each rate. A backup may deliver a log too. */
+  private static List<HotLogRow> selectHotLogs(List<ServerStatistics> statistics) {
+    Map<String, HotLogRow> rowsByLog = new TreeMap<>();
+    for (ServerStatistics server : statistics) {
+      for (HotLog log : server.recent().hotLogs()) {
+        HotLogRow row =
+            new HotLogRow(
+                log.name().toString(),
+                ServerInfo.formatId(Partitions.getServerId(server.serverId())),
+                log.writesPerSecond(),
+                log.writtenBytesPerSecond(),
+                log.readsPerSecond(),
+                log.readBytesPerSecond());
+        rowsByLog.merge(row.log(), row, HotLogRow::combineWith);
+      }
+    }
+    return Stream.<ToLongFunction<HotLogRow>>of(
+            HotLogRow::writesPerSecond,
+            HotLogRow::readsPerSecond,
+            HotLogRow::writtenBytesPerSecond,
+            HotLogRow::readBytesPerSecond)
+        .flatMap(
+            rate ->
+                rowsByLog.values().stream()
+                    .sorted(Comparator.comparingLong(rate).reversed())
+                    .limit(HOT_LOG_COUNT))
+        .distinct()
+        .toList();
   }
 
   private static ControllerRow createRow(ControllerStatus controller) {

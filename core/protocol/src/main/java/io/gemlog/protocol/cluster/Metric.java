@@ -35,7 +35,10 @@ public enum Metric {
   LOG_INDEX_BYTES("Memory that the log replicas take while they are idle."),
   LOG_INDEX_LIMIT_BYTES("The setting log-index-size, at which the server creates no further log."),
   UNCONFIRMED_CLOCK_STEP_SECONDS("Delay of the expiry of logs, until `admin confirm-time`."),
-  TENANT_REFUSALS_TOTAL("Writes refused for a quota, or because their prefix is being deleted.");
+  TENANT_REFUSALS_TOTAL("Writes refused for a quota, or because their prefix is being deleted."),
+  READ_BYTES_TOTAL("Bytes in the answers to reads, with 32 more for each entry."),
+  DELIVERED_BYTES_TOTAL("Bytes sent to subscribers, with 32 more for each entry."),
+  CLUSTER_SERVERS("Servers of the whole cluster that are neither drained nor declared lost.");
 
   private final String description;
 
@@ -52,6 +55,7 @@ public enum Metric {
     return switch (this) {
       case CONTROLLER_CONNECTED, READY, DISK_HEADROOM_BYTES -> Math.min(value, otherValue);
       case CLUSTER_SHARDS,
+          CLUSTER_SERVERS,
           CATCH_UP_REMAINING_SECONDS,
           SYNC_LATENCY_MICROSECONDS,
           QUARANTINED,

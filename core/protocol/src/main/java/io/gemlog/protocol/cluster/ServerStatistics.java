@@ -13,22 +13,31 @@ import java.util.stream.Stream;
  * @param recent the activity of the last few seconds
  */
 public record ServerStatistics(int serverId, List<Long> values, Activity recent) {
-  /** A log with one of the highest rates of writes, which is estimated from a sample. */
-  public record HotLog(LogName name, long writesPerSecond) {
+  /** A log with one of the highest of these rates, estimated from samples. A delivery is a read. */
+  public record HotLog(
+      LogName name,
+      long writesPerSecond,
+      long writtenBytesPerSecond,
+      long readsPerSecond,
+      long readBytesPerSecond) {
     void writeTo(ByteWriter writer) {
       name.writeTo(writer);
       writer.writeVarLong(writesPerSecond);
+      if (writer.getVersion() >= 3) {
+        writer.writeVarLong(writtenBytesPerSecond).writeVarLong(readsPerSecond);
+        writer.writeVarLong(readBytesPerSecond);
+      }
     }
 
     static HotLog readFrom(ByteReader reader) {
-      return new HotLog(LogName.readFrom(reader), reader.readVarLong());
+      return new HotLog(LogName.readFrom(reader), reader.readVarLong(), readSinceVersion3(reader), readSinceVersion3(reader), readSinceVersion3(reader));
     }
   }
 
-  /** The writes of one interval. The latencies are from acceptance to commit, rounded up. */
+  /** The writes, reads and deliveries of one interval. The latencies are rounded up. */
   public record Activity(
-      long writesPerSecond, long commitP50Micros, long commitP99Micros, List<HotLog> hotLogs) {
-    public static final Activity NONE = new Activity(0, 0, 0, List.of());
+      long writesPerSecond, long commitP50Micros, long commitP99Micros, List<HotLog> hotLogs, long readsPerSecond, long readP99Micros) {
+    public static final Activity NONE = new Activity(0, 0, 0, List.of(), 0, 0);
 
     /** The quantiles are those of the slower partition. */
     Activity combineWith(Activity other) {
@@ -36,7 +45,8 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
           writesPerSecond + other.writesPerSecond,
           Math.max(commitP50Micros, other.commitP50Micros),
           Math.max(commitP99Micros, other.commitP99Micros),
-          Stream.concat(hotLogs.stream(), other.hotLogs.stream()).toList());
+          Stream.concat(hotLogs.stream(), other.hotLogs.stream()).toList(),
+ readsPerSecond + other.readsPerSecond, Math.max(readP99Micros, other.readP99Micros));
     }
 
     void writeTo(ByteWriter writer) {
@@ -45,6 +55,9 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
           .writeVarLong(commitP50Micros)
           .writeVarLong(commitP99Micros);
       writer.writeList(hotLogs, HotLog::writeTo);
+      if (writer.getVersion() >= 3) {
+        writer.writeVarLong(readsPerSecond).writeVarLong(readP99Micros);
+      }
     }
 
     static Activity readFrom(ByteReader reader) {
@@ -52,8 +65,12 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readList(HotLog::readFrom));
+          reader.readList(HotLog::readFrom), readSinceVersion3(reader), readSinceVersion3(reader));
     }
+  }
+
+  private static long readSinceVersion3(ByteReader reader) {
+    return reader.getVersion() >= 3 ? reader.readVarLong() : 0;
   }
 
   /** Returns the value of {@code metric}, or 0 if the server's version lacks it. */

@@ -7,6 +7,8 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.List;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.LogInspection;
 
 /**
  * Requests from an administration client to the controllers, and their replies. The client sends
@@ -198,6 +200,30 @@ public sealed interface AdminMessage extends Message {
 
     static RemoveController readFrom(ByteReader reader) {
       return new RemoveController(reader.readVarInt());
+    }
+  }
+
+  /** Asks the primary of a log, not a controller, for an {@link InspectionResult}. */
+  record InspectLog(LogName name) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      name.writeTo(writer);
+    }
+
+    static InspectLog readFrom(ByteReader reader) {
+      return new InspectLog(LogName.readFrom(reader));
+    }
+  }
+
+  /** Answers {@link InspectLog} after a second. */
+  record InspectionResult(LogInspection inspection) implements AdminMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      inspection.writeTo(writer);
+    }
+
+    static InspectionResult readFrom(ByteReader reader) {
+      return new InspectionResult(LogInspection.readFrom(reader));
     }
   }
 

@@ -130,6 +130,8 @@ public final class MessageCodec {
     registerType(
         151, AdminMessage.ReserveEntryNumbers.class, AdminMessage.ReserveEntryNumbers::readFrom);
     registerType(109, ControlMessage.AdvanceTime.class, ControlMessage.AdvanceTime::readFrom);
+    registerType(170, AdminMessage.InspectLog.class, AdminMessage.InspectLog::readFrom);
+    registerType(171, AdminMessage.InspectionResult.class, AdminMessage.InspectionResult::readFrom);
     registerType(160, TenantMessage.ChangeRules.class, TenantMessage.ChangeRules::readFrom);
     registerType(161, TenantMessage.RulesChanged.class, TenantMessage.RulesChanged::readFrom);
     registerType(162, TenantMessage.FetchRules.class, TenantMessage.FetchRules::readFrom);

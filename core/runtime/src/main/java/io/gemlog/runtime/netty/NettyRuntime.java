@@ -32,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * The production {@link EventLoop} and {@link Network}: one daemon thread, on epoll where it is
@@ -62,6 +63,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   /** Null unless this is a node's runtime. */
   private final @Nullable Settings nodeSettings;
+  private @Nullable Supplier<ChannelHandler> inputFilterFactory;
 
   /**
    * Starts the loop.
@@ -255,6 +257,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
           MAX_ACCEPTS_PER_ITERATION,
           channel -> {
             NettyConnection connection = acceptConnection(channel, handlerFactory);
+            if (inputFilterFactory != null && connection.isOpen()) {
+              String name = channel.pipeline().context(connection).name();
+              channel.pipeline().addBefore(name, null, inputFilterFactory.get());
+            }
             if (partitionCount > 1 && connection.isOpen()) {
               channel.pipeline().addFirst(port.createSelector(connection));
             }
@@ -335,6 +341,15 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
 
     return loop.registerChannel(channel).isSuccess();
+  }
+
+  /**
+   * Lets a handler of {@code factory} see the plaintext of each connection that the node accepts
+   * from now on, and keep that of another protocol. Only the loop may call this.
+   */
+  public void setInputFilter(Supplier<ChannelHandler> factory) {
+    loop.checkCurrentThread();
+    inputFilterFactory = factory;
   }
 
   /** Returns the time since the kernel last sent data of {@code channel}; with NIO, the maximum. */

@@ -105,6 +105,11 @@ public final class RaftGroup {
     return store.getSelf().equals(findLeader()) ? getLogEnd().generation() + store.getTerm() : 0;
   }
 
+  /** Returns whether this node is the leader or follows one. */
+  public boolean hasLeader() {
+    return findLeader() != null;
+  }
+
   /** Passes the entry's result to {@code callback}, or nothing if its outcome is unknown. */
   public void replicateEntry(byte[] entry, Consumer<Boolean> callback) {
     requireNonNull(replica).replicateEntry(entry, callback);

@@ -1,10 +1,13 @@
 package io.gemlog.http.operations;
 
+import io.gemlog.http.transport.HttpMetrics;
 import io.gemlog.protocol.cluster.LatencyHistogram;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ServerStatistics;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,65 +18,56 @@ import org.jspecify.annotations.Nullable;
 public record Measurements(
     ServerStatistics statistics,
     LatencyHistogram commitLatency,
+    LatencyHistogram readLatency,
     @Nullable Instant certificateExpiry) {
   /** Returns the measurements of a server, given these and those of another of its partitions. */
   public Measurements combineWith(Measurements other) {
     return new Measurements(
         statistics.combineWith(other.statistics),
         commitLatency.combineWith(other.commitLatency),
+        readLatency.combineWith(other.readLatency),
         certificateExpiry);
   }
 
-  /** Formats the measurements in the Prometheus text format, version 0.0.4. */
-  String formatForPrometheus() {
-    StringBuilder text = new StringBuilder();
+  /** Returns the body of {@code /metrics}. No event loop may call this. */
+  byte[] encodeMetrics(HttpMetrics.Totals http) {
+    MetricsPage page = new MetricsPage(certificateExpiry);
     for (Metric metric : Metric.values()) {
-      appendMetric(text, metric);
+      addMetric(page, metric);
     }
-    appendCertificateExpiry(text);
-    String name = "gemlog_commit_latency_seconds";
-    appendHeader(
-        text,
-        name,
-        "histogram",
-        "Time from accepting a write to its commit, sampled in each shard.");
-    long count = 0;
-    for (int bucket = 0; bucket < LatencyHistogram.BUCKET_COUNT; bucket++) {
-      count += commitLatency.getCount(bucket);
-      boolean last = bucket == LatencyHistogram.BUCKET_COUNT - 1;
-      String bound = last ? "+Inf" : Double.toString(LatencyHistogram.getBoundMicros(bucket) / 1e6);
-      text.append(name + "_bucket{le=\"" + bound + "\"} " + count + "\n");
-    }
-    text.append(name + "_sum " + commitLatency.getSumMicros() / 1e6 + "\n");
-    return text.append(name + "_count " + count + "\n").toString();
-  }
-
-  private void appendCertificateExpiry(StringBuilder text) {
-    String name = "gemlog_certificate_expiry_timestamp_seconds";
-    appendHeader(
-        text, name, "gauge", "Unix time at which the server's certificate or its CA expires.");
-    text.append(
-        name
-            + " "
-            + (certificateExpiry == null ? "+Inf" : certificateExpiry.getEpochSecond())
-            + "\n");
+    page.addHistogram(
+        "commit_latency_seconds",
+        "Time from accepting a write to its commit, sampled in each shard.",
+        commitLatency);
+    page.addHistogram(
+        "read_latency_seconds", "Time from receiving a read to answering it, sampled.", readLatency);
+    page.addHistogram(
+        "http_write_latency_seconds",
+        "Time from the headers of a POST, PUT or DELETE to its whole response.",
+        http.writeLatency());
+    page.addCounters(
+        "http_responses",
+        "Responses over HTTP and WebSockets, by status.",
+        http.responseCountsByStatus().entrySet().stream()
+            .collect(
+                Collectors.toMap(
+                    count -> Labels.of("status", count.getKey().toString()),
+                    count -> (double) count.getValue())));
+    page.addGauge("http_connections", "Open HTTP connections.", http.connectionCount());
+    page.addGauge("http_streams", "Open HTTP/2 and WebSocket requests.", http.streamCount());
+    return page.encodeText();
   }
 
   /** Converts times to seconds, the base unit of Prometheus. */
-  private void appendMetric(StringBuilder text, Metric metric) {
-    String name = "gemlog_" + metric.name().toLowerCase(Locale.ROOT);
-    String value = Long.toString(statistics.getValue(metric));
-    if (name.matches(".*_(micro|milli)seconds.*")) {
-      value =
-          Double.toString(
-              statistics.getValue(metric) / (name.contains("_microseconds") ? 1e6 : 1e3));
-      name = name.replaceFirst("_(micro|milli)seconds", "_seconds");
+  private void addMetric(MetricsPage page, Metric metric) {
+    String name = metric.name().toLowerCase(Locale.ROOT);
+    double divisor = name.contains("_microseconds") ? 1e6 : name.contains("_milliseconds") ? 1e3 : 1;
+    double value = (double) statistics.getValue(metric) / divisor;
+    name = name.replaceFirst("_(micro|milli)seconds", "_seconds");
+    if (metric.isCounter()) {
+      page.addCounter(name.replaceFirst("_total$", ""), metric.getDescription(), value);
+    } else {
+      page.addGauge(name, metric.getDescription(), value);
     }
-    appendHeader(text, name, metric.isCounter() ? "counter" : "gauge", metric.getDescription());
-    text.append(name).append(' ').append(value).append('\n');
-  }
-
-  private static void appendHeader(StringBuilder text, String name, String type, String help) {
-    text.append("# HELP " + name + " " + help + "\n# TYPE " + name + " " + type + "\n");
   }
 }

@@ -27,7 +27,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import io.gemlog.http.transport.HttpMetrics;
 
 /** Health checks, metrics and the dashboard. Any HTTP event loop may call it. */
 public final class OperationsApi {
@@ -43,22 +44,25 @@ public final class OperationsApi {
 
   private final AdminClient admin;
   private final Supplier<CompletableFuture<Measurements>> measurements;
+  private final Supplier<HttpMetrics.Totals> httpMetrics;
   private final Supplier<CompletableFuture<Boolean>> readiness;
   private final Drain drain;
 
   /** Concurrent requests share one report, since each asks every server. */
-  private @Nullable CompletableFuture<ClusterReport> report;
+  private final Map<Boolean, CompletableFuture<ClusterReport>> reportsByLeaderless = new HashMap<>();
 
   /**
-   * {@code measurements} passes through the server's event loop, so a blocked loop fails a check.
+   * {@code readiness} passes through the server's event loop, so a blocked loop fails a check.
    */
   public OperationsApi(
       AdminClient admin,
       Supplier<CompletableFuture<Measurements>> measurements,
+      Supplier<HttpMetrics.Totals> httpMetrics,
       Supplier<CompletableFuture<Boolean>> readiness,
       Drain drain) {
     this.admin = admin;
     this.measurements = measurements;
+    this.httpMetrics = httpMetrics;
     this.readiness = readiness;
     this.drain = drain;
   }
@@ -66,11 +70,12 @@ public final class OperationsApi {
   public Map<String, Route> createRoutes() throws IOException {
     Map<String, Route> routes = new TreeMap<>();
     routes.put(
-        "/health", exchange -> exchange.await(measurements.get(), _ -> respondWithOk(exchange)));
+        "/health", exchange -> exchange.await(readiness.get(), _ -> respondWithOk(exchange)));
     routes.put("/ready", this::serveReadiness);
     routes.put("/metrics", this::serveMetrics);
     routes.put("/status", this::serveStatus);
     routes.put("/describe", this::serveDescription);
+    routes.put("/diagnose", this::serveDiagnosis);
     routes.put("/", OperationsApi::redirectToDashboard);
     routes.put("/dashboard", createResourceRoute("dashboard.html", "text/html; charset=utf-8"));
     routes.put("/dashboard.css", createResourceRoute("dashboard.css", "text/css"));
@@ -113,15 +118,18 @@ public final class OperationsApi {
   private void serveMetrics(Exchange exchange) {
     exchange.getAuthorization().checkAdministration();
     exchange.await(
-        measurements.get(),
-        result ->
-            respond(
-                exchange, TEXT + "; version=0.0.4", result.formatForPrometheus().getBytes(UTF_8)));
+        measurements.get().thenApplyAsync(result -> result.encodeMetrics(httpMetrics.get())),
+        text -> respond(exchange, MetricsPage.CONTENT_TYPE, text));
   }
 
   private void serveStatus(Exchange exchange) {
     exchange.getAuthorization().checkAdministration();
-    respondWithJson(exchange, fetchReport());
+    respondWithJson(exchange, fetchReport(exchange.hasParameter("leaderless", "true")));
+  }
+
+  private void serveDiagnosis(Exchange exchange) {
+    exchange.getAuthorization().checkAdministration();
+    respondWithJson(exchange, admin.diagnoseLog(parseLogParameter(exchange)));
   }
 
   private void serveDescription(Exchange exchange) {
@@ -170,9 +178,11 @@ public final class OperationsApi {
         Json.encodeValue(generator -> Mapper.INSTANCE.writeValue(generator, value)));
   }
 
-  private synchronized CompletableFuture<ClusterReport> fetchReport() {
+  private synchronized CompletableFuture<ClusterReport> fetchReport(boolean leaderless) {
+    CompletableFuture<ClusterReport> report = reportsByLeaderless.get(leaderless);
     if (report == null || report.isDone()) {
-      report = admin.getReport();
+      report = leaderless ? admin.getLeaderlessReport() : admin.getReport();
+      reportsByLeaderless.put(leaderless, report);
     }
     return report;
   }

@@ -36,6 +36,10 @@ final class AdmissionLimit {
             "%s=%d exceeds http-max-%s=%d".formatted(noun, newCount, noun, limit));
   }
 
+  int getCount() {
+    return count.get();
+  }
+
   void release() {
     count.decrementAndGet();
   }

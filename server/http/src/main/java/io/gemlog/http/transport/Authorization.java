@@ -30,7 +30,7 @@ public final class Authorization {
   }
 
   /** Verifies the Authorization {@code header}, or throws an {@link HttpError} with 401. */
-  static Authorization verifyHeader(
+  public static Authorization verifyHeader(
       @Nullable NodeCredentials credentials, @Nullable String header) {
     if (credentials == null) {
       return UNRESTRICTED;

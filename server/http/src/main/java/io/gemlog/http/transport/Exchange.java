@@ -56,6 +56,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private final RequestTarget target;
   private @Nullable Authorization authorization;
 
+  private final long startNanos;
   private boolean responseStarted;
   private boolean disconnected;
   private Transfers.@Nullable Transfer transfer;
@@ -69,6 +70,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     this.worker = worker;
     this.channel = channel;
     this.method = method;
+    this.startNanos = isWrite() ? worker.getNanoTime() : 0;
     this.target = new RequestTarget(uri);
     this.body = new RequestBody(worker.budget);
   }
@@ -333,7 +335,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     if (content.onlyPart != null || method.equals(HttpMethod.HEAD)) {
       sendResponse(status, headers, Objects.requireNonNullElse(content.onlyPart, NO_BODY));
     } else {
-      markResponseStarted();
+      markResponseStarted(status);
       writeLeadingHeaders(
           status,
           headers.add(HttpHeaderNames.CONTENT_LENGTH, content.getLength()),
@@ -419,7 +421,10 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   }
 
   private void sendResponse(HttpResponseStatus status, ResponseHeaders headers, byte[] content) {
-    markResponseStarted();
+    markResponseStarted(status);
+    if (isWrite()) {
+      worker.metrics.recordWriteLatency(worker.getNanoTime() - startNanos);
+    }
     if (method.equals(HttpMethod.HEAD)
         || status.equals(NO_CONTENT)
         || status.equals(NOT_MODIFIED)) {
@@ -431,11 +436,18 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
 
   /** Starts a response of unknown length. The headers leave with the first chunk. */
   public void startStreaming(ResponseHeaders headers) {
-    markResponseStarted();
+    markResponseStarted(HttpResponseStatus.OK);
     writeLeadingHeaders(HttpResponseStatus.OK, headers, /* lengthDeclared= */ false);
   }
 
-  private void markResponseStarted() {
+  private boolean isWrite() {
+    return method.equals(HttpMethod.POST)
+        || method.equals(HttpMethod.PUT)
+        || method.equals(HttpMethod.DELETE);
+  }
+
+  private void markResponseStarted(HttpResponseStatus status) {
+    worker.metrics.recordResponse(status.code());
     responseStarted = true;
     body.release();
     responseHandler.run();

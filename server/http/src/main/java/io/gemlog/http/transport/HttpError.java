@@ -138,7 +138,7 @@ public final class HttpError extends RuntimeException {
         : this;
   }
 
-  HttpResponseStatus getStatus() {
+  public HttpResponseStatus getStatus() {
     return status;
   }
 

@@ -92,6 +92,14 @@ public final class HttpListener {
     }
   }
 
+  /** Any thread may call this. */
+  public HttpMetrics.Totals getMetrics() {
+    return HttpMetrics.sumMetrics(
+        workers.stream().map(worker -> worker.metrics).toList(),
+        limits.connections().getCount(),
+        limits.streams().getCount());
+  }
+
   /** Blocks during the {@link Drain}, which a server without recent clients need not announce. */
   public void drainConnections() {
     try {

@@ -59,6 +59,7 @@ final class HttpWorker {
 
   final AdmissionLimit streamLimit;
   final Http1Encoder http1Encoder = new Http1Encoder();
+  final HttpMetrics metrics = new HttpMetrics();
   final CorsPolicy cors;
   final Offsets offsets;
   final Drain drain;

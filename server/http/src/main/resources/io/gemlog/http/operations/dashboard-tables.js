@@ -1,4 +1,4 @@
-// The tables of a ClusterReport and of a ShardReport.
+// The tables of a ClusterReport and of a LogDiagnosis.
 
 import { createElement } from "./dashboard-dom.js";
 
@@ -118,6 +118,8 @@ export function createReportSections(report) {
         "Writes/s": (row) => row.load?.writesPerSecond,
         "Commit p50": (row) => formatMillis(row.load?.commitP50Millis),
         "Commit p99": (row) => formatMillis(row.load?.commitP99Millis),
+        "Reads/s": (row) => row.load?.readsPerSecond,
+        "Read p99": (row) => formatMillis(row.load?.readP99Millis),
         Sync: (row) => formatMillis(row.load?.syncMillis),
         Subscriptions: (row) => row.load?.subscriptionCount,
       },
@@ -137,6 +139,9 @@ export function createReportSections(report) {
       Log: (row) => row.log,
       Primary: (row) => row.primary,
       "Writes/s": (row) => row.writesPerSecond,
+      "Bytes written/s": (row) => row.writtenBytesPerSecond,
+      "Reads/s": (row) => row.readsPerSecond,
+      "Bytes read/s": (row) => row.readBytesPerSecond,
     }),
     createSection(
       "Shards below full strength",
@@ -162,10 +167,34 @@ export function createReportSections(report) {
 
 /**
  * @param {string} log
- * @param {Row} shard the ShardReport of `log`
+ * @param {Row} diagnosis the LogDiagnosis of `log`
  * @param {Row[]} servers
  */
-export function createLogSection(log, shard, servers) {
+export function createLogSections(log, diagnosis, servers) {
+  const { shard, inspection, findings } = diagnosis;
+  const isAbsent = inspection?.exists === false;
+  return [
+    createShardSection(
+      isAbsent
+        ? `${log} does not exist. These servers would store it`
+        : `Servers of ${log}`,
+      shard,
+      servers,
+    ),
+    createSection("The last second", inspection?.exists ? [inspection] : [], {
+      "First entry": (row) => row.firstEntryNumber,
+      "Last entry": (row) => row.lastEntryNumber,
+      "Entries/s": (row) => row.entriesPerSecond,
+      "Writes/s of the shard": (row) => row.shardWritesPerSecond,
+      "Longest commit": (row) => formatMillis(row.longestCommitMicros / 1000),
+      Subscriptions: (row) => row.subscriptionCount,
+    }),
+    createSection("Findings", findings, { Cause: String }, () => "warning"),
+  ];
+}
+
+/** @param {string} title @param {Row} shard @param {Row[]} servers */
+function createShardSection(title, shard, servers) {
   /** @param {string[]} ids */
   const formatServers = (ids) =>
     ids
@@ -174,7 +203,7 @@ export function createLogSection(log, shard, servers) {
         return state && state !== "up" ? `${id} (${state})` : id;
       })
       .join(", ");
-  return createSection(`Servers of ${log}`, [shard], {
+  return createSection(title, [shard], {
     Shard: (row) => row.shard,
     Primary: (row) => formatServers([row.primary]),
     Backups: (row) => formatServers(row.backups),

@@ -1,8 +1,8 @@
-// Polls /status, which returns a ClusterReport, and /describe, which returns a ShardReport.
+// Polls /status, which returns a ClusterReport, and /diagnose, which returns a LogDiagnosis.
 
 import { createElement, getElement, patchChildren } from "./dashboard-dom.js";
 import { createPlots, recordSample } from "./dashboard-plots.js";
-import { createLogSection, createReportSections } from "./dashboard-tables.js";
+import { createLogSections, createReportSections } from "./dashboard-tables.js";
 
 /** @import { Row } from "./dashboard-tables.js" */
 /** @typedef {[severity: string, text: string]} Summary */
@@ -23,6 +23,11 @@ let reportTimeMillis = Date.now();
 let failureMessage = "";
 let selectedLog = "";
 
+/** Why the controllers give no status, while the report is that of the servers alone. */
+let controllerFailure = "";
+/** @type {Promise<unknown> | undefined} */
+let controllerProbe;
+
 /** @param {Row} report @returns {Summary} */
 function summarizeReport(report) {
   const { shardCount, blockedShards, degradedShards } = report;
@@ -42,14 +47,22 @@ function summarizeReport(report) {
   const unreachableCount = controllers.filter(
     (row) => row.role === "unreachable",
   ).length;
-  const unavailableCount =
+  const withoutPrimaryCount =
     shardCount - report.servingShardCount - blockedShards.length;
+  const unavailableCount = controllerFailure
+    ? withoutPrimaryCount
+    : countUnavailableShards(report);
   const ofShards = `of ${shardCount} shards`;
   const ofServers = `of ${states.length} servers`;
   /** @type {[severity: string, count: number, text: string][]} */
   const checks = [
     ["error", blockedShards.length, `${ofShards} need an operator`],
     ["error", unavailableCount, `${ofShards} are unavailable`],
+    [
+      "warning",
+      withoutPrimaryCount - unavailableCount,
+      `${ofShards} are changing their primary`,
+    ],
     ["warning", countServers("down"), `${ofServers} down`],
     ["warning", silentCount, `${ofServers} not responding`],
     ["warning", countServers("up,quarantined"), `${ofServers} quarantined`],
@@ -67,12 +80,25 @@ function summarizeReport(report) {
     ],
   ];
   const problems = checks.filter(([, count]) => count > 0);
+  const texts = problems.map(([, count, text]) => `${count} ${text}`);
+  if (controllerFailure) {
+    const warning = "The controllers have no leader, so no failure is handled";
+    const summary = [warning, ...texts].join("; ");
+    return ["error", `${summary}\n${controllerFailure}`];
+  }
   return problems.length
-    ? [
-        problems[0][0],
-        problems.map(([, count, text]) => `${count} ${text}`).join("; "),
-      ]
+    ? [problems[0][0], texts.join("; ")]
     : ["good", `All ${shardCount} shards are at full strength`];
+}
+
+/** Counts the shards that have no running member and are not blocked. @param {Row} report */
+function countUnavailableShards(report) {
+  /** @type {Record<string, Row[]>} */
+  const { blockedShards, degradedShards } = report;
+  const blocked = new Set(blockedShards.map((row) => row.shard));
+  return degradedShards.filter(
+    (row) => row.runningMemberCount === 0 && !blocked.has(row.shard),
+  ).length;
 }
 
 /** The age of the report decides, because a request to a paused server does not fail. */
@@ -112,13 +138,39 @@ async function fetchJson(path) {
   });
   getElement("login").hidden =
     response.status !== 401 && response.status !== 403;
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw new Error(body.message, { cause: response.status });
   return body;
+}
+
+/** Resolves to the controllers' report, or to null if they give none. */
+async function fetchControllerReport() {
+  try {
+    const result = await fetchJson("status");
+    controllerFailure = "";
+    return result;
+  } catch (error) {
+    if (!(error instanceof Error) || error.cause !== 503) throw error;
+    controllerFailure = error.message;
+    return null;
+  }
+}
+
+/** Without a leader, each request for the controllers' report takes until its timeout. */
+async function fetchReport() {
+  if (!controllerFailure) {
+    const result = await fetchControllerReport();
+    if (result) return result;
+  }
+  controllerProbe ??= fetchControllerReport()
+    .catch(() => null)
+    .finally(() => (controllerProbe = undefined));
+  const result = await fetchJson("status?leaderless=true");
+  return controllerFailure ? result : fetchJson("status");
 }
 
 async function refreshReport() {
   try {
-    report = await fetchJson("status");
+    report = await fetchReport();
     reportTimeMillis = Date.now();
     failureMessage = "";
     recordSample(report);
@@ -134,19 +186,19 @@ async function refreshReport() {
 
 async function refreshDescription() {
   const log = selectedLog;
-  const elements = log ? [await describeLog(log)] : [];
+  const elements = log ? await describeLog(log) : [];
   if (log === selectedLog) patchChildren(getElement("description"), elements);
 }
 
 /** @param {string} log */
 async function describeLog(log) {
   try {
-    const shard = await fetchJson(`describe?log=${encodeURIComponent(log)}`);
-    return createLogSection(log, shard, report?.servers ?? []);
+    const result = await fetchJson(`diagnose?log=${encodeURIComponent(log)}`);
+    return createLogSections(log, result, report?.servers ?? []);
   } catch (error) {
     const element = createElement("p", /** @type {Error} */ (error).message);
     element.className = "error";
-    return element;
+    return [element];
   }
 }
 

@@ -1,5 +1,6 @@
 package io.gemlog.server.tenant;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -22,6 +23,8 @@ public final class TenantLimits {
   /** An update of properties up to this size may set a retention, which frees bytes. */
   private static final int MAX_EXEMPT_UPDATE_BYTES = 1 << 10;
 
+  private record Excess(RefusalCode code, String text) {}
+
   private final EventLoop loop;
   private final ClusterView view;
   private final QuotaAccounts accounts;
@@ -39,25 +42,40 @@ public final class TenantLimits {
   public @Nullable Refusal findRefusal(
       Write write, LogChange.Append append, List<LogChange> slotChanges, LogState before) {
     List<TenantRule> rules = view.getTenantRules().findPrefixRules(write.name());
-    if (rules.isEmpty()) {
-      return null;
-    }
+    return rules.isEmpty()
+        ? null
+        : findRefusal(
+            write.requestId(),
+            write.name(),
+            rules,
+            computeGrowth(write.operation(), append, slotChanges, before));
+  }
+
+  /** Returns why the smallest append to a log in {@code state} would be refused now, or null. */
+  public @Nullable String findAppendRefusal(LogName name, LogState state) {
+    List<TenantRule> rules = view.getTenantRules().findPrefixRules(name);
+    Refusal refusal = findRefusal(0, name, rules, new Usage(state.exists() ? 0 : 1, 1));
+    return refusal == null ? null : refusal.message();
+  }
+
+  private @Nullable Refusal findRefusal(
+      long requestId, LogName name, List<TenantRule> rules, Usage growth) {
     for (TenantRule rule : rules) {
       if (rule instanceof PrefixDeletion deletion) {
         String message = "the logs under prefix=\"%s\" are being deleted, so log=%s cannot grow";
         return new Refusal(
-            write.requestId(),
-            RefusalCode.PREFIX_DELETING,
-            0,
-            message.formatted(deletion.prefix(), write.name()));
+            requestId, RefusalCode.PREFIX_DELETING, 0, message.formatted(deletion.prefix(), name));
       }
     }
-    Usage growth = computeGrowth(write.operation(), append, slotChanges, before);
-    Refusal refusal = null;
-    for (int index = 0; index < rules.size() && refusal == null; index++) {
-      refusal = findQuotaRefusal(write, (PrefixQuota) rules.get(index), growth);
+    for (TenantRule rule : rules) {
+      Excess excess = findExcess((PrefixQuota) rule, growth);
+      if (excess != null) {
+        String message = "the quota of prefix=\"%s\" refuses a write to log=%s: %s";
+        return new Refusal(
+            requestId, excess.code(), 0, message.formatted(rule.getKey(), name, excess.text()));
+      }
     }
-    return refusal;
+    return null;
   }
 
   /** Returns what must fit the limits. A write that can lead to a trim always does. */
@@ -78,46 +96,27 @@ public final class TenantLimits {
     return new Usage(before.exists() ? 0 : 1, exempt ? 0 : bytes);
   }
 
-  private @Nullable Refusal findQuotaRefusal(Write write, PrefixQuota quota, Usage growth) {
+  private @Nullable Excess findExcess(PrefixQuota quota, Usage growth) {
     QuotaLimits limits = quota.limits();
     QuotaAccount account = accounts.getAccount(quota.id());
-    if (exceedsLimit(account.getLogCount(), growth.logCount(), limits.maxLogs())) {
-      String excess = "logCount=%d would exceed maxLogs=%d";
-      return createRefusal(
-          write,
-          quota,
+    long logCount = account.getLogCount() + growth.logCount();
+    if (growth.logCount() > 0 && limits.maxLogs() != null && logCount > limits.maxLogs()) {
+      return new Excess(
           RefusalCode.QUOTA_EXCEEDED,
-          excess.formatted(account.getLogCount() + growth.logCount(), limits.maxLogs()));
+          "logCount=" + logCount + " would exceed maxLogs=" + limits.maxLogs());
     }
-    if (exceedsLimit(account.getBytes(), growth.bytes(), limits.maxBytes())) {
-      String excess = "bytes=%d would exceed maxBytes=%d";
-      return createRefusal(
-          write,
-          quota,
+    long bytes = account.getBytes() + growth.bytes();
+    if (growth.bytes() > 0 && limits.maxBytes() != null && bytes > limits.maxBytes()) {
+      return new Excess(
           RefusalCode.QUOTA_EXCEEDED,
-          excess.formatted(account.getBytes() + growth.bytes(), limits.maxBytes()));
+          "bytes=" + bytes + " would exceed maxBytes=" + limits.maxBytes());
     }
     Long rate = limits.bytesPerSecond();
     long levelBytes = rate == null ? 0 : account.getLevelBytes(rate, loop.getNanoTime());
-    if (rate != null && levelBytes >= rate) {
-      String excess = "the writes are bytes=%d ahead of bytesPerSecond=%d";
-      return createRefusal(
-          write, quota, RefusalCode.RATE_LIMITED, excess.formatted(levelBytes, rate));
-    }
-    return null;
-  }
-
-  private static boolean exceedsLimit(long used, long growth, @Nullable Long limit) {
-    return limit != null && growth > 0 && used + growth > limit;
-  }
-
-  private static Refusal createRefusal(
-      Write write, PrefixQuota quota, RefusalCode code, String excess) {
-    return new Refusal(
-        write.requestId(),
-        code,
-        0,
-        "the quota of prefix=\"%s\" refuses the write to log=%s: %s"
-            .formatted(quota.prefix(), write.name(), excess));
+    return rate != null && levelBytes >= rate
+        ? new Excess(
+            RefusalCode.RATE_LIMITED,
+            "the writes are bytes=" + levelBytes + " ahead of bytesPerSecond=" + rate)
+        : null;
   }
 }

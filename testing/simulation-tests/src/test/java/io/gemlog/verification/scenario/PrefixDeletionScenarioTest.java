@@ -71,6 +71,21 @@ final class PrefixDeletionScenarioTest extends TenantScenario {
   }
 
   @Test
+  void finishesThroughSplits() {
+    createLogs(PREFIX, 20_000);
+    createLogs("acme2/", 100);
+    CompletableFuture<Void> deletion = deletePrefix();
+
+    awaitResult(splitShard(0));
+    assertThat(deletion).isNotDone();
+    awaitResult(splitShard(1));
+    awaitResult(deletion);
+
+    assertThat(awaitResult(client.list("acme"))).hasSize(100);
+    createLogs(PREFIX, 100);
+  }
+
+  @Test
   void finishesWithoutItsCallerThroughFailoversAndARestart() {
     createLogs(PREFIX, 4_000);
     ClusterNode leader = findController(ControllerRole.LEADER);

@@ -211,6 +211,27 @@ final class QuotaScenarioTest extends TenantScenario {
   }
 
   @Test
+  void limitAndUsageHoldThroughoutSplits() {
+    createLogs(PREFIX, 1_000);
+    setQuota(new QuotaLimits(1_000L, null, null));
+
+    for (int shard : new int[] {0, 1, 0, 12}) {
+      CompletableFuture<String> split = splitShard(shard);
+      for (int round = 0; round < 20 || !split.isDone(); round++) {
+        assertAllCreationsRefused();
+        runFor(ofMillis(2));
+      }
+      awaitResult(split);
+    }
+
+    runFor(ofSeconds(1));
+    assertThat(getUsage(PREFIX)).isEqualTo(new Usage(1_000, 100_000));
+    IntStream.range(0, 500).forEach(index -> awaitResult(client.delete(PREFIX + index)));
+    runFor(ofSeconds(1));
+    assertThat(getUsage(PREFIX)).isEqualTo(new Usage(500, 50_000));
+  }
+
+  @Test
   void deletesDuringAControllerOutageFreeTheQuotaAfterIt() {
     createLogs(PREFIX, 10);
     setQuota(new QuotaLimits(10L, null, null));

@@ -55,6 +55,10 @@ abstract class TenantScenario extends ClusterScenario {
                 .map(cause -> ((RejectedException) cause).getReason()));
   }
 
+  final CompletableFuture<String> splitShard(int shard) {
+    return cluster.getAdmin().split(shard, /* refusesOldClients= */ true);
+  }
+
   final ClusterNode findPrimary(String log) {
     Member primary = cluster.getMonitor().getShardOf(log).getPrimary();
     return cluster.getServer(primary.serverId());
