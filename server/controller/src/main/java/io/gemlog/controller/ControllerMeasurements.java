@@ -18,7 +18,9 @@ public record ControllerMeasurements(
     int serverConnectionCount,
     ClusterView view,
     @Nullable Set<Member> runningMembers) {
-  /** Returns the shards without a running member, or 0 if that is unknown. It visits every shard. */
+  /**
+   * Returns the shards without a running member, or 0 if that is unknown. It visits every shard.
+   */
   public long countUnavailableShards() {
     return runningMembers == null
         ? 0

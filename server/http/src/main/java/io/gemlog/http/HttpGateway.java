@@ -69,7 +69,8 @@ public final class HttpGateway {
     Drain drain = new Drain(settings);
     CompletableFuture<HttpListener> started = new CompletableFuture<>();
     Map<String, Route> operationsRoutes =
-        new OperationsApi(admin, measurements, () -> started.join().getMetrics(), readiness, drain).createRoutes();
+        new OperationsApi(admin, measurements, () -> started.join().getMetrics(), readiness, drain)
+            .createRoutes();
     Duration operationTimeout = Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT));
     operationsRoutes.putAll(
         new TenantApi(new AdminClient(runtime, runtime, seeds, operationTimeout).getTenants())

@@ -12,6 +12,7 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.protocol.message.AdminMessage.InspectLog;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
@@ -39,14 +40,13 @@ import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.protocol.message.TenantMessage.FetchRules;
 import io.gemlog.replication.Backup;
 import io.gemlog.replication.Replicator;
+import io.gemlog.replication.ServerMetrics;
 import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.gemlog.protocol.message.AdminMessage.InspectLog;
-import io.gemlog.replication.ServerMetrics;
 
 /** One client connection: validates each request and routes it to the primary of its shard. */
 final class ClientSession implements ConnectionHandler {

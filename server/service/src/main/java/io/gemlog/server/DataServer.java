@@ -3,6 +3,7 @@ package io.gemlog.server;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerStatistics;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
@@ -31,7 +32,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.gemlog.protocol.cluster.Partitions;
 
 /**
  * Starts and stops a data server, or one partition of a {@link PartitionedServer}: storage,

@@ -130,7 +130,9 @@ final class LogInspector {
     nanosByCause.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .forEach(
-            cause -> findings.add("for %d ms, %s".formatted(toMillis(cause.getValue()), cause.getKey())));
+            cause ->
+                findings.add(
+                    "for %d ms, %s".formatted(toMillis(cause.getValue()), cause.getKey())));
     if (longestPauseNanos >= MIN_DELAY_NANOS) {
       findings.add(
           "the primary's event loop was busy or paused for up to %d ms at a time"

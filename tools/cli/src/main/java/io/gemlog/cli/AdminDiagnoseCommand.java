@@ -10,7 +10,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "diagnose",
-    description = "Watch a log's primary for a second, and print what delays or refuses its writes.")
+    description =
+        "Watch a log's primary for a second, and print what delays or refuses its writes.")
 final class AdminDiagnoseCommand extends LogCommand {
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;

@@ -150,10 +150,19 @@ final class AdminStatusCommand extends Subcommand {
       Instant time = Instant.ofEpochMilli(row.timestampMillis());
       changes.addRow(time, row.shard(), row.version(), row.members(), row.reason());
     }
-    Table hotLogs = new Table("HOT LOG", "PRIMARY", "WRITES/S", "WRITTEN B/S", "READS/S", "READ B/S");
+    Table hotLogs =
+        new Table("HOT LOG", "PRIMARY", "WRITES/S", "WRITTEN B/S", "READS/S", "READ B/S");
     report
         .hotLogs()
-        .forEach(row -> hotLogs.addRow(row.log(), row.primary(), row.writesPerSecond(), row.writtenBytesPerSecond(), row.readsPerSecond(), row.readBytesPerSecond()));
+        .forEach(
+            row ->
+                hotLogs.addRow(
+                    row.log(),
+                    row.primary(),
+                    row.writesPerSecond(),
+                    row.writtenBytesPerSecond(),
+                    row.readsPerSecond(),
+                    row.readBytesPerSecond()));
     return List.of(
         controllers,
         servers,

@@ -3,7 +3,10 @@ package io.gemlog.cli;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.cluster.NodeId;
+import io.gemlog.controller.Controller;
+import io.gemlog.controller.ControllerMeasurements;
 import io.gemlog.http.HttpGateway;
+import io.gemlog.http.operations.ControllerEndpoint;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.transport.HttpListener;
 import io.gemlog.replication.control.MigrationGate;
@@ -41,9 +44,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.gemlog.controller.Controller;
-import io.gemlog.controller.ControllerMeasurements;
-import io.gemlog.http.operations.ControllerEndpoint;
 
 /** Runs one node as this process: startup, clean shutdown on SIGTERM, and halting on failure. */
 final class NodeProcess {

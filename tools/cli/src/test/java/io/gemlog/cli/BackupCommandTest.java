@@ -15,6 +15,7 @@ import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.RejectedException;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.LaunchOptions;
@@ -29,6 +30,8 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.snapshot.SnapshotId;
+import io.gemlog.protocol.tenant.QuotaLimits;
+import io.gemlog.protocol.tenant.TenantRule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,9 +49,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.gemlog.client.admin.AdminClient;
-import io.gemlog.protocol.tenant.QuotaLimits;
-import io.gemlog.protocol.tenant.TenantRule;
 
 class BackupCommandTest {
   private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));

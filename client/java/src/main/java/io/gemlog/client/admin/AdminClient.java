@@ -3,6 +3,7 @@ package io.gemlog.client.admin;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -44,7 +45,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.gemlog.protocol.LogName;
 
 /**
  * Administers a cluster. Any thread may call it, and futures complete on its event loop. Each

@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.GetStatus;
+import io.gemlog.protocol.message.AdminMessage.InspectLog;
 import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.AdminMessage.StatusResult;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -36,7 +37,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.gemlog.protocol.message.AdminMessage.InspectLog;
 
 /**
  * The steps of one call of an {@link AdminClient}, which stop when its future completes. Owned by
@@ -272,7 +272,9 @@ final class AdminOperation<T> {
 
   private static boolean isChange(Message request) {
     return request instanceof ChangeRules
-        || (request instanceof AdminMessage && !(request instanceof GetStatus) && !(request instanceof InspectLog));
+        || (request instanceof AdminMessage
+            && !(request instanceof GetStatus)
+            && !(request instanceof InspectLog));
   }
 
   private static boolean isFinalReply(Message reply) {

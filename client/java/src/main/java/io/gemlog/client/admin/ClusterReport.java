@@ -13,17 +13,17 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerStatistics;
+import io.gemlog.protocol.cluster.ServerStatistics.HotLog;
 import io.gemlog.protocol.cluster.SplitStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import io.gemlog.protocol.cluster.ServerStatistics.HotLog;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster as an operator reads it, in {@code admin status} and on the dashboard. The

@@ -8,10 +8,10 @@ import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ServerStatistics;
+import io.gemlog.protocol.cluster.SplitStatus;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import java.util.List;
-import io.gemlog.protocol.cluster.SplitStatus;
 
 /** Builds a report from what the servers say of themselves, for a cluster without a leader. */
 final class LeaderlessStatus {

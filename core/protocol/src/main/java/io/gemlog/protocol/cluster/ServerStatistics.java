@@ -30,13 +30,23 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
     }
 
     static HotLog readFrom(ByteReader reader) {
-      return new HotLog(LogName.readFrom(reader), reader.readVarLong(), readSinceVersion3(reader), readSinceVersion3(reader), readSinceVersion3(reader));
+      return new HotLog(
+          LogName.readFrom(reader),
+          reader.readVarLong(),
+          readSinceVersion3(reader),
+          readSinceVersion3(reader),
+          readSinceVersion3(reader));
     }
   }
 
   /** The writes, reads and deliveries of one interval. The latencies are rounded up. */
   public record Activity(
-      long writesPerSecond, long commitP50Micros, long commitP99Micros, List<HotLog> hotLogs, long readsPerSecond, long readP99Micros) {
+      long writesPerSecond,
+      long commitP50Micros,
+      long commitP99Micros,
+      List<HotLog> hotLogs,
+      long readsPerSecond,
+      long readP99Micros) {
     public static final Activity NONE = new Activity(0, 0, 0, List.of(), 0, 0);
 
     /** The quantiles are those of the slower partition. */
@@ -46,7 +56,8 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
           Math.max(commitP50Micros, other.commitP50Micros),
           Math.max(commitP99Micros, other.commitP99Micros),
           Stream.concat(hotLogs.stream(), other.hotLogs.stream()).toList(),
- readsPerSecond + other.readsPerSecond, Math.max(readP99Micros, other.readP99Micros));
+          readsPerSecond + other.readsPerSecond,
+          Math.max(readP99Micros, other.readP99Micros));
     }
 
     void writeTo(ByteWriter writer) {
@@ -65,7 +76,9 @@ public record ServerStatistics(int serverId, List<Long> values, Activity recent)
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readList(HotLog::readFrom), readSinceVersion3(reader), readSinceVersion3(reader));
+          reader.readList(HotLog::readFrom),
+          readSinceVersion3(reader),
+          readSinceVersion3(reader));
     }
   }
 

@@ -1,14 +1,14 @@
 package io.gemlog.protocol.message;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
+import io.gemlog.protocol.cluster.LogInspection;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.List;
-import io.gemlog.protocol.LogName;
-import io.gemlog.protocol.cluster.LogInspection;
 
 /**
  * Requests from an administration client to the controllers, and their replies. The client sends

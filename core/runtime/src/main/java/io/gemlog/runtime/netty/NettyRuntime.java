@@ -30,9 +30,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 
 /**
  * The production {@link EventLoop} and {@link Network}: one daemon thread, on epoll where it is
@@ -63,6 +63,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   /** Null unless this is a node's runtime. */
   private final @Nullable Settings nodeSettings;
+
   private @Nullable Supplier<ChannelHandler> inputFilterFactory;
 
   /**

@@ -40,7 +40,9 @@ public record Measurements(
         "Time from accepting a write to its commit, sampled in each shard.",
         commitLatency);
     page.addHistogram(
-        "read_latency_seconds", "Time from receiving a read to answering it, sampled.", readLatency);
+        "read_latency_seconds",
+        "Time from receiving a read to answering it, sampled.",
+        readLatency);
     page.addHistogram(
         "http_write_latency_seconds",
         "Time from the headers of a POST, PUT or DELETE to its whole response.",
@@ -61,7 +63,8 @@ public record Measurements(
   /** Converts times to seconds, the base unit of Prometheus. */
   private void addMetric(MetricsPage page, Metric metric) {
     String name = metric.name().toLowerCase(Locale.ROOT);
-    double divisor = name.contains("_microseconds") ? 1e6 : name.contains("_milliseconds") ? 1e3 : 1;
+    double divisor =
+        name.contains("_microseconds") ? 1e6 : name.contains("_milliseconds") ? 1e3 : 1;
     double value = (double) statistics.getValue(metric) / divisor;
     name = name.replaceFirst("_(micro|milli)seconds", "_seconds");
     if (metric.isCounter()) {

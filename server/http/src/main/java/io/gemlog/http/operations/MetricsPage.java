@@ -49,7 +49,9 @@ public final class MetricsPage {
 
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
 
-  /** Starts with the metrics of every node. {@code certificateExpiry} is null without credentials. */
+  /**
+   * Starts with the metrics of every node. {@code certificateExpiry} is null without credentials.
+   */
   MetricsPage(@Nullable Instant certificateExpiry) {
     JVM_METRICS.scrape().forEach(snapshots::add);
     addGauge(

@@ -10,6 +10,7 @@ import io.gemlog.client.admin.ShardReport;
 import io.gemlog.http.transport.Drain;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.HttpMetrics;
 import io.gemlog.http.transport.Json;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.http.transport.Route;
@@ -21,14 +22,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.HashMap;
-import io.gemlog.http.transport.HttpMetrics;
 
 /** Health checks, metrics and the dashboard. Any HTTP event loop may call it. */
 public final class OperationsApi {
@@ -49,11 +49,10 @@ public final class OperationsApi {
   private final Drain drain;
 
   /** Concurrent requests share one report, since each asks every server. */
-  private final Map<Boolean, CompletableFuture<ClusterReport>> reportsByLeaderless = new HashMap<>();
+  private final Map<Boolean, CompletableFuture<ClusterReport>> reportsByLeaderless =
+      new HashMap<>();
 
-  /**
-   * {@code readiness} passes through the server's event loop, so a blocked loop fails a check.
-   */
+  /** {@code readiness} passes through the server's event loop, so a blocked loop fails a check. */
   public OperationsApi(
       AdminClient admin,
       Supplier<CompletableFuture<Measurements>> measurements,

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.ClusterReport;
 import io.gemlog.client.admin.ClusterReport.HotLogRow;
 import io.gemlog.client.admin.ClusterReport.ServerRow;
@@ -12,6 +13,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.simulation.Delay;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import io.gemlog.client.admin.AdminClient;
-import io.gemlog.simulation.SimulatedProcess;
 
 /** An operator learns which logs are hot, and why one is slow. */
 final class DiagnosisScenarioTest extends TenantScenario {
@@ -85,8 +85,7 @@ final class DiagnosisScenarioTest extends TenantScenario {
   @Test
   void serversReportWithoutControllers() {
     crash(cluster.getControllers().toArray(ClusterNode[]::new));
-    assertThat(awaitResult(admin.getLeaderlessReport()).servingShardCount())
-        .isEqualTo(12);
+    assertThat(awaitResult(admin.getLeaderlessReport()).servingShardCount()).isEqualTo(12);
     crash(cluster.getServer(4));
 
     ClusterReport report = awaitResult(admin.getLeaderlessReport());
