@@ -34,6 +34,18 @@ paths:
           in: header
           description: Delete the log at this time. Excludes Stream-TTL.
           schema: { type: string, format: date-time }
+        - name: Stream-Forked-From
+          in: header
+          description: Create the log as a copy of the one at this path. Needs read on it. See forks.md.
+          schema: { type: string, examples: [/v1/stream/doc/7] }
+        - name: Stream-Fork-Offset
+          in: header
+          description: Copy the entries up to this offset. The default is the source's end.
+          schema: { type: string }
+        - name: Stream-Fork-Sub-Offset
+          in: header
+          description: Also copy this many further JSON messages, or bytes of the next entry.
+          schema: { $ref: "#/components/schemas/Number" }
       requestBody: { $ref: "#/components/requestBodies/Entries" }
       responses:
         "200": { $ref: "#/components/responses/Written" }
@@ -643,7 +655,7 @@ components:
         | 404 | not-found, unknown-path |
         | 405 | method-not-allowed |
         | 408 | slow-sender |
-        | 409 | closed, configuration-mismatch, content-type-mismatch, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded |
+        | 409 | closed, configuration-mismatch, content-type-mismatch, deleted (the source of a fork), name-reserved, name-used, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded |
         | 410 | trimmed, deleted, history-changed, other-cluster |
         | 412 | precondition-failed, fenced |
         | 413, 414, 431 | too-large |

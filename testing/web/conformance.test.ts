@@ -16,11 +16,7 @@ beforeAll(async () => {
 afterAll(() => cluster?.remove());
 
 // The servers take turns, so most requests reach one that is not the log's primary.
-beforeEach(({ task, skip }) => {
-  skip(
-    task.fullTestName.includes(" > Fork - "),
-    "Gemlog does not support forks",
-  );
+beforeEach(() => {
   options.baseUrl = urls[testCount++ % urls.length];
 });
 

@@ -17,6 +17,7 @@ import {
   formatIdentity,
   formatWriterEpoch,
   parseOffset,
+  createForkRequest,
   createListRequest,
   formatPath,
   createTrimRequest,
@@ -54,6 +55,7 @@ import type {
   ClientOptions,
   ClientStatus,
   EntryRange,
+  ForkOptions,
   ListOptions,
   LogAddress,
   Page,
@@ -331,6 +333,20 @@ export class GemlogClient {
       { method: "POST", headers: { "stream-closed": "true" } },
       options,
     );
+  }
+
+  /** Creates `target` as a copy of `source`, whole or not at all, and returns its last entry number. Repeating it changes nothing. */
+  async fork(
+    source: string,
+    target: string,
+    options?: ForkOptions,
+  ): Promise<number> {
+    checkOptions("fork", options, ["signal", "writerEpoch", "at"]);
+    const response = await this.sendWrite(
+      createForkRequest(source, target, options?.at),
+      options,
+    );
+    return parseOffset(response?.headers["stream-next-offset"]);
   }
 
   /** Stores `data` for the entries through `at`, as a named version or in place of an earlier snapshot. It trims nothing. */

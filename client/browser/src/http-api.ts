@@ -22,6 +22,7 @@ import type {
   ListOptions,
   LogAddress,
   Page,
+  SnapshotPosition,
 } from "./types.js";
 
 export interface HttpRequest {
@@ -143,6 +144,28 @@ export function createListRequest(
       limit === undefined
         ? target
         : `${target}&limit=${checkInteger("limit", limit, 1)}`,
+  };
+}
+
+export function formatPosition(at?: SnapshotPosition): string | undefined {
+  if (typeof at === "object") {
+    return checkCursor(at?.cursor);
+  }
+  return at === undefined ? undefined : String(checkInteger("at", at, 0));
+}
+
+export function createForkRequest(
+  source: string,
+  target: string,
+  at?: SnapshotPosition,
+): HttpRequest {
+  return {
+    method: "PUT",
+    target: formatPath(target),
+    headers: {
+      "stream-forked-from": formatPath(source),
+      "stream-fork-offset": formatPosition(at),
+    },
   };
 }
 

@@ -2,9 +2,9 @@
 
 import { checkInteger, RejectedError } from "./errors.js";
 import {
-  checkCursor,
   encodeName,
   formatIdentity,
+  formatPosition,
   MAX_BODY_BYTES,
   parseCreatedAfter,
   parseOffset,
@@ -28,12 +28,7 @@ export function createSnapshotRequest(
 ): HttpRequest {
   const parameters = {
     name: name === undefined ? undefined : encodeName("name", name),
-    at:
-      typeof at === "object"
-        ? checkCursor(at?.cursor)
-        : at === undefined
-          ? undefined
-          : checkInteger("at", at, 0),
+    at: formatPosition(at),
     confirm: confirm === true || undefined,
   };
   const query = Object.entries(parameters)

@@ -120,6 +120,11 @@ export interface Page {
 /** The position after an entry number, or the `cursor` of a page or a snapshot. */
 export type SnapshotPosition = number | { cursor: string };
 
+export interface ForkOptions extends Omit<RequestOptions, "createdAfter"> {
+  /** The fork has the source's entries up to this position. The default is all of them. */
+  at?: SnapshotPosition;
+}
+
 /** Selects a snapshot. The default is the latest unnamed one. */
 export interface SnapshotOptions extends RequestOptions {
   /** A named version. */

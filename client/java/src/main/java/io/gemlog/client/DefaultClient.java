@@ -111,6 +111,18 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
+  public CompletableFuture<Acknowledgment> deleteKeeping(
+      String log, WriteCondition condition, LogProperties keptProperties) {
+    return rejectIfInvalid(
+        () -> submitWrite(log, condition, new WriteOperation.Delete(keptProperties)));
+  }
+
+  @Override
+  public CompletableFuture<Acknowledgment> fork(ForkRequest request) {
+    return rejectIfInvalid(() -> new ForkWrite(this, engine, request).startCopy());
+  }
+
+  @Override
   public CompletableFuture<Acknowledgment> putSnapshot(String log, LogCursor at, byte[] data) {
     return submitSnapshot(log, "", at, /* confirmed= */ false, data);
   }

@@ -106,12 +106,9 @@ final class WriteRequest extends Request {
       Limits.checkLimit("property updates bytes", updateBytes, Limits.MAX_PROPERTIES_BYTES);
       bytes += updateBytes + append.entries().encoded().length;
       entryCount = append.entries().count();
-    } else if (operation instanceof WriteOperation.Import imported) {
-      bytes += imported.entries().encoded().length;
-      entryCount = imported.entries().count();
     } else {
       bytes += operation.estimateBytes();
-      entryCount = 0;
+      entryCount = operation.entries().count();
     }
     sizeBytes = bytes;
     long expected = condition.expectedLastEntryNumber();

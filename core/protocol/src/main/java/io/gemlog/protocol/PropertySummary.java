@@ -23,13 +23,14 @@ public final class PropertySummary {
       List.of(
           LifecycleProperties.CLOSED,
           LifecycleProperties.EXPIRES_AT_MILLIS,
+          ForkProperties.LINKED,
           MEDIA_TYPE,
           MEDIA_TYPE_PARAMETERS,
           LifecycleProperties.TTL_SECONDS);
 
   /** In ascending order. This list is part of the disk format. */
   public static final List<String> STORED_KEYS =
-      Stream.of(KEYS, LifecycleProperties.KEYS, List.of(WriterFence.KEY))
+      Stream.of(KEYS, LifecycleProperties.KEYS, List.of(WriterFence.KEY, ForkProperties.STAGED))
           .flatMap(List::stream)
           .distinct()
           .sorted()

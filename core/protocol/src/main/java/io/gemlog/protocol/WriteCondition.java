@@ -52,11 +52,13 @@ public record WriteCondition(
   public WriteCondition withWriterEpoch(long epoch) {
     return epoch == WriterFence.NO_EPOCH
         ? this
-        : new WriteCondition(
-            expectedLastEntryNumber,
-            existence,
-            expectedProperties.addUpdates(WriterFence.toProperty(epoch)),
-            identity);
+        : withExpectedProperties(WriterFence.toProperty(epoch));
+  }
+
+  /** Returns this condition, which then also expects {@code added}. */
+  public WriteCondition withExpectedProperties(LogProperties added) {
+    return new WriteCondition(
+        expectedLastEntryNumber, existence, expectedProperties.addUpdates(added), identity);
   }
 
   public long getWriterEpoch() {

@@ -29,6 +29,11 @@ public sealed interface WriteOperation {
     return EntryBatch.EMPTY;
   }
 
+  /** Returns the properties that the client sets or removes with the operation. */
+  default LogProperties propertyUpdates() {
+    return LogProperties.EMPTY;
+  }
+
   /** Returns false if the operation conflicts with {@code state} under every condition. */
   default boolean isApplicableTo(LogState state) {
     return true;
@@ -52,6 +57,13 @@ public sealed interface WriteOperation {
       case Append.TAG -> new Append(EntryBatch.readFrom(reader), LogProperties.readFrom(reader));
       case Trim.TAG -> new Trim(reader.readVarLong());
       case Delete.TAG -> new Delete();
+      case Delete.KEEPING_TAG -> new Delete(LogProperties.readFrom(reader));
+      case Fork.TAG ->
+          new Fork(
+              reader.readVarLong(),
+              EntryBatch.readFrom(reader),
+              reader.readString(),
+              LogProperties.readFrom(reader));
       case Import.TAG ->
           new Import(reader.readVarLong(), reader.readLong(), EntryBatch.readFrom(reader));
       case PutSnapshot.TAG ->
@@ -89,7 +101,8 @@ public sealed interface WriteOperation {
 
     @Override
     public boolean isApplicableTo(LogState state) {
-      return !LifecycleProperties.isClosed(state);
+      return !LifecycleProperties.isClosed(state)
+          || (entries.count() == 0 && ForkProperties.onlyLinksForks(propertyUpdates));
     }
 
     @Override
@@ -128,18 +141,105 @@ public sealed interface WriteOperation {
     }
   }
 
-  /** Removes all entries and properties. The name keeps its last entry number and writer epoch. */
-  record Delete() implements WriteOperation {
+  /**
+   * Removes all entries and properties. The name keeps its last entry number and writer epoch, and
+   * gets {@code propertyUpdates}, which need version 3, until its next delete.
+   */
+  record Delete(LogProperties propertyUpdates) implements WriteOperation {
     private static final int TAG = 3;
+    private static final int KEEPING_TAG = 9;
+
+    public Delete() {
+      this(LogProperties.EMPTY);
+    }
+
+    @Override
+    public void validate() {
+      new Append(EntryBatch.EMPTY, propertyUpdates).validate();
+      checkArgument(
+          propertyUpdates.isEmpty() || ForkProperties.mayOutliveLog(propertyUpdates),
+          "a deleted name keeps only the links of its forks");
+    }
+
+    @Override
+    public int estimateBytes() {
+      return propertyUpdates.isEmpty() ? 0 : propertyUpdates.estimateBytes();
+    }
 
     @Override
     public Change toChange(LogName name, LogState state, long timestampMillis) {
-      return state.exists() ? new LogChange.Reset(name, state.toDeleted()) : Change.NONE;
+      LogState deleted = state.toDeleted();
+      return state.exists() || ForkProperties.isLinked(state)
+          ? new LogChange.Reset(
+              name, deleted.withProperties(deleted.properties().merge(propertyUpdates)))
+          : Change.NONE;
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG);
+      if (propertyUpdates.isEmpty()) {
+        writer.writeByte(TAG);
+      } else {
+        propertyUpdates.writeTo(writer.writeByte(KEEPING_TAG));
+      }
+    }
+  }
+
+  /**
+   * Creates a fork at any entry number that its name has not used, or continues a {@linkplain
+   * ForkProperties staged} one. It needs version 3.
+   *
+   * @param stagedChecksum leaves the log staged, or publishes it if empty
+   */
+  record Fork(
+      long firstEntryNumber,
+      EntryBatch entries,
+      String stagedChecksum,
+      LogProperties propertyUpdates)
+      implements WriteOperation {
+    private static final int TAG = 8;
+    private static final int MAX_CHECKSUM_CHARACTERS = 64;
+
+    @Override
+    public void validate() {
+      Limits.checkLimit("firstEntryNumber", firstEntryNumber, Import.MAX_FIRST_ENTRY_NUMBER);
+      Limits.checkLimit("checksum characters", stagedChecksum.length(), MAX_CHECKSUM_CHARACTERS);
+      new Append(entries, propertyUpdates).validate();
+      checkArgument(
+          stagedChecksum.isEmpty() || propertyUpdates.isEmpty(), "a staged fork has no properties");
+    }
+
+    @Override
+    public boolean needsAllProperties() {
+      return true;
+    }
+
+    @Override
+    public int estimateBytes() {
+      return entries.encoded().length + propertyUpdates.estimateBytes();
+    }
+
+    @Override
+    public boolean isApplicableTo(LogState state) {
+      return state.exists()
+          ? ForkProperties.isStaged(state.properties())
+              && firstEntryNumber == state.lastEntryNumber() + 1
+          : firstEntryNumber > state.lastEntryNumber();
+    }
+
+    @Override
+    public Change toChange(LogName name, LogState state, long timestampMillis) {
+      LogProperties updates =
+          state.exists() || !stagedChecksum.isEmpty()
+              ? ForkProperties.toStagingUpdates(stagedChecksum).addUpdates(propertyUpdates)
+              : propertyUpdates;
+      return new LogChange.Append(name, firstEntryNumber, timestampMillis, entries, updates);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      entries.writeTo(writer.writeByte(TAG).writeVarLong(firstEntryNumber));
+      propertyUpdates.writeTo(writer.writeString(stagedChecksum));
     }
   }
 

@@ -2,13 +2,14 @@ package io.gemlog.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.gemlog.protocol.feed.FeedCursor;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.feed.ChangedLog;
+import io.gemlog.protocol.feed.FeedCursor;
 import io.gemlog.protocol.feed.FeedPosition;
 import io.gemlog.protocol.feed.ScanPoint;
 import io.gemlog.protocol.message.ClientMessage.FeedResult;
@@ -177,12 +178,19 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
     List<ChangedLog> changes = new ArrayList<>(page.names().size());
     for (LogName name : page.names()) {
       LogState state = shard.getSealedLogs().getLogState(name);
-      if (state.exists() || shard.getStorage().getLogSequence(name) > position.sequence()) {
+      if (state.exists() || isDeletedSincePosition(name, state)) {
         changes.add(ChangedLog.of(name, state));
       }
     }
     FeedPosition next = position.advanceTo(page.next(), throughSequence, shard.getHistoryMark());
     sendResult(changes, next, /* needsScan= */ next.scan() != null);
+  }
+
+  /** A name that only a staged fork has used is no change yet. */
+  private boolean isDeletedSincePosition(LogName name, LogState state) {
+    return shard.getStorage().getLogSequence(name) > position.sequence()
+        && (state.lastEntryNumber() > 0
+            || !ForkProperties.isStaged(shard.getStorage().getLogState(name).properties()));
   }
 
   private void sendResult(List<ChangedLog> changes, FeedPosition next, boolean needsScan) {

@@ -135,8 +135,10 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
       return;
     }
     String delay = request.includeDeleted() ? null : expireDueLogs(page.names());
-    if (delay == null) {
+    if (delay == null && request.includeDeleted()) {
       sendNames(page.names(), page.last());
+    } else if (delay == null) {
+      sendSurvivingNames(page);
     } else if (queue.tryRetainNames(page.names().size())) {
       shard.awaitCommits(
           committed -> {
@@ -152,11 +154,14 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
     }
   }
 
-  /** An empty page would not advance the client's cursor, so the query then scans again. */
+  /**
+   * Omits the expired logs and the staged forks. An empty page would not advance the client's
+   * cursor, so the query then scans again.
+   */
   private void sendSurvivingNames(NameRange.Page page) {
     List<LogName> names =
         page.names().stream()
-            .filter(name -> shard.getStorage().getLogState(name).exists())
+            .filter(name -> shard.getSealedLogs().getLogState(name).exists())
             .toList();
     if (names.isEmpty() && !page.last()) {
       setScanLimit(Math.min(SCAN_GROWTH_FACTOR * scanLimit, MAX_PAGE_NAMES));

@@ -4,6 +4,7 @@ import static io.gemlog.protocol.Checks.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.EventLoop;
@@ -152,6 +153,9 @@ final class LogFeed extends FairTask {
       recent.addAppend(append);
       roundDue = true;
       requestSteps();
+    } else if (change instanceof LogChange.Append append
+        && ForkProperties.hasStagedKey(append.propertyUpdates())) {
+      copySubscriptions().forEach(Subscription::readIfBehind); // A fork has been published.
     }
   }
 

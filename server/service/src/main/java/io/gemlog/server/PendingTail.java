@@ -2,10 +2,12 @@ package io.gemlog.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.shard.Change;
@@ -113,7 +115,7 @@ final class PendingTail {
 
   LogState getPendingState(LogName name) {
     LogState pendingState = pendingLogs.findState(name);
-    return pendingState == null ? sealedLogs.getLogState(name) : pendingState;
+    return pendingState == null ? sealedLogs.getStateWithStaging(name) : pendingState;
   }
 
   boolean isSealed(LogName name) {
@@ -128,9 +130,33 @@ final class PendingTail {
   LogState prepareState(Write write) {
     LogName name = write.name();
     LogState state = isSealed(name) ? getPendingState(name) : deleteIfExpired(name);
+    if (ForkProperties.isStaged(state.properties()) && !isSealed(name) && !belongsToFork(write)) {
+      return prepareStagedName(write, state);
+    }
     return PropertySummary.isPartial(state.properties())
         ? requireNonNull(findWriteState(write))
         : state;
+  }
+
+  private static boolean belongsToFork(Write write) {
+    return write.operation() instanceof WriteOperation.Fork
+        || ForkProperties.isStaged(write.condition().expectedProperties());
+  }
+
+  /** A write that may change the absent name deletes the staged fork, so no fork blocks a name. */
+  private LogState prepareStagedName(Write write, LogState staged) {
+    LogState absent = ForkProperties.hideIfStaged(staged);
+    WriteCondition condition = write.condition();
+    // A producer's gap can change an absent log although the condition is false.
+    boolean mayChange =
+        condition.isSatisfiedBy(absent)
+            || (!write.order().isEmpty()
+                && condition.existence() != WriteCondition.Existence.PRESENT);
+    if (!mayChange || write.isFencedBy(absent)) {
+      return absent;
+    }
+    appendDelete(write.name());
+    return getPendingState(write.name());
   }
 
   long getTimestampMillis(LogName name, LogState state) {

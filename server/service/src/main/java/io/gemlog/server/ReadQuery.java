@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.ReadRange;
+import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
@@ -124,6 +126,9 @@ final class ReadQuery extends Query<List<Entry>> {
     }
     List<String> keys = request.propertyKeys();
     LogProperties summary = shard.getStorage().getLogState(request.name()).properties();
+    if (ForkProperties.isStaged(summary)) {
+      return summary.selectKeys(List.of(WriterFence.KEY));
+    }
     return !keys.isEmpty() && PropertySummary.coversKeys(summary, keys)
         ? summary
         : shard.getStorage().findProperties(request.name());

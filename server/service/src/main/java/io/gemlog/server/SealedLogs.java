@@ -1,12 +1,13 @@
 package io.gemlog.server;
 
-import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.UnconfirmedLogNames;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
@@ -57,14 +58,22 @@ public final class SealedLogs {
     return recoveries.getSeal().isAfter(mark.getPosition());
   }
 
-  /** Returns the committed state that clients see. */
+  /** Returns the committed state that clients see. A sealed log may have lost its publication. */
   public LogState getLogState(LogName name) {
+    LogState state = getStateWithStaging(name);
+    return predatesSeal(name) ? state : ForkProperties.hideIfStaged(state);
+  }
+
+  /** Returns the committed state that the primary sees, which may be that of a staged fork. */
+  LogState getStateWithStaging(LogName name) {
     if (predatesSeal(name) && !isSealed(name)) {
       return getDeletedState(name);
     }
     // A delete of format 2 has stored no createdAfter.
     LogState state = storage.getLogState(name);
-    return state.exists() || state.lastEntryNumber() == 0 ? state : state.toDeleted();
+    return state.exists() || state.lastEntryNumber() == 0
+        ? state
+        : state.toDeleted().withProperties(state.properties());
   }
 
   /**
@@ -110,6 +119,12 @@ public final class SealedLogs {
         && write.operation() instanceof WriteOperation.Delete
         && write.condition().expectedLastEntryNumber() == WriteCondition.ANY_ENTRY_NUMBER
         && write.condition().isSatisfiedBy(state);
+  }
+
+  /** Returns whether a salvage would continue a lost log above its {@code entryNumber}. */
+  boolean coversEntryNumber(long entryNumber) {
+    return RecoveryHistory.countGaps(entryNumber)
+        <= RecoveryHistory.countGaps(recoveries.computeEntryNumberAfterLoss(0));
   }
 
   LogState getDeletedState(LogName name) {

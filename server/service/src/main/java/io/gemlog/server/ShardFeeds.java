@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -66,7 +67,9 @@ final class ShardFeeds implements CommitListener {
   @Override
   public void onCommit(LogChange change) {
     LogFeed feed = feeds.isEmpty() ? null : feeds.get(change.name());
-    if (feed != null) {
+    if (feed != null
+        && !(change instanceof LogChange.Append append
+            && ForkProperties.isStaged(append.propertyUpdates()))) {
       feed.onCommit(change, storage);
     }
   }

@@ -1,6 +1,8 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.WriterFence;
@@ -169,14 +171,21 @@ final class WriteApplier {
         : null;
   }
 
-  private static @Nullable String findForbiddenUpdate(Write write, LogState state) {
-    if (!(write.operation() instanceof WriteOperation.Append append)
-        || append.propertyUpdates().isEmpty()) {
+  private @Nullable String findForbiddenUpdate(Write write, LogState state) {
+    if (write.operation() instanceof WriteOperation.Fork fork
+        && !sealedLogs.coversEntryNumber(fork.firstEntryNumber())) {
+      return "firstEntryNumber=" + fork.firstEntryNumber() + " of the fork is too high";
+    }
+    LogProperties updates = write.operation().propertyUpdates();
+    if (updates.isEmpty()) {
       return null;
     }
-    return WriterFence.isUpdatedBy(append.propertyUpdates())
+    if (ForkProperties.hasStagedKey(updates)) {
+      return "only a fork changes property=" + ForkProperties.STAGED;
+    }
+    return WriterFence.isUpdatedBy(updates)
         ? "only a fence changes property=" + WriterFence.KEY
-        : new SnapshotCatalog(state.properties()).findForbiddenUpdate(append.propertyUpdates());
+        : new SnapshotCatalog(state.properties()).findForbiddenUpdate(updates);
   }
 
   private boolean hasPredecessorApplied(long clientId, Write write) {

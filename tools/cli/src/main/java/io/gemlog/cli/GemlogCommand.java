@@ -37,6 +37,7 @@ public final class GemlogCommand {
           "trim",
           "retain",
           "fence",
+          "fork",
           "snapshot",
           "delete",
           "list",
@@ -127,6 +128,7 @@ public final class GemlogCommand {
       case "append" -> new AppendCommand();
       case "read" -> new ReadCommand();
       case "fence" -> new FenceCommand();
+      case "fork" -> new ForkCommand();
       case "retain" -> new RetainCommand();
       case "snapshot" -> new SnapshotCommand();
       case "trim" -> new TrimCommand();

@@ -297,7 +297,7 @@ final class HttpAcceptanceTest {
 
   @Test
   void unsupportedAndMalformedRequestsAreRefused() {
-    assertError(api.send("PUT", path, "", "Stream-Forked-From", "/v1/stream/a"), 400, "forks");
+    assertError(api.send("PUT", path, "", "Stream-Forked-From", "a"), 400, "/v1/stream/NAME");
     assertError(api.send("PUT", "/v1/stream/__ds/subscriptions/a", "{}"), 400, "webhooks");
     assertError(api.send("PUT", "/v1/stream/%FF", ""), 400, "UTF-8");
     assertError(api.send("PUT", "/v1/stream/" + "n".repeat(513), ""), 400, "513", "512");

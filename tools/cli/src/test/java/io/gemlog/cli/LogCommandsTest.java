@@ -42,6 +42,15 @@ final class LogCommandsTest {
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
   @Test
+  void forkCopiesEntriesToAnUnusedName() {
+    appendInput("trunk", "a\nb\nc\n").assertSuccess();
+
+    assertThat(runCommand("fork", "trunk", "branch", "--at=2").lines()).containsExactly("2");
+    assertThat(runCommand("read", "branch").lines()).containsExactly("a", "b");
+    CLUSTER.runCommand("fork", "trunk", "branch").assertFailure(3, "log=branch exists");
+  }
+
+  @Test
   void snapshotsAreStoredListedAndDiscarded() throws Exception {
     appendInput("state", "a\nb\nc\n").assertSuccess();
     byte[] data = {0, '\n', -1};

@@ -20,7 +20,7 @@ final class VerifyCommandTest {
 
     assertThat(result.output())
         .asString()
-        .contains("PASSED", "Checked 27 of 27 promises")
+        .contains("PASSED", "Checked 28 of 28 promises")
         .containsPattern("[1-9]\\d* entries above 100 kB")
         .containsPattern("clocks from -(59\\d|60\\d) s to \\+(59\\d|60\\d) s")
         .containsPattern("up to [0-2] s behind and [0-2] s ahead");

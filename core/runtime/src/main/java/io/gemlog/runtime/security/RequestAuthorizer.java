@@ -2,7 +2,9 @@ package io.gemlog.runtime.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -170,7 +172,8 @@ public final class RequestAuthorizer implements ConnectionHandler {
 
   /**
    * An append that also updates properties, as one with an order does, needs both operations. An
-   * import needs admin and manage. A snapshot needs append, or manage if it is confirmed.
+   * import needs admin and manage. A snapshot needs append, or manage if it is confirmed. A fork
+   * needs append, and manage for properties that it cannot inherit.
    */
   private @Nullable Refusal findWriteDenial(Write write) {
     boolean imports =
@@ -183,6 +186,13 @@ public final class RequestAuthorizer implements ConnectionHandler {
         && !put.confirmed()
         && !imports) {
       return findLogDenial(write.requestId(), Operation.APPEND, write.name());
+    }
+    if (write.operation() instanceof WriteOperation.Fork fork) {
+      Refusal denial = findLogDenial(write.requestId(), Operation.APPEND, write.name());
+      LogProperties updates = fork.propertyUpdates();
+      if (denial != null || updates.selectKeys(ForkProperties.INHERITED_KEYS).equals(updates)) {
+        return denial;
+      }
     }
     if (write.operation() instanceof WriteOperation.Append append) {
       boolean hasUpdates = !append.propertyUpdates().isEmpty() || !write.order().isEmpty();

@@ -6,11 +6,14 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
 import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.TrimmedException;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
@@ -20,6 +23,7 @@ import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** PUT: creates a log, or confirms that it exists with the same configuration. */
+/** PUT: creates a log or a fork, or confirms that it exists with the same configuration. */
 final class CreateRequest extends WriteRequest {
   /** The properties that must be equal for a repeated PUT to succeed. */
   private static final List<String> CONFIGURATION_KEYS =
@@ -46,7 +50,9 @@ final class CreateRequest extends WriteRequest {
   private final LogProperties retention;
   private final LogProperties properties;
   private final List<byte[]> entries;
+  private final @Nullable ForkSource source;
   private @Nullable FencedException fence;
+  private @Nullable ConflictException forkConflict;
 
   /** {@code mark} is the update that declares the log snapshotted, or empty. */
   CreateRequest(
@@ -54,11 +60,10 @@ final class CreateRequest extends WriteRequest {
       Exchange exchange,
       String log,
       BodySplitter splitter,
-      LogProperties mark) {
+      LogProperties mark,
+      @Nullable ForkSource source) {
     super(client, exchange, log);
-    if (exchange.findHeader(StreamHeaders.FORKED_FROM) != null) {
-      throw StreamErrors.createUnsupported("forks (Stream-Forked-From)");
-    }
+    this.source = source;
     if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null
         || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
       throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on PUT");
@@ -66,16 +71,14 @@ final class CreateRequest extends WriteRequest {
     if ("length-prefixed".equals(exchange.findParameter("format"))) {
       throw StreamErrors.createUnsupported("format=length-prefixed on PUT");
     }
-    String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
-    this.contentType =
-        header == null || header.isEmpty() ? ContentType.DEFAULT : ContentType.parse(header);
-    if (!contentType.isValid()) {
-      throw HttpError.ofInvalid(
-          "Content-Type=\"" + header + "\" is not TYPE/SUBTYPE, or is too long");
-    }
+    this.contentType = selectContentType(exchange, source);
     this.closing = StreamHeaders.requestsClose(exchange);
     Map<String, String> values = new TreeMap<>();
     addExpiry(exchange, values);
+    LogProperties inherited =
+        source == null
+            ? LogProperties.EMPTY
+            : source.getOrigin().merge(values.isEmpty() ? source.getExpiry() : LogProperties.EMPTY);
     if (closing) {
       values.put(LifecycleProperties.CLOSED, "true");
     }
@@ -85,8 +88,25 @@ final class CreateRequest extends WriteRequest {
     }
     contentType.addProperties(values);
     values.values().removeIf(String::isEmpty);
-    this.properties = LogProperties.of(values).merge(retention).merge(mark);
+    this.properties = LogProperties.of(values).merge(retention).merge(mark).merge(inherited);
     this.entries = replaceBody(splitter.splitBody(contentType, getUnencodedBody(exchange)));
+  }
+
+  private static ContentType selectContentType(Exchange exchange, @Nullable ForkSource source) {
+    String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
+    ContentType inherited = source == null ? ContentType.DEFAULT : source.getContentType();
+    ContentType type = header == null || header.isEmpty() ? inherited : ContentType.parse(header);
+    if (!type.isValid()) {
+      throw HttpError.ofInvalid(
+          "Content-Type=\"" + header + "\" is not TYPE/SUBTYPE, or is too long");
+    }
+    if (source != null && !type.mediaType().equals(inherited.mediaType())) {
+      throw new HttpError(
+          CONFLICT,
+          "configuration-mismatch",
+          "Content-Type=\"%s\" is not the source's \"%s\"".formatted(header, inherited));
+    }
+    return source == null ? type : inherited;
   }
 
   /** Creates an empty log with {@code properties}, or fails with a conflict if it exists. */
@@ -119,7 +139,8 @@ final class CreateRequest extends WriteRequest {
 
   @Override
   void start() {
-    if (exchange.getAuthorization().permitsLog(Operation.APPEND, log)) {
+    // The repetition of a fork would read the source only to conflict.
+    if (source == null && exchange.getAuthorization().permitsLog(Operation.APPEND, log)) {
       createLog();
     } else {
       readState();
@@ -128,9 +149,21 @@ final class CreateRequest extends WriteRequest {
 
   private void createLog() {
     exchange.getAuthorization().checkLog(Operation.APPEND, log);
+    WriteCondition condition =
+        IF_ABSENT
+            .withExpectedProperties(ForkLinks.UNLINKED)
+            .withWriterEpoch(precondition.writerEpoch);
     awaitAttempt(
-        client.appendBatchIf(
-            log, IF_ABSENT.withWriterEpoch(precondition.writerEpoch), entries, properties));
+        source == null
+            ? client.appendBatchIf(log, condition, entries, properties)
+            : source.createFork(log, precondition.writerEpoch, entries, properties));
+  }
+
+  @Override
+  List<String> getStateKeys() {
+    return source == null
+        ? super.getStateKeys()
+        : Stream.concat(super.getStateKeys().stream(), Stream.of(ForkProperties.ORIGIN)).toList();
   }
 
   /** Confirming an existing log is no write, and needs no epoch. */
@@ -138,6 +171,11 @@ final class CreateRequest extends WriteRequest {
   void handleFailure(Throwable failure) {
     if (failure instanceof FencedException fenced) {
       fence = fenced;
+      readState();
+    } else if (failure instanceof TrimmedException removal) {
+      exchange.fail(StreamErrors.createRemoved(removal));
+    } else if (source != null && failure instanceof ConflictException conflict) {
+      forkConflict = conflict;
       readState();
     } else {
       super.handleFailure(failure);
@@ -151,15 +189,17 @@ final class CreateRequest extends WriteRequest {
       return;
     }
     if (!state.exists()) {
-      createLog();
+      handleAbsence(state);
       return;
     }
     if ("*".equals(exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH))) {
       throw new HttpError(PRECONDITION_FAILED, "precondition-failed", "log=" + log + " exists");
     }
-    // A request without a limit, such as that of a stock client, accepts any.
-    for (String key :
-        Stream.concat(CONFIGURATION_KEYS.stream(), retention.values().keySet().stream()).toList()) {
+    // A request without a limit or a source, such as that of a stock client, accepts any.
+    List<String> keys = new ArrayList<>(CONFIGURATION_KEYS);
+    keys.addAll(retention.values().keySet());
+    keys.addAll(source == null ? List.of() : List.of(ForkProperties.ORIGIN));
+    for (String key : keys) {
       String stored = state.properties().getValue(key);
       if (!stored.equals(properties.getValue(key))) {
         String message =
@@ -175,6 +215,25 @@ final class CreateRequest extends WriteRequest {
                 OK,
                 createHeaders(
                     ContentType.of(state), precondition.getCursor(state.lastEntryNumber()))));
+  }
+
+  private void handleAbsence(LogState state) {
+    if (forkConflict != null) {
+      throw new HttpError(CONFLICT, "name-used", String.valueOf(forkConflict.getMessage()));
+    }
+    if (!ForkLinks.isReserved(state)) {
+      createLog();
+      return;
+    }
+    exchange.await(
+        new ForkLinks(client).confirmReservation(log),
+        reserved -> {
+          if (reserved) {
+            throw new HttpError(
+                CONFLICT, "name-reserved", "log=" + log + " was deleted, and still has forks");
+          }
+          createLog();
+        });
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.http.transport.Route;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogIdentity;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.runtime.EventLoop;
@@ -30,10 +31,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of the Durable Streams protocol and of Gemlog's extensions. Owned by the loop. */
 public final class StreamApi {
-  private static final String STREAM_PREFIX = "/v1/stream/";
+  static final String STREAM_PREFIX = "/v1/stream/";
   private static final String TRIM_PREFIX = "/v1/trim/";
   private static final String PRESENCE_PREFIX = "/v1/presence/";
   private static final String RETENTION_PREFIX = "/v1/retention/";
@@ -62,6 +64,7 @@ public final class StreamApi {
   private final FeedApi feed;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
+  private final PageMemory memory;
   private final GemlogClient bulkClient;
   private final long longPollTimeoutNanos;
   private final long sseLifetimeNanos;
@@ -84,6 +87,7 @@ public final class StreamApi {
       PageMemory memory) {
     this.client = client;
     this.bulkClient = bulkClient;
+    this.memory = memory;
     this.operationTimeoutNanos = settings.get(HttpSettings.OPERATION_TIMEOUT);
     this.producerClient =
         client.withTimeout(Duration.ofNanos(PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
@@ -193,17 +197,8 @@ public final class StreamApi {
               client.readWithProperties(log, 1, 0, 1, PropertySummary.STORED_KEYS),
               slice -> describeLog(exchange, log, slice));
       case "PUT" ->
-          BodySplitter.prepareSplitter(
-              exchange,
-              jsonWorker,
-              splitter ->
-                  new CreateRequest(
-                          client,
-                          exchange,
-                          log,
-                          splitter,
-                          yjsRequests.selectSnapshottedUpdate(exchange, log))
-                      .startUnlessDisconnected());
+          ForkSource.resolveSource(
+              bulkClient, memory, exchange, source -> createLog(exchange, log, source));
       case "DELETE" ->
           new RemoveRequest(
                   client,
@@ -213,6 +208,16 @@ public final class StreamApi {
               .startUnlessDisconnected();
       default -> throw new IllegalStateException("unchecked method=" + exchange.getMethod());
     }
+  }
+
+  private void createLog(Exchange exchange, String log, @Nullable ForkSource source) {
+    LogProperties mark = yjsRequests.selectSnapshottedUpdate(exchange, log);
+    BodySplitter.prepareSplitter(
+        exchange,
+        jsonWorker,
+        splitter ->
+            new CreateRequest(client, exchange, log, splitter, mark, source)
+                .startUnlessDisconnected());
   }
 
   private void appendToLog(Exchange exchange, String log) {

@@ -22,6 +22,9 @@ final class StreamErrors {
   private StreamErrors() {}
 
   static void checkExists(String log, LogState state) {
+    if (ForkLinks.isReserved(state)) {
+      throw new HttpError(GONE, "deleted", "log=" + log + " was deleted, and has forks");
+    }
     if (!state.exists()) {
       throw new HttpError(NOT_FOUND, "not-found", "log=" + log + " does not exist");
     }

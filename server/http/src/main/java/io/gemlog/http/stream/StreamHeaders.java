@@ -22,6 +22,8 @@ final class StreamHeaders {
   static final AsciiString TTL = AsciiString.cached("stream-ttl");
   static final AsciiString EXPIRES_AT = AsciiString.cached("stream-expires-at");
   static final AsciiString FORKED_FROM = AsciiString.cached("stream-forked-from");
+  static final AsciiString FORK_OFFSET = AsciiString.cached("stream-fork-offset");
+  static final AsciiString FORK_SUB_OFFSET = AsciiString.cached("stream-fork-sub-offset");
   static final AsciiString SSE_DATA_ENCODING = AsciiString.cached("stream-sse-data-encoding");
   static final AsciiString PRODUCER_ID = AsciiString.cached("producer-id");
   static final AsciiString PRODUCER_EPOCH = AsciiString.cached("producer-epoch");

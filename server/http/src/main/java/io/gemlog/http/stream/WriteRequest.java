@@ -87,8 +87,13 @@ abstract sealed class WriteRequest
   final void readState() {
     countAttempt();
     exchange.await(
-        client.readWithProperties(log, 1, 0, 1, PropertySummary.STORED_KEYS),
+        client.readWithProperties(log, 1, 0, 1, getStateKeys()),
         slice -> precondition.checkSlice(client, slice, this::handleState, this::readState));
+  }
+
+  /** Returns the properties that {@link #handleState} needs. */
+  List<String> getStateKeys() {
+    return PropertySummary.STORED_KEYS;
   }
 
   /** Runs the {@code response} to a request that succeeds without a write, which restarts a TTL. */

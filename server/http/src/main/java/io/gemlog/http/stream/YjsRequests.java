@@ -140,8 +140,8 @@ final class YjsRequests {
   static CompletableFuture<Acknowledgment> deleteWithAwareness(
       GemlogClient client, String log, WriteCondition condition) {
     String awarenessLog = formatAwarenessLog(log, DEFAULT_AWARENESS);
-    return client
-        .deleteIf(log, condition)
+    return new ForkLinks(client)
+        .deleteLog(log, condition)
         .thenCompose(
             acknowledgment ->
                 client

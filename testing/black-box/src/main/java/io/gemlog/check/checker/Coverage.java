@@ -53,9 +53,10 @@ public record Coverage(Map<Promise, String> gaps) {
               history,
               read -> read.outcome() instanceof Outcome.Property,
               "no read of properties succeeded");
-      case SNAPSHOTS -> require(!history.snapshotChecks().isEmpty(), "no snapshot was compared");
-      case CHANGE_FEED -> require(!history.feedChecks().isEmpty(), "no change was compared");
-      case TENANTS -> require(!history.tenantChecks().isEmpty(), "no tenant was compared");
+      case SNAPSHOTS, CHANGE_FEED, TENANTS, FORKS ->
+          require(
+              history.modelChecks().stream().anyMatch(check -> check.promise() == promise),
+              "nothing was compared");
       case COPY_COUNT ->
           requireOperation(
               history,

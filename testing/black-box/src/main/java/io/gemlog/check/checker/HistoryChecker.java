@@ -50,15 +50,9 @@ public final class HistoryChecker {
               listingCheck.addLog(log);
             });
     history.operations().forEach(listingCheck::checkListing);
-    history.snapshotChecks().stream()
+    history.modelChecks().stream()
         .filter(check -> check.violation() != null)
-        .forEach(check -> violations.addViolation(Promise.SNAPSHOTS, check.log(), "%s", check));
-    history.feedChecks().stream()
-        .filter(check -> check.violation() != null)
-        .forEach(check -> violations.addViolation(Promise.CHANGE_FEED, check.log(), "%s", check));
-    history.tenantChecks().stream()
-        .filter(check -> check.violation() != null)
-        .forEach(check -> violations.addViolation(Promise.TENANTS, check.prefix(), "%s", check));
+        .forEach(check -> violations.addViolation(check.promise(), check.log(), "%s", check));
     history.faults().forEach(fault -> checkFault(fault, history.operations(), violations));
     history
         .operations()

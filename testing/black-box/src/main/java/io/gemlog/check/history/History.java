@@ -11,8 +11,6 @@ import java.util.List;
 public record History(
     List<Operation> operations,
     List<SubscriptionTrace> subscriptions,
-    List<SnapshotCheck> snapshotChecks,
-    List<FeedCheck> feedChecks,
-    List<TenantCheck> tenantChecks,
+    List<ModelCheck> modelChecks,
     List<FaultWindow> faults,
     long finalReadNanos) {}

@@ -1,6 +1,7 @@
 package io.gemlog.check.workload;
 
-import io.gemlog.check.history.FeedCheck;
+import io.gemlog.check.checker.Promise;
+import io.gemlog.check.history.ModelCheck;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.LogName;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,7 +38,7 @@ public final class FeedUser {
   private final Supplier<String> logSampler;
   private final Predicate<RejectedException> isJustified;
   private final RandomGenerator random;
-  private final Consumer<FeedCheck> onChecked;
+  private final Consumer<ModelCheck> onChecked;
   private final Map<String, ChangedLog> index = new HashMap<>();
 
   /** The latest is last. */
@@ -60,7 +60,7 @@ public final class FeedUser {
       Supplier<String> logSampler,
       Predicate<RejectedException> isJustified,
       RandomGenerator random,
-      Consumer<FeedCheck> onChecked) {
+      Consumer<ModelCheck> onChecked) {
     this.client = client;
     this.request = request;
     this.logSampler = logSampler;
@@ -121,7 +121,8 @@ public final class FeedUser {
   }
 
   private boolean isSelected(String log) {
-    return log.startsWith(request.prefix()) && request.getPartitionRange().containsName(LogName.of(log));
+    return log.startsWith(request.prefix())
+        && request.getPartitionRange().containsName(LogName.of(log));
   }
 
   /** Returns whether {@code later} is {@code earlier}, or may follow it. */
@@ -188,7 +189,7 @@ public final class FeedUser {
     for (ChangedLog state : List.copyOf(awaitedStates)) {
       if (reaches(index.get(state.log()), state)) {
         awaitedStates.remove(state);
-        onChecked.accept(new FeedCheck(state.log(), null));
+        onChecked.accept(new ModelCheck(Promise.CHANGE_FEED, state.log(), null));
       }
     }
     if (awaitedStates.isEmpty()) {
@@ -197,7 +198,7 @@ public final class FeedUser {
   }
 
   private synchronized @Nullable Void handleFailure(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = SnapshotUser.unwrapFailure(failure);
     if (!(cause instanceof RejectedException rejection)) {
       reportViolation(request.prefix(), "the feed failed with " + cause);
       return null;
@@ -217,7 +218,7 @@ public final class FeedUser {
   }
 
   private void reportViolation(String log, String violation) {
-    onChecked.accept(new FeedCheck(log, violation));
+    onChecked.accept(new ModelCheck(Promise.CHANGE_FEED, log, violation));
   }
 
   private final class LiveFeed implements Flow.Subscriber<FeedPage> {

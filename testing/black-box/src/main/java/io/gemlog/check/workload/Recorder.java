@@ -1,13 +1,11 @@
 package io.gemlog.check.workload;
 
 import io.gemlog.check.history.FaultWindow;
-import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.History;
+import io.gemlog.check.history.ModelCheck;
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
-import io.gemlog.check.history.SnapshotCheck;
-import io.gemlog.check.history.TenantCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -28,9 +26,7 @@ public final class Recorder {
   private final AtomicInteger lastHttpClientId = new AtomicInteger();
   private final Queue<CompletableFuture<Operation>> operations = new ConcurrentLinkedQueue<>();
   private final Queue<RecordingSubscriber> subscribers = new ConcurrentLinkedQueue<>();
-  private final Queue<SnapshotCheck> snapshotChecks = new ConcurrentLinkedQueue<>();
-  private final Queue<TenantCheck> tenantChecks = new ConcurrentLinkedQueue<>();
-  private final Queue<FeedCheck> feedChecks = new ConcurrentLinkedQueue<>();
+  private final Queue<ModelCheck> modelChecks = new ConcurrentLinkedQueue<>();
 
   /** Returns the time since the start of the history. */
   public long getTimeNanos() {
@@ -70,16 +66,8 @@ public final class Recorder {
     return subscriber;
   }
 
-  void recordSnapshotCheck(SnapshotCheck check) {
-    snapshotChecks.add(check);
-  }
-
-  void recordFeedCheck(FeedCheck check) {
-    feedChecks.add(check);
-  }
-
-  void recordTenantCheck(TenantCheck check) {
-    tenantChecks.add(check);
+  void recordModelCheck(ModelCheck check) {
+    modelChecks.add(check);
   }
 
   List<RecordingSubscriber> getSubscribers() {
@@ -95,9 +83,7 @@ public final class Recorder {
     return new History(
         awaitOperations(),
         subscribers.stream().map(RecordingSubscriber::getTrace).toList(),
-        List.copyOf(snapshotChecks),
-        List.copyOf(feedChecks),
-        List.copyOf(tenantChecks),
+        List.copyOf(modelChecks),
         faults,
         finalReadNanos);
   }

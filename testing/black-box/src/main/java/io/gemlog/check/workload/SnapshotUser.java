@@ -1,6 +1,7 @@
 package io.gemlog.check.workload;
 
-import io.gemlog.check.history.SnapshotCheck;
+import io.gemlog.check.checker.Promise;
+import io.gemlog.check.history.ModelCheck;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.FencedException;
@@ -44,7 +45,7 @@ public final class SnapshotUser {
   private final String log;
   private final int maxSnapshotBytes;
   private final RandomGenerator random;
-  private final Consumer<SnapshotCheck> onChecked;
+  private final Consumer<ModelCheck> onChecked;
 
   /** There are two after a write with an unknown outcome. */
   private final List<SnapshotModel> possibleModels = new ArrayList<>(List.of(SnapshotModel.ABSENT));
@@ -64,7 +65,7 @@ public final class SnapshotUser {
       String log,
       int maxSnapshotBytes,
       RandomGenerator random,
-      Consumer<SnapshotCheck> onChecked) {
+      Consumer<ModelCheck> onChecked) {
     this.client = client;
     this.log = log;
     this.maxSnapshotBytes = maxSnapshotBytes;
@@ -93,7 +94,7 @@ public final class SnapshotUser {
         && rejection.getReason() != RejectedException.Reason.INVALID) {
       sealed |= rejection.getReason() == RejectedException.Reason.SEALED;
     } else if (!(cause instanceof OutcomeUnknownException)) {
-      onChecked.accept(new SnapshotCheck(log, cause.toString()));
+      onChecked.accept(new ModelCheck(Promise.SNAPSHOTS, log, cause.toString()));
     }
   }
 
@@ -206,7 +207,7 @@ public final class SnapshotUser {
                       actual -> {
                         compareSnapshot(actual, expected);
                         checkedState = state;
-                        onChecked.accept(new SnapshotCheck(log, null));
+                        onChecked.accept(new ModelCheck(Promise.SNAPSHOTS, log, null));
                       });
             });
   }

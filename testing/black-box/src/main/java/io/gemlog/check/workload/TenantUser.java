@@ -2,7 +2,8 @@ package io.gemlog.check.workload;
 
 import static io.gemlog.check.workload.SnapshotUser.unwrapFailure;
 
-import io.gemlog.check.history.TenantCheck;
+import io.gemlog.check.checker.Promise;
+import io.gemlog.check.history.ModelCheck;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.RejectedException;
@@ -44,7 +45,7 @@ public final class TenantUser {
   private final String neighbor;
   private final BooleanSupplier salvaged;
   private final RandomGenerator random;
-  private final Consumer<TenantCheck> onChecked;
+  private final Consumer<ModelCheck> onChecked;
   private final List<String> names = new ArrayList<>();
   private final Set<String> expectedLogs = new TreeSet<>();
 
@@ -65,7 +66,7 @@ public final class TenantUser {
       String stem,
       BooleanSupplier salvaged,
       RandomGenerator random,
-      Consumer<TenantCheck> onChecked) {
+      Consumer<ModelCheck> onChecked) {
     this.client = client;
     this.tenants = tenants;
     this.stem = stem;
@@ -173,7 +174,7 @@ public final class TenantUser {
               if (!actual.equals(expected)) {
                 throw new AssertionError("found logs=" + actual + ", expected " + expected);
               }
-              onChecked.accept(new TenantCheck(prefix, null));
+              onChecked.accept(new ModelCheck(Promise.TENANTS, prefix, null));
               return logs.stream().filter(log -> log.startsWith(prefix)).toList();
             });
   }
@@ -254,7 +255,7 @@ public final class TenantUser {
               && !(cause instanceof OutcomeUnknownException)
               && (!(cause instanceof RejectedException)
                   || hasReason(cause, Set.of(Reason.INVALID)))) {
-            onChecked.accept(new TenantCheck(prefix, cause.toString()));
+            onChecked.accept(new ModelCheck(Promise.TENANTS, prefix, cause.toString()));
           }
           return null;
         });

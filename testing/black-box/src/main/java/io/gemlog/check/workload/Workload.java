@@ -9,12 +9,12 @@ import static io.gemlog.check.workload.Profile.READER;
 import static io.gemlog.check.workload.Profile.SOLE_WRITER;
 import static io.gemlog.check.workload.Profile.TRIMMER;
 
+import io.gemlog.check.checker.Promise;
 import io.gemlog.check.history.FaultWindow;
-import io.gemlog.check.history.FeedCheck;
 import io.gemlog.check.history.History;
+import io.gemlog.check.history.ModelCheck;
 import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Request;
-import io.gemlog.check.history.TenantCheck;
 import io.gemlog.check.workload.LogUser.Action;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.admin.TenantAdmin;
@@ -67,6 +67,10 @@ public final class Workload implements AutoCloseable {
   private static final int HISTORY_LOG_COUNT = 4;
   private static final int SNAPSHOT_LOG_COUNT = 2;
   private static final int MAX_SNAPSHOT_BYTES = 64 << 10;
+
+  /** Most forks then exceed one page. */
+  private static final int MAX_FORKED_ENTRY_BYTES = 192 << 10;
+
   private static final Duration FLOOD_PAUSE = Duration.ofSeconds(10);
   private static final Duration OVERSIZED_BATCH_PAUSE = Duration.ofSeconds(2);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -150,9 +154,17 @@ public final class Workload implements AutoCloseable {
               prefix.replaceFirst("/$", "-snapshots/") + index,
               MAX_SNAPSHOT_BYTES,
               seeds.split(),
-              recorder::recordSnapshotCheck);
+              recorder::recordModelCheck);
       startLoop(SHORT_LOG_PAUSE, _ -> snapshotUser.performStep().join());
     }
+    var forkUser =
+        new ForkUser(
+            clients.get(2).client(),
+            prefix.replaceFirst("/$", "-forks"),
+            MAX_FORKED_ENTRY_BYTES,
+            seeds.split(),
+            recorder::recordModelCheck);
+    startLoop(LISTING_PAUSE, _ -> forkUser.performStep().join());
     startFeedUser(FeedRequest.ofPrefix(prefix), shortLogCount);
     startFeedUser(FeedRequest.ofPrefix(prefix + "short/").withPartition(1, 2), shortLogCount);
   }
@@ -172,7 +184,7 @@ public final class Workload implements AutoCloseable {
             logSampler,
             _ -> false,
             random,
-            recorder::recordFeedCheck);
+            recorder::recordModelCheck);
     startLoop(SHORT_LOG_PAUSE, _ -> awaitFeedStep(user));
   }
 
@@ -182,7 +194,8 @@ public final class Workload implements AutoCloseable {
         .completeOnTimeout(null, Recorder.OUTCOME_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
         .join();
     for (ChangedLog state : user.listAwaitedStates()) {
-      recorder.recordFeedCheck(new FeedCheck(state.log(), "a subscription lacks " + state));
+      recorder.recordModelCheck(
+          new ModelCheck(Promise.CHANGE_FEED, state.log(), "a subscription lacks " + state));
     }
   }
 
@@ -196,7 +209,7 @@ public final class Workload implements AutoCloseable {
             stem,
             () -> false,
             seeds.split(),
-            recorder::recordTenantCheck);
+            recorder::recordModelCheck);
     startLoop(SHORT_LOG_PAUSE, _ -> user.performStep().join());
     loops.add(loops.removeLast().thenRun(() -> awaitSettledUsage(user, stem)));
   }
@@ -208,7 +221,7 @@ public final class Workload implements AutoCloseable {
       LockSupport.parkNanos(SHORT_LOG_PAUSE.toNanos());
     }
     if (user.findUnsettledReason() != null) {
-      recorder.recordTenantCheck(new TenantCheck(stem, user.findUnsettledReason()));
+      recorder.recordModelCheck(new ModelCheck(Promise.TENANTS, stem, user.findUnsettledReason()));
     }
   }
 

@@ -106,8 +106,7 @@ final class HistoryBuilder {
   }
 
   History createHistory(long finalReadNanos) {
-    return new History(
-        operations, subscriptions, List.of(), List.of(), List.of(), faults, finalReadNanos);
+    return new History(operations, subscriptions, List.of(), faults, finalReadNanos);
   }
 
   List<Promise> checkWithFinalRead(Outcome outcome) {

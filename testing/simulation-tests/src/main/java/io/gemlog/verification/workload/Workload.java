@@ -2,10 +2,12 @@ package io.gemlog.verification.workload;
 
 import static io.gemlog.protocol.WriteCondition.ANY_ENTRY_NUMBER;
 
-import io.gemlog.check.history.SnapshotCheck;
+import io.gemlog.check.history.ModelCheck;
 import io.gemlog.check.workload.FeedUser;
+import io.gemlog.check.workload.ForkUser;
 import io.gemlog.check.workload.SnapshotUser;
 import io.gemlog.check.workload.TenantUser;
+import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.Address;
@@ -113,6 +115,9 @@ public final class Workload {
       runOperations(index);
     }
     startSnapshotUser(choices.drawElement(machines).getProcess());
+    if (choices.drawBoolean(0.3)) {
+      startForkUser(choices.drawElement(machines).getProcess());
+    }
     for (int remaining = choices.drawInt(0, 2); remaining > 0; remaining--) {
       startFeedUser(choices.drawElement(machines).getProcess());
     }
@@ -121,10 +126,8 @@ public final class Workload {
     }
   }
 
-  private GemlogClient createPlainClient(SimulatedProcess process) {
-    return GemlogClient.builder(bootstrapAddresses)
-        .timeout(choices.drawMillis(300, 15_000))
-        .build(process, process.getNetwork());
+  private ClientBuilder createPlainBuilder() {
+    return GemlogClient.builder(bootstrapAddresses).timeout(choices.drawMillis(300, 15_000));
   }
 
   private void startFeedUser(SimulatedProcess process) {
@@ -134,15 +137,12 @@ public final class Workload {
             .withPartition(choices.drawInt(0, partitionCount - 1), partitionCount);
     FeedUser user =
         new FeedUser(
-            createPlainClient(process),
+            createPlainBuilder().build(process, process.getNetwork()),
             request,
             () -> choices.drawSkewedElement(logs).getName(),
             _ -> anyShardSalvaged,
             choices.random(),
-            check ->
-                Callbacks.runChecks(
-                    simulation,
-                    () -> Invariant.CHANGE_FEED.check(check.violation() == null, "%s", check)));
+            this::checkModel);
     feedUsers.add(user);
     runSteps(process, user::performStep);
   }
@@ -151,16 +151,13 @@ public final class Workload {
     Duration timeout = choices.drawMillis(5_000, 15_000);
     TenantUser user =
         new TenantUser(
-            createPlainClient(process),
+            createPlainBuilder().build(process, process.getNetwork()),
             new AdminClient(process, process.getNetwork(), bootstrapAddresses, timeout)
                 .getTenants(),
             "tenant",
             () -> anyShardSalvaged,
             choices.random(),
-            check ->
-                Callbacks.runChecks(
-                    simulation,
-                    () -> Invariant.TENANTS.check(check.violation() == null, "%s", check)));
+            this::checkModel);
     tenantUser = user;
     runTenantSteps(process, user);
   }
@@ -179,19 +176,31 @@ public final class Workload {
     }
   }
 
+  /** Each promise that a user checks by itself has an invariant of its name. */
+  private void checkModel(ModelCheck check) {
+    Invariant invariant = Invariant.valueOf(check.promise().name());
+    Callbacks.runChecks(simulation, () -> invariant.check(check.violation() == null, "%s", check));
+  }
+
+  /** With small pages, most forks are staged. */
+  private void startForkUser(SimulatedProcess process) {
+    GemlogClient client =
+        createPlainBuilder()
+            .maxResultBytes(choices.drawLogUniform(1, 20 * maxFillerBytes))
+            .build(process, process.getNetwork());
+    var user = new ForkUser(client, "forks", maxFillerBytes, choices.random(), this::checkModel);
+    runSteps(process, user::performStep);
+  }
+
   /** Permits the change feed to be sealed, and to refuse its cursors. */
   public void recordSalvage() {
     anyShardSalvaged = true;
   }
 
   private void startSnapshotUser(SimulatedProcess process) {
-    GemlogClient client = createPlainClient(process);
-    Consumer<SnapshotCheck> checker =
-        check ->
-            Callbacks.runChecks(
-                simulation,
-                () -> Invariant.SNAPSHOTS.check(check.violation() == null, "%s", check));
-    var user = new SnapshotUser(client, "snapshots", maxFillerBytes, choices.random(), checker);
+    GemlogClient client = createPlainBuilder().build(process, process.getNetwork());
+    var user =
+        new SnapshotUser(client, "snapshots", maxFillerBytes, choices.random(), this::checkModel);
     runSteps(process, user::performStep);
   }
 

@@ -1,0 +1,37 @@
+# The change feed
+
+A consumer needs every change under a prefix, at a cost that follows the changes. A server without consumers must pay nothing. [docs/changes.md](../docs/changes.md) has the behavior.
+
+## Derived from the storage
+
+| Option | Verdict |
+|---|---|
+| A log of changes for each prefix | Rejected. It doubles every write, across shards. |
+| A ring of recent names at each primary | Rejected. Every append pays for it, a failover loses it, and a consumer that falls behind must list everything. |
+| A scan of the index for sequences above the cursor | Rejected. Its cost follows the number of logs, and the index has no names. |
+| The memtables and runs, which already have sequences | Chosen. Nothing is added to a write, every replica can answer after a failover, and a cursor never expires. |
+
+`ChangeSearch` walks the rows of a memtable backward from the newest, on the loop, until it reaches the cursor. An older cursor goes to a worker, which skips the runs and blocks whose highest sequence is not above it. The query reports the current state of each name that it finds, so changes coalesce and a repeated page is harmless.
+
+A deleted name keeps its row, so the feed cannot miss a delete. If the storage ever forgets deleted names, a cursor below the highest forgotten sequence must get 410.
+
+## The cursor
+
+A position is a hash range and a sequence, not a shard number. After a split, both children continue the parent's sequence, so the client divides the range and needs no table of ancestors. A partition is a hash range too. Each position has the history mark of its shard, so a salvage or a restore gives 410 instead of a silent gap.
+
+The positions are encoded by column and deflated: about 480 characters for 120 shards under load.
+
+A feed without a cursor first fixes the sequence of every shard, and then lists. Otherwise a consumer could process a page, lose its cursor, and never hear that one of those logs was deleted before its second attempt. The point at which a scan continues never contains a name outside the prefix, because a token's holder can decode the cursor.
+
+## Three kinds of request
+
+| Mode | Purpose |
+|---|---|
+| Probe | Answers from memory, or says that a scan is needed. A poll probes all shards at once. |
+| Scan | Reads the disk, in the queue of the listings. |
+| Watch | Waits for the first commit under the prefix. Its position advances past commits under other prefixes, so a quiet prefix on a busy shard does not fall back to the disk. |
+
+The HTTP API reserves memory for a page before it asks the shards, and shortens pages when half of its share is in use.
+
+## Measurements
+
