@@ -1,5 +1,6 @@
 package io.gemlog.replication;
 
+import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.storage.ShardStorage;
@@ -86,9 +87,9 @@ final class ReplicaGauges {
   private double getCopiedFraction(Replica replica) {
     ShardStorage.Transfer transfer = replica.getStorage().getTransfer();
     ChangeKey cursor = transfer == null ? null : transfer.remaining().afterKey();
+    HashRange range = context.view().getShardMap().getRange(replica.getShard());
     return cursor == null
         ? 0
-        : (cursor.name().getHash() >>> 32) * 0x1p-32 * context.view().getShardCount()
-            - replica.getShard();
+        : Math.clamp((double) (cursor.name().getRoutingHash() - range.start()) / (double) (range.end() - range.start()), 0, 1);
   }
 }
