@@ -90,6 +90,10 @@ final class ReplicaGauges {
     HashRange range = context.view().getShardMap().getRange(replica.getShard());
     return cursor == null
         ? 0
-        : Math.clamp((double) (cursor.name().getRoutingHash() - range.start()) / (double) (range.end() - range.start()), 0, 1);
+        : Math.clamp(
+            (double) (cursor.name().getRoutingHash() - range.start())
+                / (double) (range.end() - range.start()),
+            0,
+            1);
   }
 }
