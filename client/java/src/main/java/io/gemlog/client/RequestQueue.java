@@ -59,6 +59,10 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
     return primary;
   }
 
+  final boolean hasTimedRequests() {
+    return length > 0;
+  }
+
   /** Counts {@code request} as added or, if {@code change} is -1, as removed. */
   final void countRequest(Request request, int change) {
     if (request.hasDeadline()) {

@@ -9,6 +9,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ShardMap;
+import io.gemlog.protocol.message.ClientMessage.AwaitTakeover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps every incomplete request in the queue of its shard, as the view changes. */
 final class Router {
+  /** Servers take over this many shards at once. */
+  private static final int MAX_UNANNOUNCED_SHARDS = 1024;
+
   /** Pairs the routes with their map, so that any thread reads both at once. */
   private static final class RouteTable {
     final ShardMap map;
@@ -102,7 +106,22 @@ final class Router {
       reader.startReading();
       return;
     }
-    openRoute(request.getShard(getShardMap())).addRequest(request);
+    int shard = request.getShard(getShardMap());
+    ShardRoute route = openRoute(shard);
+    route.addRequest(request);
+    if (route.getPrimary().hasFailed()) {
+      announceWaitingRequests(shard, route);
+    }
+  }
+
+  /** A server with thousands of shards takes over first those for which requests wait. */
+  private void announceWaitingRequests(int shard, ShardRoute route) {
+    if (getShardCount() > MAX_UNANNOUNCED_SHARDS && route.tryAnnounceWait()) {
+      ShardConfiguration configuration = view.getShard(shard);
+      if (!configuration.getBackups().isEmpty()) {
+        pool.getConnection(view, configuration.selectSuccessor()).send(new AwaitTakeover(shard));
+      }
+    }
   }
 
   private ShardRoute openRoute(int shard) {
@@ -219,6 +238,14 @@ final class Router {
           }
           queue.sendWaitingRequests();
         });
+    if (connection.hasFailed() && getShardCount() > MAX_UNANNOUNCED_SHARDS) {
+      for (int shard = 0; shard < getShardCount(); shard++) {
+        ShardRoute route = routeTable.routesByShard[shard];
+        if (route != null && connection.equals(route.getPrimary())) {
+          announceWaitingRequests(shard, route);
+        }
+      }
+    }
   }
 
   private void forEachQueue(ServerConnection connection, Consumer<RequestQueue> action) {

@@ -22,6 +22,7 @@ final class ShardRoute {
   private final ConnectionPool pool;
   private final List<RequestQueue> queues;
   private long epoch;
+  private long announcedEpoch;
 
   ShardRoute(
       ConnectionPool pool,
@@ -78,6 +79,15 @@ final class ShardRoute {
           });
     }
     successors.forEach(route -> route.queues.forEach(RequestQueue::sendWaitingRequests));
+  }
+
+  /** Returns true if a write or a read waits, but only once in each epoch. */
+  boolean tryAnnounceWait() {
+    if (announcedEpoch == epoch || !(writes.hasTimedRequests() || reads.hasTimedRequests())) {
+      return false;
+    }
+    announcedEpoch = epoch;
+    return true;
   }
 
   RequestQueue getTimedQueue(Request request) {

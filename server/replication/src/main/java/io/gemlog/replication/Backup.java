@@ -44,6 +44,11 @@ public final class Backup implements ReplicaRole {
     return replica.getHistoryMark();
   }
 
+  /** A client waits for the primary, so a takeover that is due goes ahead of the idle shards'. */
+  public void expediteTakeover() {
+    replica.onRequest();
+  }
+
   public void setListener(CommitListener listener) {
     follower.listener = listener;
   }

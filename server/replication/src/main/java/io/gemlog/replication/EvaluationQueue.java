@@ -36,14 +36,14 @@ final class EvaluationQueue {
     this.proposals = proposals;
   }
 
-  /** A backup precedes the primaries, since it sees no request that waits for its takeover. */
+  /** A backup precedes the primaries, since earlier clients announce no request that waits for it. */
   void addReplicas(List<Replica> replicas) {
     if (replicas.size() <= MAX_IMMEDIATE_REPLICAS) {
       replicas.forEach(Replica::onPeersChanged);
       return;
     }
     for (Replica replica : replicas) {
-      if (replica.isActivePrimary()) {
+      if (replica.isActiveMember()) {
         urgentReplicas.add(replica);
       } else if (replica.isRunningBackup()) {
         idleReplicas.addFirst(replica);

@@ -556,8 +556,8 @@ final class Replica {
     context.evaluations().expediteReplica(this);
   }
 
-  boolean isActivePrimary() {
-    return active && roleType == ReplicaRole.Type.PRIMARY;
+  boolean isActiveMember() {
+    return active && isRunningMember();
   }
 
   boolean isRunningBackup() {

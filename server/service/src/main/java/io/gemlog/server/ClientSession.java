@@ -14,6 +14,7 @@ import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.protocol.message.AdminMessage.InspectLog;
 import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.AwaitTakeover;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
@@ -123,6 +124,7 @@ final class ClientSession implements ConnectionHandler {
       }
 
       case EraseData erase -> connection.send(server.erasures().advanceRequest(erase));
+      case AwaitTakeover awaited -> expediteTakeover(awaited.shard());
       case FetchStatistics fetch ->
           connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
       case Ping _ -> connection.send(new Pong(view.getIndex()));
@@ -332,9 +334,20 @@ final class ClientSession implements ConnectionHandler {
     }
   }
 
-  private void subscribeAtBackup(Subscribe request, int shard) {
+  private @Nullable Backup findBackup(int shard) {
     Replicator replicator = server.replicator().get();
-    Backup backup = replicator == null ? null : replicator.findBackup(shard);
+    return replicator == null ? null : replicator.findBackup(shard);
+  }
+
+  private void expediteTakeover(int shard) {
+    Backup backup = findBackup(shard);
+    if (backup != null) {
+      backup.expediteTakeover();
+    }
+  }
+
+  private void subscribeAtBackup(Subscribe request, int shard) {
+    Backup backup = findBackup(shard);
     if (backup == null) {
       redirectRequest(request.requestId());
     } else if (checkRoute(request.requestId(), shard)) {

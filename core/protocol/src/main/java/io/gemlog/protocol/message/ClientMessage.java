@@ -751,6 +751,21 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
+  /**
+   * Tells a backup that requests wait for the failed primary of {@code shard}. It only changes the
+   * order of that server's takeovers, and has no response.
+   */
+  record AwaitTakeover(int shard) implements ClientMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard);
+    }
+
+    static AwaitTakeover readFrom(ByteReader reader) {
+      return new AwaitTakeover(reader.readVarInt());
+    }
+  }
+
   /** Asks any server for a {@link StatisticsResult}. */
   record FetchStatistics(long requestId) implements ClientMessage {
     @Override

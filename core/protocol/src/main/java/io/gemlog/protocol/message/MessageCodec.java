@@ -52,6 +52,7 @@ public final class MessageCodec {
     registerType(220, ClientMessage.ReadSnapshot.class, ClientMessage.ReadSnapshot::readFrom);
     registerType(230, ClientMessage.ReadFeed.class, ClientMessage.ReadFeed::readFrom);
     registerType(231, ClientMessage.FeedResult.class, ClientMessage.FeedResult::readFrom);
+    registerType(240, ClientMessage.AwaitTakeover.class, ClientMessage.AwaitTakeover::readFrom);
     registerType(210, PresenceMessage.WatchPresence.class, PresenceMessage.WatchPresence::readFrom);
     registerType(211, PresenceMessage.SetPresence.class, PresenceMessage.SetPresence::readFrom);
     registerType(

@@ -8,6 +8,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.ClientMessage.AwaitTakeover;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.GrantCredit;
@@ -162,6 +163,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
 
   private static boolean isPermittedToAll(Message message) {
     return message instanceof GrantCredit
+        || message instanceof AwaitTakeover
         || message instanceof RequireHistory
         || message instanceof SetPresence
         || message instanceof Unsubscribe

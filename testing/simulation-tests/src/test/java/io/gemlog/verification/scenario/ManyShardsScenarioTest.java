@@ -10,7 +10,9 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -26,12 +28,14 @@ final class ManyShardsScenarioTest {
     final GemlogClient client = createCaller(cluster.getServerAddresses()).client();
     final Set<Integer> proposedShards = new HashSet<>();
 
+    final List<Integer> takeoverOrder = new ArrayList<>();
+
     ManyShards(int serverCount) {
       super(serverCount, SHARD_COUNT, SERVER_SETTINGS, Settings.DEFAULTS);
       network.addObserver(
           (_, _, message) -> {
             if (message instanceof Propose propose) {
-              propose.proposals().stream().map(Proposal::shard).forEach(proposedShards::add);
+              propose.proposals().stream().map(Proposal::shard).filter(proposedShards::add).forEach(takeoverOrder::add);
             }
           });
     }
@@ -64,6 +68,17 @@ final class ManyShardsScenarioTest {
   final class WithThreeServers extends ManyShards {
     WithThreeServers() {
       super(/* serverCount= */ 3);
+    }
+
+    @Test
+    void takeoverForAWaitingWriteGoesAheadOfTheIdleShards() {
+      IntStream.range(0, 20).forEach(index -> awaitResult(client.append("a" + index, new byte[1])));
+      String log = prepareLog(shard -> shard.getPrimary().serverId() == victim.getId());
+      crash(victim);
+
+      awaitResult(client.append(log, new byte[1]));
+
+      assertThat(takeoverOrder.indexOf(getShard(log).shard())).isLessThan(SHARD_COUNT / 4);
     }
 
     @Test
