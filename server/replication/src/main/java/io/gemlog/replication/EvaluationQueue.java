@@ -36,7 +36,9 @@ final class EvaluationQueue {
     this.proposals = proposals;
   }
 
-  /** A backup precedes the primaries, since earlier clients announce no request that waits for it. */
+  /**
+   * A backup precedes the primaries, since earlier clients announce no request that waits for it.
+   */
   void addReplicas(List<Replica> replicas) {
     if (replicas.size() <= MAX_IMMEDIATE_REPLICAS) {
       replicas.forEach(Replica::onPeersChanged);

@@ -164,7 +164,7 @@ public final class ProbeSchedule {
     nanosSinceRound += elapsedNanos;
     roundDue = nanosSinceRound >= (quiet ? QUIET_ROUND_NANOS : ClusterClock.READING_INTERVAL_NANOS);
     nanosSinceRound = roundDue ? 0 : nanosSinceRound;
-    tickCount = tickRequested || quiet != wasQuiet ? 0 : tickCount + 1;
+    tickCount = (tickRequested || quiet != wasQuiet) ? 0 : tickCount + 1;
     heartbeatDue = (quiet && wasQuiet) ? roundDue : tickCount % TICKS_PER_HEARTBEAT == 0;
     tickRequested = false;
     if (heartbeatDue) {

@@ -35,7 +35,10 @@ final class ManyShardsScenarioTest {
       network.addObserver(
           (_, _, message) -> {
             if (message instanceof Propose propose) {
-              propose.proposals().stream().map(Proposal::shard).filter(proposedShards::add).forEach(takeoverOrder::add);
+              propose.proposals().stream()
+                  .map(Proposal::shard)
+                  .filter(proposedShards::add)
+                  .forEach(takeoverOrder::add);
             }
           });
     }
