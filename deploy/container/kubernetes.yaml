@@ -151,6 +151,9 @@ spec:
                 fieldRef: { fieldPath: metadata.name }
             - name: GEMLOG_ADDRESS
               value: $(POD_NAME).gemlog-server.gemlog.svc.cluster.local:7400
+            # Without a CPU limit, a server would size itself for the whole machine.
+            - name: GEMLOG_PARTITIONS
+              value: "1" # Two thirds of the requested cores.
           ports:
             - { name: native, containerPort: 7400 }
             - { name: heartbeats, containerPort: 7400, protocol: UDP }

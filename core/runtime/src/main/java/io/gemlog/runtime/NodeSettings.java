@@ -33,8 +33,7 @@ public final class NodeSettings {
       Setting.ofCount(
               "partitions",
               Setting.AUTOMATIC,
-              "Event loops, each with its own part of the data directory. By default, one for every"
-                  + " 1.5 cores and each GiB of heap, up to 16. The count never falls.")
+              "Event loops, each with its own part of the data directory. A new directory gets one for every 1.5 cores and 768 MiB of heap, up to 16. The count never falls.")
           .withAutomaticValue(settings -> "1");
 
   /** The index of the partition that these settings are for. An operator cannot set it. */

@@ -1,5 +1,8 @@
 package io.gemlog.cli;
 
+import java.io.IOException;
+import io.gemlog.runtime.PrivateFiles;
+import io.gemlog.storage.DiskStorage;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.cluster.Partitions;
@@ -13,7 +16,7 @@ final class PartitionLayout {
   /** A saturated partition needs a core for its loop, and up to half of one for its workers. */
   private static final double CORES_PER_PARTITION = 1.5;
 
-  private static final long MIN_HEAP_BYTES_PER_PARTITION = 1 << 30;
+  private static final long MIN_HEAP_BYTES_PER_PARTITION = 768 << 20;
   private static final int MAX_AUTOMATIC_COUNT = 16;
 
   private PartitionLayout() {}
@@ -33,25 +36,26 @@ final class PartitionLayout {
 
   /** Returns {@code settings} with the count to run, which includes every stored partition. */
   static Settings resolveCount(Settings settings, int coreCount, long heapBytes) {
-    int maxCount =
-        settings.get(NodeSettings.ID) > Partitions.MAX_SERVER_ID ? 1 : Partitions.MAX_COUNT;
-    int count =
-        settings.isAutomatic(NodeSettings.PARTITIONS)
-            ? Math.clamp(
-                Math.min(
-                    (long) (coreCount / CORES_PER_PARTITION),
-                    heapBytes / MIN_HEAP_BYTES_PER_PARTITION),
-                1,
-                Math.min(maxCount, MAX_AUTOMATIC_COUNT))
-            : settings.get(NodeSettings.PARTITIONS);
+    Path directory = settings.get(NodeProcess.DATA_DIRECTORY);
+    int serverId = settings.get(NodeSettings.ID);
+    int maxCount = serverId > Partitions.MAX_SERVER_ID ? 1 : Partitions.MAX_COUNT;
+    int count = settings.get(NodeSettings.PARTITIONS);
+    // A higher count moves replicas and cannot be undone, so an existing server needs the setting.
+    if (settings.isAutomatic(NodeSettings.PARTITIONS) && !DiskStorage.isFormatted(directory)) {
+      long affordableCount =
+          Math.min((long) (coreCount / CORES_PER_PARTITION), heapBytes / MIN_HEAP_BYTES_PER_PARTITION);
+      count = Math.clamp(affordableCount, 1, Math.min(maxCount, MAX_AUTOMATIC_COUNT));
+    }
     checkArgument(
-        count <= maxCount,
-        "partitions=%d exceeds the limit of %d for id=%d",
-        count,
-        maxCount,
-        settings.get(NodeSettings.ID));
-    return settings.with(
-        NodeSettings.PARTITIONS,
-        Math.max(count, countStoredPartitions(settings.get(NodeProcess.DATA_DIRECTORY))));
+        count <= maxCount, "partitions=%d exceeds the limit of %d for id=%d", count, maxCount, serverId);
+    return settings.with(NodeSettings.PARTITIONS, Math.max(count, countStoredPartitions(directory)));
+  }
+
+  /** Call it before a new directory is formatted, so that a first start that fails keeps its count. */
+  static void storeCountIfNew(Settings settings) throws IOException {
+    Path directory = settings.get(NodeProcess.DATA_DIRECTORY);
+    if (!DiskStorage.isFormatted(directory)) {
+      PrivateFiles.createDirectories(getDirectory(directory, settings.get(NodeSettings.PARTITIONS) - 1));
+    }
   }
 }

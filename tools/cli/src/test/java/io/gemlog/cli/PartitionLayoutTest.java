@@ -1,5 +1,6 @@
 package io.gemlog.cli;
 
+import io.gemlog.cluster.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,8 +35,8 @@ final class PartitionLayoutTest {
   @CsvSource({
     "1, auto, 1, 4096, 1",
     "1, auto, 2, 4096, 1",
-    "1, auto, 8, 8192, 5",
-    "1, auto, 8, 2500, 2",
+    "1, auto, 8, 4096, 5",
+    "1, auto, 8, 2000, 2",
     "1, auto, 8, 300, 1",
     "1, auto, 96, 31000, 16",
     "999999999, auto, 8, 8192, 1",
@@ -52,6 +53,23 @@ final class PartitionLayoutTest {
 
     assertThat(resolveCount(1, "auto", 1, 300)).isEqualTo(4);
     assertThat(resolveCount(1, "2", 1, 300)).isEqualTo(4);
+  }
+
+  @Test
+  void existingDirectoryGainsPartitionsOnlyByTheSetting() throws IOException {
+    Files.createFile(directory.resolve("server-identity"));
+
+    assertThat(resolveCount(1, "auto", 8, 4096)).isOne();
+    assertThat(resolveCount(1, "3", 8, 4096)).isEqualTo(3);
+  }
+
+  @Test
+  void firstStartThatFailsAfterFormattingKeepsItsCount() throws IOException {
+    PartitionLayout.storeCountIfNew(Settings.DEFAULTS.with(NodeProcess.DATA_DIRECTORY, directory).with(NodeSettings.PARTITIONS, 5));
+    DirectoryLayout.of(NodeId.Role.SERVER).checkDirectory(directory);
+    Files.createFile(directory.resolve("server-identity"));
+
+    assertThat(resolveCount(1, "auto", 8, 4096)).isEqualTo(5);
   }
 
   @Test

@@ -198,12 +198,10 @@ public final class LaunchOptions {
     options.addAll(readJvmOptions(role.toString()));
     if (role == Role.SERVER) {
       options.add("-XX:MaxRAM=" + getServerMemoryBytes());
-      int coreCount =
-          cores.containsKey(id)
-              ? cores.get(id).size()
-              : Math.min(MAX_SHARED_CORE_COUNT, Runtime.getRuntime().availableProcessors());
+      }
+    if (role == Role.SERVER && !cores.containsKey(id)) {
+      int coreCount = Math.min(MAX_SHARED_CORE_COUNT, Runtime.getRuntime().availableProcessors());
       options.add("-XX:ActiveProcessorCount=" + coreCount);
-      options.add("-XX:ErgoHeapSizeLimit=" + Math.clamp(coreCount, 4, 31) + "g");
     }
     if (isCrowdedServer(id)) {
       options.removeIf(SELECTS_COLLECTOR);
