@@ -72,7 +72,7 @@ final class ConnectionPool {
                     relay.isReady()
                         && !relay.isRelayed()
                         && !relay.isSuspected()
-                        && !relay.equals(target))
+                        && !relay.sharesServerWith(target))
             .toList();
     return relays.isEmpty()
         ? null

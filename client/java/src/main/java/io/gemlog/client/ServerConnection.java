@@ -131,6 +131,11 @@ final class ServerConnection implements ConnectionHandler {
     return address;
   }
 
+  /** Returns whether {@code other} leads to this partition or to a sibling, which fails with it. */
+  boolean sharesServerWith(ServerConnection other) {
+    return address.withPartition(0).equals(other.address.withPartition(0));
+  }
+
   @Nullable Connection getSocket() {
     return socket;
   }

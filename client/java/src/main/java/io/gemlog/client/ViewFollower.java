@@ -158,7 +158,10 @@ final class ViewFollower {
   private @Nullable ServerConnection chooseCandidate(List<ServerConnection> connections) {
     List<ServerConnection> usable =
         connections.stream()
-            .filter(connection -> !connection.isSuspected() && !followed.contains(connection))
+            .filter(
+                connection ->
+                    !connection.isSuspected()
+                        && followed.stream().noneMatch(connection::sharesServerWith))
             .toList();
     return usable.isEmpty() ? null : usable.get(pool.loop.getRandom().nextInt(usable.size()));
   }

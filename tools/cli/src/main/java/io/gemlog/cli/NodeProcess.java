@@ -94,7 +94,7 @@ final class NodeProcess {
     Settings firstSettings =
         id.role() == NodeId.Role.SERVER ? PartitionedServer.selectSettings(settings, 0) : settings;
     LocalDisk disk = process.openDisk(settings.get(DATA_DIRECTORY));
-PartitionLayout.storeCountIfNew(settings);
+    PartitionLayout.storeCountIfNew(settings);
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, firstSettings);
     NodeContext nodeContext = createContext(runtime, disk, firstSettings);

@@ -1,13 +1,13 @@
 package io.gemlog.cli;
 
-import java.io.IOException;
-import io.gemlog.runtime.PrivateFiles;
-import io.gemlog.storage.DiskStorage;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.runtime.NodeSettings;
+import io.gemlog.runtime.PrivateFiles;
 import io.gemlog.runtime.Settings;
+import io.gemlog.storage.DiskStorage;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -43,19 +43,28 @@ final class PartitionLayout {
     // A higher count moves replicas and cannot be undone, so an existing server needs the setting.
     if (settings.isAutomatic(NodeSettings.PARTITIONS) && !DiskStorage.isFormatted(directory)) {
       long affordableCount =
-          Math.min((long) (coreCount / CORES_PER_PARTITION), heapBytes / MIN_HEAP_BYTES_PER_PARTITION);
+          Math.min(
+              (long) (coreCount / CORES_PER_PARTITION), heapBytes / MIN_HEAP_BYTES_PER_PARTITION);
       count = Math.clamp(affordableCount, 1, Math.min(maxCount, MAX_AUTOMATIC_COUNT));
     }
     checkArgument(
-        count <= maxCount, "partitions=%d exceeds the limit of %d for id=%d", count, maxCount, serverId);
-    return settings.with(NodeSettings.PARTITIONS, Math.max(count, countStoredPartitions(directory)));
+        count <= maxCount,
+        "partitions=%d exceeds the limit of %d for id=%d",
+        count,
+        maxCount,
+        serverId);
+    return settings.with(
+        NodeSettings.PARTITIONS, Math.max(count, countStoredPartitions(directory)));
   }
 
-  /** Call it before a new directory is formatted, so that a first start that fails keeps its count. */
+  /**
+   * Call it before a new directory is formatted, so that a first start that fails keeps its count.
+   */
   static void storeCountIfNew(Settings settings) throws IOException {
     Path directory = settings.get(NodeProcess.DATA_DIRECTORY);
     if (!DiskStorage.isFormatted(directory)) {
-      PrivateFiles.createDirectories(getDirectory(directory, settings.get(NodeSettings.PARTITIONS) - 1));
+      PrivateFiles.createDirectories(
+          getDirectory(directory, settings.get(NodeSettings.PARTITIONS) - 1));
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.gemlog.cli;
 
-import io.gemlog.cluster.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.cluster.NodeId;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.NodeSettings;
@@ -65,7 +65,10 @@ final class PartitionLayoutTest {
 
   @Test
   void firstStartThatFailsAfterFormattingKeepsItsCount() throws IOException {
-    PartitionLayout.storeCountIfNew(Settings.DEFAULTS.with(NodeProcess.DATA_DIRECTORY, directory).with(NodeSettings.PARTITIONS, 5));
+    PartitionLayout.storeCountIfNew(
+        Settings.DEFAULTS
+            .with(NodeProcess.DATA_DIRECTORY, directory)
+            .with(NodeSettings.PARTITIONS, 5));
     DirectoryLayout.of(NodeId.Role.SERVER).checkDirectory(directory);
     Files.createFile(directory.resolve("server-identity"));
 

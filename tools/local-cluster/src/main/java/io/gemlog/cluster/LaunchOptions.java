@@ -198,7 +198,7 @@ public final class LaunchOptions {
     options.addAll(readJvmOptions(role.toString()));
     if (role == Role.SERVER) {
       options.add("-XX:MaxRAM=" + getServerMemoryBytes());
-      }
+    }
     if (role == Role.SERVER && !cores.containsKey(id)) {
       int coreCount = Math.min(MAX_SHARED_CORE_COUNT, Runtime.getRuntime().availableProcessors());
       options.add("-XX:ActiveProcessorCount=" + coreCount);

@@ -2,6 +2,7 @@ package io.gemlog.http.transport;
 
 import io.gemlog.http.transport.SocketMessage.Kind;
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.runtime.EventLoop;
 import java.util.HashMap;
@@ -62,7 +63,7 @@ public final class ServerWatches {
     }
     for (ShardConfiguration configuration : delta.shards()) {
       if (configuration.lacksCopies()) {
-        configuration.getLearners().forEach(this::startRound);
+        configuration.getLearners().forEach(id -> startRound(Partitions.getServerId(id)));
       }
     }
     if (!sending) {

@@ -260,7 +260,9 @@ public final class Peers {
   /** Sends {@code message} to a random healthy peer, if there is one. */
   public void sendToAnyPeer(Message message) {
     List<Peer> healthy =
-        watchedPeers.stream().filter(peer -> peer.getStatus() == PeerStatus.HEALTHY).toList();
+        getRepresentatives().stream()
+            .filter(peer -> peer.getStatus() == PeerStatus.HEALTHY)
+            .toList();
     if (!healthy.isEmpty()) {
       healthy.get(node.loop().getRandom().nextInt(healthy.size())).send(message);
     }

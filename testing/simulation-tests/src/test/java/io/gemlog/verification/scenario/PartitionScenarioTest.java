@@ -13,12 +13,16 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.FileSearch;
+import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.verification.cluster.ClusterNode;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,6 +89,32 @@ final class PartitionScenarioTest {
     assertThat(measurement.getLatency(99)).isLessThan(ofMillis(20));
     assertThat(measurement.getMinCopyCount()).isEqualTo(serverCount - 1);
     assertThat(scenario.removedServerIds).map(Partitions::getServerId).containsOnly(2);
+  }
+
+  @Test
+  void clientsFollowTheViewsOfTwoDifferentServers() {
+    FilledCluster scenario = new FilledCluster(4, 4) {};
+    Map<SimulatedMachine, Set<SimulatedMachine>> followedByClient = new HashMap<>();
+    scenario.network.addObserver(
+        (source, target, message) -> {
+          if (message instanceof FetchView fetch
+              && fetch.follow()
+              && fetch.afterIndex() > 0
+              && source.getName().startsWith("client")) {
+            followedByClient.computeIfAbsent(source, _ -> new HashSet<>()).add(target);
+          }
+        });
+
+    for (int index = 0; index < 30; index++) {
+      scenario.awaitResult(
+          scenario
+              .createCaller(scenario.cluster.getServerAddresses())
+              .client()
+              .getLastEntryNumber("log/0"));
+    }
+    scenario.runFor(ofSeconds(1));
+
+    assertThat(followedByClient.values()).hasSize(30).allMatch(servers -> servers.size() >= 2);
   }
 
   @Test
