@@ -55,3 +55,17 @@ A loop in the client needs a lock that outlives a crashed client, and of two suc
 An exact grant permits the unconfirmed logs of its log except `append`, which would have let one document's token create 2^64 names.
 
 The limit of a token rose only to 7,000 bytes. Common proxies refuse a header above 8 KiB, and incomplete headers are bounded by the number of connections, not charged. Lists with a common `base` hold more names instead.
+
+## Measurements
+
+Three servers with two partitions each and one controller ran with TLS on one machine, whose 32 cores had a load average of 170 from other work. So the times are upper bounds. One Node.js process created logs through all servers over HTTP/2, with 300 requests in flight, about 3,000 a second.
+
+| Trial | Result |
+|---|---|
+| 20,000 creations under `maxLogs=10000`, three times | 10,108, 10,001 and 10,004 logs, and `usage` agreed exactly |
+| 40,000 more creations | All refused. Another tenant's 106 creations all succeeded |
+| 20,000 more, with SIGKILL of a server after 0.3 s | No new log. 25 requests got 504 |
+| The first `usage` of 100,000 logs | 4.3 s |
+| Deleting that prefix | 2.5 s |
+
+The cost for a log without rules was not measured. It is a test of an empty table, or one hash of the name.
