@@ -163,6 +163,7 @@ public record ClusterReport(
         .flatMap(
             rate ->
                 rowsByLog.values().stream()
+                    .filter(row -> rate.applyAsLong(row) > 0)
                     .sorted(Comparator.comparingLong(rate).reversed())
                     .limit(HOT_LOG_COUNT))
         .distinct()

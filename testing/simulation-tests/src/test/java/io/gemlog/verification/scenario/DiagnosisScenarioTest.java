@@ -112,6 +112,9 @@ final class DiagnosisScenarioTest extends TenantScenario {
 
     List<HotLogRow> rows = awaitResult(admin.getReport()).hotLogs();
 
+    assertThat(rows)
+        .as("ten by writes, ten by their bytes, and one by reads")
+        .hasSizeBetween(12, 21);
     Map<String, HotLogRow> rowsByLog =
         rows.stream().collect(Collectors.toMap(HotLogRow::log, Function.identity()));
     assertThat(rowsByLog.get("large").writtenBytesPerSecond()).isBetween(75_000L, 125_000L);

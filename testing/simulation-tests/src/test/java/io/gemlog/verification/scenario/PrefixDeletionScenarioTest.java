@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.TenantMessage.UsageReport;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -68,6 +70,28 @@ final class PrefixDeletionScenarioTest extends TenantScenario {
 
     assertThat(awaitResult(creation)).isEmpty();
     assertThat(awaitResult(client.list(PREFIX))).isEmpty();
+  }
+
+  @Test
+  void deletesAnUnfinishedFork() {
+    for (int index = 0; index < 3; index++) {
+      awaitResult(client.append("template", new byte[1 << 20]));
+    }
+    var laterPages =
+        messages
+            .select(Write.class)
+            .where(
+                write ->
+                    write.operation() instanceof WriteOperation.Fork page
+                        && page.firstEntryNumber() > 1)
+            .drop();
+    var _ = createCaller(cluster.getServerAddresses()).client().fork("template", PREFIX + 0);
+    waitUntil(laterPages::wasSent);
+    assertThat(awaitResult(tenants.getUsage(PREFIX)).bytes()).isGreaterThan(1 << 20);
+
+    awaitResult(deletePrefix());
+
+    assertThat(awaitResult(tenants.getUsage(PREFIX)).bytes()).isZero();
   }
 
   @Test

@@ -126,6 +126,20 @@ final class QuotaScenarioTest extends TenantScenario {
   }
 
   @Test
+  void forkCountsForItsTarget() {
+    awaitResult(client.appendBatch("template", Collections.nCopies(6, new byte[ENTRY_BYTES])));
+    setQuota(new QuotaLimits(null, 1_000L, null));
+
+    awaitResult(client.fork("template", PREFIX + 0));
+    runFor(ofMillis(100));
+
+    assertThat(getUsage(PREFIX).bytes()).isBetween(600L, 700L);
+    assertThat(awaitResult(findRejection(client.fork("template", PREFIX + 1))))
+        .contains(QUOTA_EXCEEDED);
+    awaitResult(client.fork(PREFIX + 0, "other/0"));
+  }
+
+  @Test
   void everyEnclosingQuotaApplies() {
     setQuota(new QuotaLimits(3L, null, null));
     awaitResult(tenants.setQuota(PREFIX + "docs/", new QuotaLimits(2L, null, null)));
@@ -274,6 +288,21 @@ final class QuotaScenarioTest extends TenantScenario {
     runFor(ofSeconds(1));
 
     assertThat(reportCount[0]).isZero();
+  }
+
+  @Test
+  void measurementWithoutAQuotaEndsTenMinutesAfterItsLastQuery() {
+    createLogs(PREFIX, 1);
+    getUsage(PREFIX);
+    assertThat(awaitResult(tenants.listQuotas())).isEmpty();
+    runFor(ofSeconds(610));
+    var reports = messages.select(UsageReport.class);
+
+    createLogs(PREFIX, 20);
+    runFor(ofSeconds(1));
+
+    assertThat(reports.wasSent()).isFalse();
+    assertThat(getUsage(PREFIX)).isEqualTo(new Usage(20, 2_100));
   }
 
   @Test
