@@ -66,6 +66,11 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
     return request.mode() == ReadFeed.Mode.WATCH;
   }
 
+  /** After a split, only a result tells the client to watch the rest of its range elsewhere. */
+  private boolean coversRequestedRange() {
+    return position.endHash() == request.position().endHash();
+  }
+
   void submitQuery() {
     if (session.getQueries().admitQuery(CHARGED_BYTES)) {
       shard.confirmRead(this);
@@ -102,7 +107,7 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
     }
     if (page == null) {
       sendResult(List.of(), position, /* needsScan= */ true);
-    } else if (isWatch() && position.scan() == null) {
+    } else if (isWatch() && position.scan() == null && coversRequestedRange()) {
       FeedPosition current =
           position.advanceTo(ScanPoint.ofHash(position.endHash()), mark.sequence(), mark);
       session.getChangeWatches().startWatch(request.requestId(), shard, search.prefix(), current);

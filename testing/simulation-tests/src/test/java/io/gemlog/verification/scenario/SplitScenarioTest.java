@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.feed.FeedPage;
+import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -18,6 +20,7 @@ import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 import org.junit.jupiter.api.Test;
 
 /** What crosses a split of a shard on three servers. */
@@ -50,6 +53,43 @@ final class SplitScenarioTest extends SplitScenario {
     assertEveryRound();
     assertThat(waitsNanos).allMatch(nanos -> nanos < ofMillis(10).toNanos());
     assertThat(pages.wasSent()).isFalse();
+  }
+
+  @Test
+  void anIdleChangeFeedReportsAChangeOfEitherHalf() {
+    List<String> changedLogs = new ArrayList<>();
+    client
+        .subscribeToChanges(FeedRequest.ofPrefix("doc/").withCursor(FeedRequest.NOW))
+        .subscribe(
+            new Flow.Subscriber<>() {
+              @Override
+              public void onSubscribe(Flow.Subscription subscription) {
+                subscription.request(Long.MAX_VALUE);
+              }
+
+              @Override
+              public void onNext(FeedPage page) {
+                page.changes().forEach(change -> changedLogs.add(change.log()));
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                changedLogs.add(failure.toString());
+              }
+
+              @Override
+              public void onComplete() {}
+            });
+    runFor(ofSeconds(1));
+    awaitResult(beginSplit(0));
+    runFor(ofSeconds(1));
+
+    for (String log : List.of(LOGS.getLast(), LOGS.getFirst())) {
+      awaitResult(client.append(log, encode("entry")));
+      runFor(ofSeconds(1));
+      assertThat(changedLogs).containsExactly(log);
+      changedLogs.clear();
+    }
   }
 
   @Test
