@@ -29,20 +29,17 @@ final class Survivors {
     List<Member> others = new ArrayList<>(configuration.getCopySet());
     others.remove(context.self());
     boolean anyHealthy = false;
-    boolean allSuspected = true;
     for (Member member : others) {
       anyHealthy |= peers.getStatus(member) == PeerStatus.HEALTHY;
-      allSuspected &= peers.getStatus(member).isAtLeast(PeerStatus.SUSPECTED);
-    }
-    if (allSuspected && !peers.mayBecomeOnlyMember()) {
-      // Removing only the first to time out would commit nothing, and weaken the other side.
-      return List.of();
     }
     boolean confident =
         (anyHealthy || new WitnessSelector(context, configuration).hasCandidate())
             && !context.detector().isQuarantined()
             && !peers.isLikelyAtFault();
     PeerStatus threshold = confident ? PeerStatus.SUSPECTED : PeerStatus.FAILED;
+    if (!confident && isAwaitingLastTimeout(context, others)) {
+      return List.of();
+    }
     List<Member> failed = new ArrayList<>();
     for (Member member : others) {
       if (peers.getStatus(member).isAtLeast(threshold) && !hasOnlySlowDisk(context, member)) {
