@@ -15,6 +15,7 @@ public record ReplicationSettings(
     long slowPeerDelayNanos,
     long slowPeerTimeoutNanos,
     long minSuspensionTimeoutNanos,
+    int drillRate,
     long failureTimeoutNanos,
     long soleFailureTimeoutNanos,
     long stallTimeoutNanos,
@@ -57,6 +58,11 @@ public record ReplicationSettings(
           "min-suspension-timeout",
           "15ms",
           "Least silence after which a spare server takes a member's place. Noise raises it.");
+  public static final Setting<Integer> DRILL_RATE =
+      Setting.ofCount(
+          "drill-rate",
+          "1000",
+          "Writes, or reads and deliveries, per second from which a new process rehearses failovers.");
   public static final Setting<Long> FAILURE_TIMEOUT =
       Setting.ofPositiveNanos(
           "failure-timeout", "400ms", "Silence after which a member is removed.");
@@ -134,6 +140,7 @@ public record ReplicationSettings(
           SLOW_PEER_DELAY,
           SLOW_PEER_TIMEOUT,
           MIN_SUSPENSION_TIMEOUT,
+          DRILL_RATE,
           FAILURE_TIMEOUT,
           SOLE_FAILURE_TIMEOUT,
           STALL_TIMEOUT,
@@ -166,6 +173,7 @@ public record ReplicationSettings(
         settings.get(SLOW_PEER_DELAY),
         settings.get(SLOW_PEER_TIMEOUT),
         settings.get(MIN_SUSPENSION_TIMEOUT),
+        settings.get(DRILL_RATE),
         settings.get(FAILURE_TIMEOUT),
         settings.get(SOLE_FAILURE_TIMEOUT),
         settings.get(STALL_TIMEOUT),

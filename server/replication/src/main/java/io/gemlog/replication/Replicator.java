@@ -64,6 +64,7 @@ public final class Replicator {
   private final List<Replica> replicas = new ArrayList<>();
   private final ReplicaReporter reporter;
   private final Readiness readiness;
+  private final FailoverDrills drills;
   private final TransferSource transferSource;
 
   /** The shards that were on the disk at the start or were split there, and have no replica yet. */
@@ -126,6 +127,7 @@ public final class Replicator {
             listeners);
     this.reporter = new ReplicaReporter(context, storage);
     this.readiness = new Readiness(context);
+    this.drills = new FailoverDrills(context);
     storage.setListener(events);
     views.addListener(this::onViewChanged);
     onViewChanged(views.getView().getDeltaAfter(0));
@@ -259,6 +261,7 @@ public final class Replicator {
       watchPeers();
     }
     rehearseRemovals();
+    drills.onTick(replicas, nowNanos);
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
     context.transfers().onTick(nowNanos);

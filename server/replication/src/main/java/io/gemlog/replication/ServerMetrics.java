@@ -32,6 +32,8 @@ public final class ServerMetrics {
   /** One less than the power of two at whose multiples a read is timed. */
   private long timedReadMask;
 
+  private long commitCount;
+
   public ServerMetrics(EventLoop loop) {
     this.loop = loop;
     this.previous = new ActivityInterval(loop.getNanoTime());
@@ -71,7 +73,13 @@ public final class ServerMetrics {
     current.commitLatency.recordMicros(TimeUnit.NANOSECONDS.toMicros(nanos));
   }
 
+  /** Returns the number of changes that this server has committed as a primary. */
+  long getCommitCount() {
+    return commitCount;
+  }
+
   void recordCommit(LogChange change) {
+    commitCount++;
     if (change instanceof LogChange.Append append) {
       add(Metric.APPENDED_ENTRIES_TOTAL, append.entries().count());
       add(Metric.APPENDED_BYTES_TOTAL, append.entries().encoded().length);

@@ -72,6 +72,9 @@ public final class Peer {
   private long handoffAllowedNanos = Long.MIN_VALUE;
   private long suspensionNanos;
 
+  /** The latest suspension whose silence this server has noticed itself. */
+  private long silentSuspensionNanos;
+
   /** The first probe whose reply ends a suspension, or 0 if the peer is not suspended. */
   private long resumingProbeId;
 
@@ -110,7 +113,7 @@ public final class Peer {
     this.latency = new PeerLatency(settings);
     this.silence = new PeerSilence(settings, peers.getNanoTime());
     this.backoff = backoff;
-    this.suspensionNanos = peers.getNanoTime() - RELAPSE_NANOS;
+    this.silentSuspensionNanos = peers.getNanoTime() - RELAPSE_NANOS;
   }
 
   public Member getMember() {
@@ -220,12 +223,9 @@ public final class Peer {
    * it answers a new probe. By then it has read all that was sent before.
    */
   public void markSuspended() {
-    long nowNanos = peers.getNanoTime();
-    long gapNanos = nowNanos - suspensionNanos;
-    if (gapNanos > SAME_SUSPENSION_NANOS && gapNanos < RELAPSE_NANOS) {
-      handoffAllowedNanos = nowNanos + SLOW_HANDOFF_DELAY_NANOS;
+    if (resumingProbeId == 0) {
+      suspensionNanos = peers.getNanoTime();
     }
-    suspensionNanos = nowNanos;
     resumingProbeId = latency.getNextProbeId();
     if (status == PeerStatus.HEALTHY) {
       status = PeerStatus.LATE;
@@ -233,9 +233,21 @@ public final class Peer {
   }
 
   void onProbeAnswered(long probeId) {
-    if (probeId >= resumingProbeId) {
+    if (resumingProbeId != 0 && probeId >= resumingProbeId) {
       resumingProbeId = 0;
+      // The member that a drill has exchanged was never silent.
+      if (silence.wasSilentAt(suspensionNanos)) {
+        recordSilentSuspension();
+      }
     }
+  }
+
+  private void recordSilentSuspension() {
+    long gapNanos = suspensionNanos - silentSuspensionNanos;
+    if (gapNanos > SAME_SUSPENSION_NANOS && gapNanos < RELAPSE_NANOS) {
+      handoffAllowedNanos = peers.getNanoTime() + SLOW_HANDOFF_DELAY_NANOS;
+    }
+    silentSuspensionNanos = suspensionNanos;
   }
 
   public long getQueuedBytes() {

@@ -29,6 +29,7 @@ final class PeerSilence {
   private final ReplicationSettings settings;
   private long waitStartNanos = NOT_WAITING;
   private long silenceNanos;
+  private long lastSilentNanos = Long.MIN_VALUE;
   private long receivedBytes;
   private final DecayingPeak burstThreshold = new DecayingPeak(BURST_HALF_LIFE_NANOS);
   private final DecayingPeak recurringThreshold = new DecayingPeak(RECURRING_HALF_LIFE_NANOS);
@@ -62,6 +63,9 @@ final class PeerSilence {
     } else {
       waitStartNanos = Math.min(nowNanos, waitStartNanos + pauseNanos);
       silenceNanos = nowNanos - waitStartNanos;
+      if (silenceNanos >= settings.minSuspensionTimeoutNanos()) {
+        lastSilentNanos = nowNanos;
+      }
     }
   }
 
@@ -77,6 +81,11 @@ final class PeerSilence {
           endNanos);
     }
     cancelWait();
+  }
+
+  /** Returns whether a reportable silence has lasted until shortly before {@code timeNanos}. */
+  boolean wasSilentAt(long timeNanos) {
+    return lastSilentNanos >= timeNanos - settings.failureTimeoutNanos();
   }
 
   void cancelWait() {
