@@ -49,7 +49,7 @@ final class FailurePolicy {
   private static final int MAX_FLOOR_STEP = 3;
 
   /** In a larger cluster it is shorter in proportion, since a suspension moves less of the load. */
-  private static final long FLOOR_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long FLOOR_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int SMALL_CLUSTER_SIZE = 8;
 

@@ -21,7 +21,7 @@ final class PeerSilence {
   /** Pauses that recur, such as the collector's, keep the threshold at this multiple. */
   private static final double RECURRING_FACTOR = 1.3;
 
-  private static final long RECURRING_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long RECURRING_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** One silence may be a fault, so it raises the lasting threshold by at most this factor. */
   private static final double MAX_RECURRING_STEP = 1.5;

@@ -27,7 +27,7 @@ public final class SilenceMonitor {
    * The threshold is at least this multiple of the peers' mean delay. Near saturation, a needless
    * suspension costs seconds.
    */
-  private static final int MEAN_DELAY_FACTOR = 8;
+  private static final int MEAN_DELAY_FACTOR = 6;
 
   private final EventLoop loop;
   private final ReplicationSettings settings;

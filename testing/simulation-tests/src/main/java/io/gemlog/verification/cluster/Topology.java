@@ -70,7 +70,7 @@ public record Topology(
     String slowPeerLimit = choices.drawLogUniform(500, 25_000) + "us";
     return base.with(ReplicationSettings.FAILURE_TIMEOUT, failureTimeout)
         .with(ReplicationSettings.MIN_SUSPENSION_TIMEOUT, drawMillis(choices, 1, 20))
-        .with(ReplicationSettings.DRILL_RATE, "10")
+        .with(ReplicationSettings.DRILL_RATE, choices.drawElement(List.of(5, 1000, 1000)))
         .with(ReplicationSettings.SLOW_PEER_DELAY, slowPeerLimit)
         .with(ReplicationSettings.SLOW_PEER_TIMEOUT, slowPeerLimit)
         .with(ReplicationSettings.SOLE_FAILURE_TIMEOUT, drawMillis(choices, 800, 2_000))
