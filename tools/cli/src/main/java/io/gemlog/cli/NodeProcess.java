@@ -117,7 +117,6 @@ final class NodeProcess {
       serveControllerEndpoint(controller, runtime, credentials);
     }
     if (node instanceof PartitionedServer server) {
-      HeapPrefaulter.start();
       if (server.partitions().size() == 1) {
         runtime.execute(CoreSeparator::start);
       }
