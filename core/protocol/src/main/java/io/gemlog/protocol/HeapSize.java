@@ -2,7 +2,7 @@ package io.gemlog.protocol;
 
 /** The heap that an array takes in a server. See journal/large-messages.md. */
 public final class HeapSize {
-  /** The largest region in shenandoah.jvm-options and g1.jvm-options. */
+  /** G1HeapRegionSize in server.jvm-options. */
   private static final int REGION_BYTES = 4 << 20;
 
   private static final int MAX_HEADER_BYTES = 64;

@@ -34,7 +34,7 @@ final class CoreSeparator {
   private static final List<String> THREAD_NAME_PREFIXES =
       Stream.concat(
               Storage.BACKGROUND_WORKER_NAMES.stream(),
-              Stream.of(Storage.LOG_WORKER_NAME, "C1 Compiler", "C2 Compiler", "Shenandoah", "G1 "))
+              Stream.of(Storage.LOG_WORKER_NAME, "prefault", "C1 Compiler", "C2 Compiler", "G1 "))
           .toList();
 
   // The fields of a thread's stat file, counted after its name, and the unit of its times.

@@ -197,8 +197,6 @@ public final class LaunchOptions {
     List<String> options = new ArrayList<>(readJvmOptions("common"));
     options.addAll(readJvmOptions(role.toString()));
     if (role == Role.SERVER) {
-      boolean lacksShenandoah = System.getProperty("java.vendor").equals("Oracle Corporation");
-      options.addAll(readJvmOptions(lacksShenandoah ? "g1" : "shenandoah"));
       options.add("-XX:MaxRAM=" + getServerMemoryBytes());
     }
     if (role == Role.SERVER && !cores.containsKey(id)) {

@@ -69,7 +69,7 @@ final class LocalClusterTest {
     assertThat(server.command())
         .startsWith("taskset", "--cpu-list", "6,7")
         .contains("-XX:+UseZGC")
-        .doesNotContain("-XX:+UseG1GC", "-XX:+UseShenandoahGC")
+        .doesNotContain("-XX:+UseG1GC")
         .endsWith("server", "--host=rack");
     assertThat(server.environment()).containsEntry("GEMLOG_ZONE", "b");
     assertThat(controller.command())
