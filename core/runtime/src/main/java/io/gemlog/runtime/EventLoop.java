@@ -27,6 +27,14 @@ public interface EventLoop extends Executor, FairExecutor {
    */
   default void extendIteration(long nanos) {}
 
+  /**
+   * Returns whether garbage collection will probably stop the process within about 100 ms. Only the
+   * loop may call this, and must do so several times in that period.
+   */
+  default boolean expectsPause() {
+    return false;
+  }
+
   /** Returns a monotonic time that is never negative. Any thread may call this. */
   long getNanoTime();
 

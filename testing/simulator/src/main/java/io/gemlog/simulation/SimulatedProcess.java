@@ -37,6 +37,7 @@ public final class SimulatedProcess implements EventLoop {
   private final Runnable iteration = this::runIteration;
   private final Runnable taskRunner = this::runTasks;
   private @Nullable NodeFailureException failure;
+  private boolean expectsPause;
   private boolean running = true;
   private boolean paused;
   private boolean iterationScheduled;
@@ -96,6 +97,15 @@ public final class SimulatedProcess implements EventLoop {
       tasks.add(task);
       requestIteration();
     }
+  }
+
+  public void setExpectsPause(boolean expectsPause) {
+    this.expectsPause = expectsPause;
+  }
+
+  @Override
+  public boolean expectsPause() {
+    return expectsPause;
   }
 
   @Override

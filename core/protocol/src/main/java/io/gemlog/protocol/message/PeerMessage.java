@@ -177,6 +177,16 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /** Repeated at each tick while the sender expects a collection, which will stop it briefly. */
+  record PauseNotice() implements PeerMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {}
+
+    static PauseNotice readFrom(ByteReader reader) {
+      return new PauseNotice();
+    }
+  }
+
   /** Repeated with each heartbeat while the sender's space is not ample, and sent once after. */
   record SpaceReport(DiskSpace space, IndexSpace indexSpace) implements PeerMessage {
     public static final SpaceReport AMPLE = new SpaceReport(DiskSpace.AMPLE, IndexSpace.AMPLE);

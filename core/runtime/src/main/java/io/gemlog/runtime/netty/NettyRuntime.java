@@ -66,6 +66,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   private @Nullable Supplier<ChannelHandler> inputFilterFactory;
 
+  /** Null in a client, which need not load the management classes. */
+  private @Nullable CollectionForecast collectionForecast;
+
   /**
    * Starts the loop.
    *
@@ -143,6 +146,14 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public void executeFairly(Runnable task) {
     loop.executeFairly(task);
+  }
+
+  @Override
+  public boolean expectsPause() {
+    if (collectionForecast == null) {
+      collectionForecast = CollectionForecast.ofThisProcess();
+    }
+    return collectionForecast.expectsCollection(getNanoTime());
   }
 
   @Override

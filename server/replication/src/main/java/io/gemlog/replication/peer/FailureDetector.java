@@ -106,6 +106,7 @@ public final class FailureDetector {
         peer.announceView();
       }
     }
+    peers.getSilenceMonitor().announceExpectedPause();
     fullDisks.onTick(nowNanos, heartbeatDue);
     peers.latencyMonitor.onTick(nowNanos, heartbeatDue);
     peers.onTick(nowNanos);

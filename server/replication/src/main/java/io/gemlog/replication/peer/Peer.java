@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.PeerMessage.Confirmation;
 import io.gemlog.protocol.message.PeerMessage.ConfirmationRequest;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.protocol.message.PeerMessage.Leaving;
+import io.gemlog.protocol.message.PeerMessage.PauseNotice;
 import io.gemlog.protocol.message.PeerMessage.SpaceReport;
 import io.gemlog.replication.ReplicationSettings;
 import java.util.ArrayList;
@@ -536,6 +537,7 @@ public final class Peer {
         peers.getListener().onConfirmation();
       }
       case LatencyProbe probe -> peers.latencyMonitor.onProbe(this, probe);
+      case PauseNotice _ -> silence.expectPause(peers.getNanoTime());
       case Leaving _ -> health.markLeaving();
       case SpaceReport report -> health.recordSpace(report, peers.getNanoTime());
       default -> peers.getListener().onMessage(this, message);

@@ -18,7 +18,7 @@ final class PeerSilence {
 
   private static final long BURST_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Pauses that recur, such as the collector's, keep the threshold at this multiple. */
+  /** Pauses that recur, such as the host's, keep the threshold at this multiple. */
   private static final double RECURRING_FACTOR = 1.3;
 
   private static final long RECURRING_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -26,7 +26,12 @@ final class PeerSilence {
   /** One silence may be a fault, so it raises the lasting threshold by at most this factor. */
   private static final double MAX_RECURRING_STEP = 1.5;
 
+  /** A wait that starts this soon after a notice may be for the announced pause. */
+  private static final long NOTICE_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
   private final ReplicationSettings settings;
+  private long noticeExpiryNanos;
+  private boolean waitWasAnnounced;
   private long waitStartNanos = NOT_WAITING;
   private long silenceNanos;
   private long lastSilentNanos = Long.MIN_VALUE;
@@ -43,8 +48,20 @@ final class PeerSilence {
     return waitStartNanos != NOT_WAITING;
   }
 
+  void expectPause(long nowNanos) {
+    noticeExpiryNanos = nowNanos + NOTICE_LIFETIME_NANOS;
+  }
+
+  /** Returns the threshold of the current wait without any noise. */
+  long getMinThresholdNanos() {
+    return Math.max(
+        settings.minSuspensionTimeoutNanos(),
+        waitWasAnnounced ? settings.failureTimeoutNanos() / 2 : 0);
+  }
+
   void startWaiting(long nowNanos, long newReceivedBytes) {
     waitStartNanos = nowNanos;
+    waitWasAnnounced = nowNanos < noticeExpiryNanos;
     receivedBytes = newReceivedBytes;
   }
 
@@ -69,9 +86,9 @@ final class PeerSilence {
     }
   }
 
-  /** Ends the wait. A silence that has reached the failure timeout was a failure, and no noise. */
+  /** Ends the wait. A silence is no noise if it was announced, or reached the failure timeout. */
   void stopWaiting() {
-    if (silenceNanos > 0 && silenceNanos < settings.failureTimeoutNanos()) {
+    if (silenceNanos > 0 && !waitWasAnnounced && silenceNanos < settings.failureTimeoutNanos()) {
       long endNanos = waitStartNanos + silenceNanos;
       burstThreshold.raiseValue(BURST_FACTOR * silenceNanos, endNanos);
       long currentNanos =

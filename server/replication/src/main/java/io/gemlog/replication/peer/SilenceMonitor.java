@@ -4,6 +4,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.PeerDelay;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.SilentPeer;
+import io.gemlog.protocol.message.PeerMessage.PauseNotice;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.runtime.EventLoop;
@@ -64,6 +65,15 @@ public final class SilenceMonitor {
     }
   }
 
+  /** A suspension would delay requests for longer than the collection does. */
+  void announceExpectedPause() {
+    if (loop.expectsPause()) {
+      for (Peer peer : peers.getWatchedPeers()) {
+        peer.send(new PauseNotice());
+      }
+    }
+  }
+
   void startTicking(long nowNanos) {
     if (!ticking) {
       ticking = true;
@@ -121,7 +131,7 @@ public final class SilenceMonitor {
   private long getThresholdNanos(Peer measured, long nowNanos) {
     long thresholdNanos =
         Math.max(
-            settings.minSuspensionTimeoutNanos(),
+            measured.silence.getMinThresholdNanos(),
             measured.silence.getBurstThresholdNanos(nowNanos));
     long[] sharedThresholds = new long[peers.getWatchedPeers().size()];
     int index = 0;

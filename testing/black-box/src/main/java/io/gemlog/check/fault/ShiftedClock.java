@@ -80,6 +80,16 @@ public final class ShiftedClock implements EventLoop {
   }
 
   @Override
+  public void executeWithPriority(Runnable task) {
+    loop.executeWithPriority(task);
+  }
+
+  @Override
+  public boolean expectsPause() {
+    return loop.expectsPause();
+  }
+
+  @Override
   public boolean shouldYield() {
     return loop.shouldYield();
   }

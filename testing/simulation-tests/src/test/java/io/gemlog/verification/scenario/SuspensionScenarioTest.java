@@ -68,6 +68,31 @@ final class SuspensionScenarioTest extends TimedLoadScenario {
   }
 
   @Test
+  void announcedPausesSuspendNobodyAndLeaveTheThresholdLow() {
+    for (int count = 0; count < 5; count++) {
+      suspect.getMachine().getProcess().setExpectsPause(true);
+      runFor(ofMillis(100));
+      suspect.getMachine().stallCpu(ofMillis(120));
+      suspect.getMachine().getProcess().setExpectsPause(false);
+      runFor(ofSeconds(1));
+    }
+    assertThat(removedServerIds).isEmpty();
+
+    suspect.getMachine().getProcess().pause();
+
+    assertOnlySuspectIsReplaced();
+  }
+
+  @Test
+  void serverThatFailsAfterAnnouncingAPauseIsSuspendedLater() {
+    suspect.getMachine().getProcess().setExpectsPause(true);
+    runFor(ofMillis(100));
+    suspect.getMachine().getProcess().pause();
+
+    assertOnlySuspectIsReplacedWithin(ofMillis(250));
+  }
+
+  @Test
   void oneCutLinkSuspendsNobody() {
     cutLinks(suspect, List.of(servers.get(1)));
     runFor(ofMillis(300));

@@ -1,0 +1,42 @@
+package io.gemlog.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.MemoryUsage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CollectionForecastTest {
+  private static final long EDEN_BYTES = 400 << 20;
+  private static final long TICK_NANOS = 25_000_000;
+
+  private long usedBytes;
+  private long nowNanos;
+  private final CollectionForecast forecast =
+      new CollectionForecast(() -> new MemoryUsage(0, usedBytes, EDEN_BYTES, -1));
+
+  @Test
+  void expectsEachCollectionOnlyInTheLastTicksBeforeIt() {
+    for (int cycle = 0; cycle < 3; cycle++) {
+      List<Boolean> forecasts = fillEden(/* bytesPerTick= */ 4 << 20);
+
+      assertThat(forecasts.subList(0, 90)).containsOnly(false);
+      assertThat(forecasts.subList(96, 100)).containsOnly(true);
+    }
+  }
+
+  @Test
+  void expectsNothingAtALowRate() {
+    assertThat(fillEden(/* bytesPerTick= */ 128 << 10)).containsOnly(false);
+  }
+
+  private List<Boolean> fillEden(long bytesPerTick) {
+    List<Boolean> forecasts = new ArrayList<>();
+    for (usedBytes = bytesPerTick; usedBytes <= EDEN_BYTES; usedBytes += bytesPerTick) {
+      nowNanos += TICK_NANOS;
+      forecasts.add(forecast.expectsCollection(nowNanos));
+    }
+    return forecasts;
+  }
+}
