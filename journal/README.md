@@ -17,6 +17,7 @@ One entry for each design decision, with the options, their measurements and the
 - [The identity of a log in offsets and cursors](log-identity.md)
 - [Snapshots, versions and retention](snapshots.md)
 - [The writer fence](writer-fence.md)
+- [Forks](forks.md)
 - [Grants, revocation, quotas and deleting a prefix](tenants.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The whole recovery history](recovery-archive.md)
@@ -68,6 +69,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Producers are decided at the primary](producers-at-the-primary.md)
 - [A TTL that continues across primaries](replicated-ttl.md)
 - [Listing](listing.md)
+- [The change feed](change-feed.md)
 - [Erasure](erasure.md)
 - [Opening a cold document](cold-reads.md)
 - [Thousands of cold opens a second](cold-opens.md)

@@ -35,3 +35,10 @@ The HTTP API reserves memory for a page before it asks the shards, and shortens 
 
 ## Measurements
 
+`gemlog bench append-only --rate 150000` with 50,000 active logs, on three servers of two cores and one shared disk. One run of 12 s each, so the saves' p99 is within the noise of that disk.
+
+| Consumer | Save p99 | Lag p50, p99, max | Empty poll | Server cores |
+|---|---|---|---|---|
+| None | 19.5 ms | | | 3.79 |
+| `--feed java` | 8.7 ms | 14, 29, 46 ms | 1.1 ms | 4.23 |
+| `--feed http` | 9.9 ms | 21, 35, 54 ms | 2.8 ms | 3.98 |
