@@ -129,6 +129,40 @@ final class ChangeFeedScenarioTest extends ClusterScenario {
         .containsExactlyInAnyOrderElementsOf(logs);
   }
 
+  private void splitShards(int shardCount) {
+    for (int shard = 0; shard < shardCount; shard++) {
+      awaitResult(cluster.getAdmin().split(shard, /* refusesOldClients= */ true));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, FeedRequest.MAX_CHANGES})
+  void cursorContinuesAcrossSplitsWithoutRepeatingALog(int maxChanges) {
+    FeedRequest request = DOCUMENTS.withMaxChanges(maxChanges);
+    appendToLogs("doc/old", 100);
+    readUntilUpToDate(request);
+    List<String> logs = new ArrayList<>(appendToLogs("doc/before", 100));
+    List<ChangedLog> changes = new ArrayList<>(readPage(request).changes());
+    splitShards(SHARD_COUNT);
+    logs.addAll(appendToLogs("doc/between", 100));
+    splitShards(2 * SHARD_COUNT);
+    logs.addAll(appendToLogs("doc/after", 100));
+
+    changes.addAll(readUntilUpToDate(request));
+    assertThat(changes).extracting(ChangedLog::log).containsExactlyInAnyOrderElementsOf(logs);
+  }
+
+  @Test
+  void waitingSubscriptionFollowsSplits() {
+    var subscriber = new RecordingFeedSubscriber(client, DOCUMENTS);
+    runFor(ofSeconds(1));
+    splitShards(SHARD_COUNT);
+    List<String> logs = appendToLogs("doc/", 100);
+    runFor(ofSeconds(1));
+
+    assertThat(subscriber.listLogs()).containsExactlyInAnyOrderElementsOf(logs);
+  }
+
   @Test
   void pollOfUnchangedShardsScansNothing() {
     appendToLogs("doc/", 500);
