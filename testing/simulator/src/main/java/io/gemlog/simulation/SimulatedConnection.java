@@ -44,6 +44,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable ConnectionHandler handler;
   private long inboundBytes;
   private long readBytes;
+  private long inputDelayNanos;
   private boolean inboundEnded;
   private boolean deliveryPending;
   private boolean readEnabled = true;
@@ -100,6 +101,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public int getVersion() {
     return negotiation.getVersion();
+  }
+
+  @Override
+  public long getInputDelayNanos() {
+    return inputDelayNanos;
   }
 
   @Override
@@ -254,6 +260,7 @@ final class SimulatedConnection implements Connection {
       Frame frame = inboundFrames.remove();
       inboundBytes -= frame.bytes.length;
       readBytes += frame.bytes.length;
+      inputDelayNanos = simulation.getNowNanos() - frame.arrivalNanos;
       if (frame.type == FrameType.CLOSE || frame.type == FrameType.REFUSE) {
         markClosed();
         boolean refused = frame.type == FrameType.REFUSE;

@@ -156,6 +156,11 @@ public final class TracedNetwork implements Network {
     }
 
     @Override
+    public long getInputDelayNanos() {
+      return connection.getInputDelayNanos();
+    }
+
+    @Override
     public long getQueuedBytes() {
       return connection.getQueuedBytes();
     }

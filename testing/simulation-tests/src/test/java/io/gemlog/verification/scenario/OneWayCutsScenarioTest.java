@@ -9,6 +9,7 @@ import io.gemlog.verification.cluster.ClusterNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts leave the primary with a single peer, and it proposes before the other servers. */
 final class OneWayCutsScenarioTest extends ShardScenario {
@@ -43,6 +44,23 @@ final class OneWayCutsScenarioTest extends ShardScenario {
 
     assertAllCopiesAreKept();
     assertThat(getMembers()).doesNotContain(primary);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no commit has followed the appointment of a witness, so nobody else can recover",
+      withExceptions = AssertionError.class)
+  void formerMembersReplaceTheOnlyMemberAfterCutsWithoutACommit() {
+    cutFromPrimary(List.of(backup1));
+    waitForMembers(primary, backup2);
+    cutFromPrimary(List.of(backup2));
+    waitForMembers(primary);
+    var removals = selectProposals(primary).where(OneWayCutsScenarioTest::leavesTwoCopies);
+
+    cutFromPrimary(List.of(spares.getFirst()));
+    waitUntil(removals::wasSent);
+
+    assertAllCopiesAreKept();
   }
 
   @Test
