@@ -62,17 +62,19 @@ public final class TenantLimits {
       long requestId, LogName name, List<TenantRule> rules, Usage growth) {
     for (TenantRule rule : rules) {
       if (rule instanceof PrefixDeletion deletion) {
-        String message = "the logs under prefix=\"%s\" are being deleted, so log=%s cannot grow";
-        return new Refusal(
-            requestId, RefusalCode.PREFIX_DELETING, 0, message.formatted(deletion.prefix(), name));
+        String message =
+            "the logs under prefix=\"%s\" are being deleted, so log=%s cannot grow"
+                .formatted(deletion.prefix(), name);
+        return new Refusal(requestId, RefusalCode.PREFIX_DELETING, 0, message);
       }
     }
     for (TenantRule rule : rules) {
       Excess excess = findExcess((PrefixQuota) rule, growth);
       if (excess != null) {
-        String message = "the quota of prefix=\"%s\" refuses a write to log=%s: %s";
-        return new Refusal(
-            requestId, excess.code(), 0, message.formatted(rule.getKey(), name, excess.text()));
+        String message =
+            "the quota of prefix=\"%s\" refuses a write to log=%s: %s"
+                .formatted(rule.getKey(), name, excess.text());
+        return new Refusal(requestId, excess.code(), 0, message);
       }
     }
     return null;
