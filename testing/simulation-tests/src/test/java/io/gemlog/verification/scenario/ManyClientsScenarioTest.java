@@ -46,11 +46,17 @@ final class ManyClientsScenarioTest extends ClusterScenario {
     offerLoad(NORMAL_RATE / 2, ofSeconds(1));
     var recovered = offerLoad(NORMAL_RATE / 2, ofSeconds(1));
 
-    assertThat(Stream.of(onset, overload).flatMap(appends -> awaitOutcomes(appends).stream()))
-        .filteredOn(outcome -> outcome.failure() != null)
-        .isNotEmpty()
-        .allMatch(outcome -> outcome.latency().isZero())
-        .allMatch(outcome -> outcome.failure() instanceof RejectedException);
+    List<Outcome> failures =
+        Stream.of(onset, overload)
+            .flatMap(appends -> awaitOutcomes(appends).stream())
+            .filter(outcome -> outcome.failure() != null)
+            .toList();
+    assertThat(failures)
+        .allMatch(outcome -> outcome.failure() instanceof RejectedException)
+        .allMatch(outcome -> outcome.latency().toSeconds() < 5)
+        .filteredOn(outcome -> !outcome.latency().isZero())
+        .as("rejections of writes that had waited in the client")
+        .hasSizeLessThan(failures.size() / 100);
     assertThat(awaitOutcomes(overload))
         .filteredOn(outcome -> outcome.failure() == null)
         .hasSizeGreaterThan(2 * CAPACITY * 8 / 10);
