@@ -16,6 +16,7 @@ public record ReplicationSettings(
     long slowPeerTimeoutNanos,
     long minSuspensionTimeoutNanos,
     int drillRate,
+    long maxHeartbeatIntervalNanos,
     long failureTimeoutNanos,
     long soleFailureTimeoutNanos,
     long stallTimeoutNanos,
@@ -33,6 +34,9 @@ public record ReplicationSettings(
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   public static final int TICKS_PER_HEARTBEAT = 4;
+
+  /** Below the silence after which a primary counts as stalled. */
+  private static final long MAX_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A page just below its size takes one more change, which can fill 3/4 of a frame. */
   private static final int MAX_TRANSFER_PAGE_BYTES = Limits.MAX_FRAME_BYTES / 8;
@@ -63,6 +67,11 @@ public record ReplicationSettings(
           "drill-rate",
           "1000",
           "Writes, or reads and deliveries, per second from which a new process rehearses failovers.");
+  public static final Setting<Long> HEARTBEAT_INTERVAL =
+      Setting.ofPositiveNanos(
+          "heartbeat-interval",
+          "100ms",
+          "Time between heartbeats and probes, up to 250 ms and a quarter of failure-timeout. Equal on all servers.");
   public static final Setting<Long> FAILURE_TIMEOUT =
       Setting.ofPositiveNanos(
           "failure-timeout", "400ms", "Silence after which a member is removed.");
@@ -141,6 +150,7 @@ public record ReplicationSettings(
           SLOW_PEER_TIMEOUT,
           MIN_SUSPENSION_TIMEOUT,
           DRILL_RATE,
+          HEARTBEAT_INTERVAL,
           FAILURE_TIMEOUT,
           SOLE_FAILURE_TIMEOUT,
           STALL_TIMEOUT,
@@ -174,6 +184,7 @@ public record ReplicationSettings(
         settings.get(SLOW_PEER_TIMEOUT),
         settings.get(MIN_SUSPENSION_TIMEOUT),
         settings.get(DRILL_RATE),
+        Math.min(settings.get(HEARTBEAT_INTERVAL), MAX_HEARTBEAT_INTERVAL_NANOS),
         settings.get(FAILURE_TIMEOUT),
         settings.get(SOLE_FAILURE_TIMEOUT),
         settings.get(STALL_TIMEOUT),
@@ -204,7 +215,7 @@ public record ReplicationSettings(
    * heartbeats also report disk stalls, and a peer's failure timeout may be shorter.
    */
   public long getHeartbeatIntervalNanos() {
-    return Math.min(failureTimeoutNanos / 4, TICK_NANOS);
+    return Math.min(failureTimeoutNanos / 4, maxHeartbeatIntervalNanos);
   }
 
   public long getDetectorTickNanos() {

@@ -39,10 +39,11 @@ public final class LaunchOptions {
   private static final int MAX_UNCROWDED_SERVERS = 16;
 
   /**
-   * Five times the defaults, since work that all servers get at once makes each wait for a core.
+   * Up to five times the defaults, since work that all servers get at once makes each wait for a core.
    */
   private static final Map<String, String> CROWDED_TIMEOUTS =
       Map.of(
+          "GEMLOG_HEARTBEAT_INTERVAL", "250ms",
           "GEMLOG_MIN_SUSPENSION_TIMEOUT", "75ms",
           "GEMLOG_SLOW_PEER_DELAY", "200ms",
           "GEMLOG_STALL_TIMEOUT", "1500ms",

@@ -56,10 +56,8 @@ final class DiskMonitor {
 
   /** Returns whether this server's disk needs a comparison with those of its peers. */
   boolean isInDoubt() {
-    return quarantined
-        || isStalled()
-        || storage.getSyncLatencyNanos() >= SLOW_MARGIN_NANOS
-        || fullAloneNanos > 0;
+    long delayNanos = Math.max(storage.getStallNanos(), storage.getSyncLatencyNanos());
+    return quarantined || 2 * delayNanos >= settings.slowPeerDelayNanos() || fullAloneNanos > 0;
   }
 
   boolean isStalled() {

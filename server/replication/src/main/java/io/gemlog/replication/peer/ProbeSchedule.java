@@ -120,7 +120,9 @@ public final class ProbeSchedule {
   }
 
   boolean isProbeDue(Peer peer) {
-    return heartbeatDue || (quiet && peer.getHealth().getPace().monitorRequested());
+    return heartbeatDue || (quiet
+            && tickCount % Math.max(1, settings.getHeartbeatIntervalNanos() / intervalNanos) == 0
+            && peer.getHealth().getPace().monitorRequested());
   }
 
   /** Returns whether the current tick reads the clocks of the peers. */
@@ -171,7 +173,10 @@ public final class ProbeSchedule {
       monitor = selectMonitor();
     }
     tickTask.accept(elapsedNanos);
-    intervalNanos = quiet ? settings.getHeartbeatIntervalNanos() : settings.getDetectorTickNanos();
+    intervalNanos =
+        quiet
+            ? Math.min(settings.getHeartbeatIntervalNanos(), ReplicationSettings.TICK_NANOS)
+            : settings.getDetectorTickNanos();
     if (!tickRequested) {
       scheduleTick(intervalNanos);
     }
