@@ -87,6 +87,7 @@ public final class ControllerLink {
   private long leaderTerm;
   private long pushedIndex;
   private long lastContactNanos;
+  private long lastMaintenanceNanos;
 
   /** When a part of a long message from the leader last arrived. Its answers wait behind that. */
   private long lastProgressNanos = Long.MIN_VALUE;
@@ -251,6 +252,11 @@ public final class ControllerLink {
 
   private void maintainChannels() {
     long nowNanos = node.loop().getNanoTime();
+    if (nowNanos - lastMaintenanceNanos > 2 * RECONNECT_INTERVAL_NANOS) {
+      // A paused server has sent no report. A new connection would cost it the whole view.
+      lastProgressNanos = Math.max(lastProgressNanos, nowNanos - LEADER_TIMEOUT_NANOS / 2);
+    }
+    lastMaintenanceNanos = nowNanos;
     if (leader != null && leader.pollPartialMessage()) {
       lastProgressNanos = nowNanos;
     }
