@@ -41,6 +41,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Placement on a ring](ring-placement.md)
 - [Splitting shards online](online-splits.md)
 - [Scaling to a fleet](fleet-scale.md)
+- [Idle servers and idle shards](idle-servers.md)
+- [15,000 shards lose a server](mass-reconfiguration.md)
 
 ## Failures and overload
 
@@ -75,6 +77,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Thousands of cold opens a second](cold-opens.md)
 - [Compact, compressed blocks](block-format.md)
 - [64 bytes per idle log, on every replica](index-memory.md)
+- [Deleted names leave the heap](deleted-names.md)
 - [What the storage costs per record, and its longest steps](storage-cost.md)
 - [Direct I/O for the log, flushes and merges](direct-io.md)
 - [Background work yields to the log](background-pacing.md)
