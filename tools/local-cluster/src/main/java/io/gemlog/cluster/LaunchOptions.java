@@ -39,7 +39,8 @@ public final class LaunchOptions {
   private static final int MAX_UNCROWDED_SERVERS = 16;
 
   /**
-   * Up to five times the defaults, since work that all servers get at once makes each wait for a core.
+   * Up to five times the defaults, since work that all servers get at once makes each wait for a
+   * core.
    */
   private static final Map<String, String> CROWDED_TIMEOUTS =
       Map.of(

@@ -120,7 +120,8 @@ public final class ProbeSchedule {
   }
 
   boolean isProbeDue(Peer peer) {
-    return heartbeatDue || (quiet
+    return heartbeatDue
+        || (quiet
             && tickCount % Math.max(1, settings.getHeartbeatIntervalNanos() / intervalNanos) == 0
             && peer.getHealth().getPace().monitorRequested());
   }
