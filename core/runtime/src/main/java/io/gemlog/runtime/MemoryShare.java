@@ -27,10 +27,10 @@ public enum MemoryShare {
   EXPIRY_TIMERS(2, 1),
   SUBSCRIPTIONS(7, 4),
   PENDING_READS(3, 6),
-  RUNNING_READS(6, 12),
-  CLIENT_CONNECTIONS(4, 4),
+  RUNNING_READS(3, 12),
+  CLIENT_CONNECTIONS(3, 4),
   CLIENT_BUFFERS(4, 24),
-  HTTP_CONNECTIONS(4, 8),
+  HTTP_CONNECTIONS(8, 8),
   HTTP_BUFFERS(4, 32);
 
   /** Without {@link #resolveBudget}, as in a simulation, the budget is independent of the JVM. */

@@ -363,7 +363,9 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   }
 
   private static byte[] appendSuffix(byte[] part, byte[] suffix) {
-    return ByteBuffer.allocate(part.length + suffix.length).put(part).put(suffix).array();
+    return suffix.length == 0
+        ? part
+        : ByteBuffer.allocate(part.length + suffix.length).put(part).put(suffix).array();
   }
 
   /** Throws {@link HttpError} if {@code content} exceeds the buffer budget. */
@@ -438,6 +440,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   public void startStreaming(ResponseHeaders headers) {
     markResponseStarted(HttpResponseStatus.OK);
     writeLeadingHeaders(HttpResponseStatus.OK, headers, /* lengthDeclared= */ false);
+    target.discardDecodedForms();
   }
 
   private boolean isWrite() {

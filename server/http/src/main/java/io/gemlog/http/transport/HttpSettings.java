@@ -98,7 +98,7 @@ public final class HttpSettings {
   static final Setting<Integer> MAX_THREADS =
       Setting.ofCount(
           "http-max-threads",
-          "2",
+          "16",
           "Event loops of the HTTP API, at most one per core. A further one starts when each has"
               + " 1,024 connections.");
   public static final Setting<Long> BUFFER_SIZE =

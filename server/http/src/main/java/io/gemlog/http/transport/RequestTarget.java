@@ -36,6 +36,12 @@ final class RequestTarget {
     return bytes;
   }
 
+  /** Frees memory while a response streams. A later use decodes them again. */
+  void discardDecodedForms() {
+    path = null;
+    rawValuesByName = null;
+  }
+
   String getRawPath() {
     return rawPath;
   }

@@ -52,17 +52,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   SocketConnection(HttpWorker worker, Channel channel, byte[] hello) {
     this.worker = worker;
     this.channel = channel;
-    this.output = new SocketOutput(this);
     restartIdleTimeout();
     var aggregator = new WebSocketFrameAggregator(SocketMessage.MAX_BYTES);
     aggregator.setMaxCumulationBufferComponents(2); // Each fragment retains a whole read buffer.
+    var encoder = new WebSocket13FrameEncoder(/* maskPayload= */ false);
     channel
         .pipeline()
-        .addLast(
-            new WebSocket13FrameEncoder(/* maskPayload= */ false),
-            new WebSocket13FrameDecoder(DECODER_CONFIG),
-            aggregator,
-            this);
+        .addLast(encoder, new WebSocket13FrameDecoder(DECODER_CONFIG), aggregator, this);
+    this.output = new SocketOutput(this, channel.pipeline().context(encoder));
     output.writeMessages(Kind.HELLO, 0, hello, Exchange.NO_BODY);
   }
 

@@ -6,6 +6,7 @@ import io.gemlog.http.transport.SocketMessage.Kind;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,10 @@ final class SocketOutput {
   private final SocketConnection connection;
   private final HttpWorker worker;
   private final Channel channel;
+
+  /** Its writes skip the frame encoder, since a batch already consists of frames. */
+  private final ChannelHandlerContext encoderContext;
+
   private final Runnable flushTask = this::flush;
   private boolean flushRequested;
   private @Nullable Batch batch;
@@ -59,7 +64,8 @@ final class SocketOutput {
   private int unsentMessageCount;
   private long deadlineNanos = NO_DEADLINE;
 
-  SocketOutput(SocketConnection connection) {
+  SocketOutput(SocketConnection connection, ChannelHandlerContext encoderContext) {
+    this.encoderContext = encoderContext;
     this.connection = connection;
     this.worker = connection.worker;
     this.channel = connection.channel;
@@ -131,14 +137,14 @@ final class SocketOutput {
     Batch complete = batch;
     if (complete != null) {
       batch = null;
-      channel.write(complete.frames, complete.promise);
+      encoderContext.write(complete.frames, complete.promise);
     }
   }
 
   private void flush() {
     flushRequested = false;
     writeBatch();
-    channel.flush();
+    encoderContext.flush();
     if (unsentBytes > 0) {
       worker.watchDeadlines(connection);
     }
