@@ -200,6 +200,14 @@ test("a viewer leaves a paused server that the cluster has removed", async () =>
   expect(other.sockets).toHaveLength(1);
 });
 
+test("a viewer leaves a removed server that answers pings but no read", async () => {
+  await deliverEntry();
+  own.answersRequests = false;
+  other.reportSuspicion(own.serverId);
+  await vi.advanceTimersByTimeAsync(1200);
+  expect(countLiveReads(other)).toBe(1);
+});
+
 test("after a crash, live reads resume at once, and presence after the failover", async () => {
   client.presence("document");
   await deliverEntry();

@@ -66,6 +66,8 @@ export class Connection implements MonitoredConnection {
   private watched?: Connection;
   /** The messages received so far. */
   private inputCount = 0;
+  /** Sends a read, which a server that answers pings but is cut off from its cluster leaves unanswered. */
+  probeCluster?: () => void;
 
   constructor(
     readonly url: string,
@@ -219,6 +221,8 @@ export class Connection implements MonitoredConnection {
       this.sendPing(() => {
         if (isSilent()) {
           main.close("the server is silent, and the cluster has removed it");
+        } else if (main.isOpen()) {
+          main.probeCluster?.();
         }
       });
     }

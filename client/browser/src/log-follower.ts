@@ -1,5 +1,5 @@
 import { hasCode } from "./errors.js";
-import { parseEvents } from "./http-api.js";
+import { formatTarget, parseEvents } from "./http-api.js";
 import { checkOptions } from "./options.js";
 import { createReadRequest } from "./read-request.js";
 import type { Requester } from "./requester.js";
@@ -83,6 +83,17 @@ export class LogFollower {
     }
   }
 
+  private readonly probeCluster = () =>
+    void this.requester
+      .fetchResponse({
+        createRequest: () => ({
+          method: "HEAD",
+          target: formatTarget(this.log),
+        }),
+        signal: this.controller.signal,
+      })
+      .catch(() => {}); // The live read reports any error.
+
   private handleChunk(chunk: Uint8Array): void {
     try {
       this.controller.signal.throwIfAborted();
@@ -100,6 +111,7 @@ export class LogFollower {
     // Every open tab renews its awareness state, so that is no sign of a user.
     if (hasEntries && typeof this.log === "string" && this.connection) {
       this.connection.recordActivity();
+      this.connection.probeCluster = this.probeCluster;
       const ageMillis = Date.now() - page.entries.at(-1)!.timestampMillis;
       if (this.upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS) {
         this.requester.connector.standby.recordDelivery(this.connection);

@@ -130,6 +130,11 @@ final class TabClient {
           .sendAttempt();
     }
 
+    private void probeCluster() {
+      new RetriedRequest(connector, () -> createRequest("HEAD", target, NO_BODY), (_, _) -> {})
+          .sendAttempt();
+    }
+
     private void handleChunk(byte[] chunk) {
       LivePage page;
       try {
@@ -141,7 +146,8 @@ final class TabClient {
       nextOffset = page.nextOffset();
       if (!page.entries().isEmpty() && !target.endsWith(AWARENESS_PARAMETER)) {
         long ageMillis = loop.getClockMillis() - page.entries().getLast().timestampMillis();
-        connector.recordEntries(/* recent= */ upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS);
+        connector.recordEntries(
+            /* recent= */ upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS, this::probeCluster);
       }
       upToDate = page.upToDate();
       pageHandler.accept(page);

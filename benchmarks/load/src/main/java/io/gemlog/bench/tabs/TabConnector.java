@@ -72,9 +72,10 @@ final class TabConnector {
     }
   }
 
-  void recordEntries(boolean recent) {
+  void recordEntries(boolean recent, Runnable clusterProbe) {
     if (socket != null) {
       socket.recordActivity();
+      socket.setClusterProbe(clusterProbe);
       if (recent) {
         standby.recordDelivery(socket);
       }

@@ -90,6 +90,7 @@ final class TabSocket {
   private int serverId;
 
   private @Nullable TabSocket watched;
+  private Runnable clusterProbe = () -> {};
 
   /** Why the socket takes no further request, or null. */
   private @Nullable String lossReason;
@@ -186,6 +187,10 @@ final class TabSocket {
     return () -> lossReason == null && inputCount == initialInputCount;
   }
 
+  void setClusterProbe(Runnable probe) {
+    clusterProbe = probe;
+  }
+
   boolean supportsWatches() {
     return serverId != 0;
   }
@@ -219,6 +224,8 @@ final class TabSocket {
                 () -> {
                   if (isSilent.getAsBoolean()) {
                     main.close("the server is silent, and the cluster has removed it");
+                  } else if (main.lossReason == null) {
+                    main.clusterProbe.run();
                   }
                 });
             if (watched == null) {
