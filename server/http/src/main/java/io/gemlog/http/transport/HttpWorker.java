@@ -53,6 +53,7 @@ final class HttpWorker {
   final MemoryQueue memoryQueue;
   final Transfers transfers;
   final ServerWatches watches;
+  final ChunkPacer chunkPacer;
 
   /** The connections whose latest input ended within a request, least recent first. */
   final SequencedSet<Http1Connection> incompleteSenders = new LinkedHashSet<>();
@@ -115,6 +116,7 @@ final class HttpWorker {
     this.headBudget = limits.heads();
     this.memoryQueue = memoryQueue;
     this.watches = watches;
+    this.chunkPacer = new ChunkPacer(runtime::getNanoTime, runtime::schedule);
     this.transfers = new Transfers(runtime, budget);
     this.offsets = new Offsets(settings.get(NodeSettings.CLUSTER_ID));
     this.cors = new CorsPolicy(settings.get(HttpSettings.CORS_ORIGINS));

@@ -59,6 +59,12 @@ final class SocketOutput {
 
   private final Runnable flushTask = this::flush;
   private boolean flushRequested;
+  private boolean flushDelayed;
+  private long flushCount;
+
+  /** The {@link ChunkPacer}'s tick at the last flush. */
+  private long flushTick;
+
   private @Nullable Batch batch;
   private long unsentBytes;
   private int unsentMessageCount;
@@ -91,9 +97,10 @@ final class SocketOutput {
         || (!channel.isWritable() && !worker.budget.hasCapacity(MESSAGE_OVERHEAD_BYTES))) {
       return channel.close();
     }
-    if (!flushRequested) {
-      flushRequested = true;
-      worker.requestClientFlush(flushTask);
+    if (kind == Kind.CHUNK_END && head.length == 0 && body.length <= MAX_UNANNOUNCED_BYTES) {
+      paceFlush();
+    } else {
+      requestFlush();
     }
     if (body.length <= MAX_UNANNOUNCED_BYTES) {
       return writeMessage(kind, requestId, head, body, 0, body.length);
@@ -107,6 +114,29 @@ final class SocketOutput {
           Kind.PART, requestId, Exchange.NO_BODY, body, offset, SocketMessage.MAX_BODY_BYTES);
     }
     return writeMessage(kind, requestId, Exchange.NO_BODY, body, offset, body.length - offset);
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      worker.requestClientFlush(flushTask);
+    }
+  }
+
+  private void paceFlush() {
+    if (!worker.chunkPacer.recordChunk(flushTick)) {
+      requestFlush();
+    } else if (!flushRequested && !flushDelayed) {
+      flushDelayed = true;
+      long delayedFlushCount = flushCount;
+      worker.chunkPacer.delayFlush(
+          flushTick,
+          () -> {
+            if (flushCount == delayedFlushCount) {
+              requestFlush();
+            }
+          });
+    }
   }
 
   private ChannelFuture writeMessage(
@@ -143,6 +173,9 @@ final class SocketOutput {
 
   private void flush() {
     flushRequested = false;
+    flushDelayed = false;
+    flushCount++;
+    flushTick = worker.chunkPacer.getTick();
     writeBatch();
     encoderContext.flush();
     if (unsentBytes > 0) {
