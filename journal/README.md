@@ -111,6 +111,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Retries and failover in the browser client](browser-failover.md)
 - [The cost of a browser tab](browser-tabs.md)
 - [Hedged writes in the browser](hedged-writes.md)
+- [Telling a viewer that its server has failed](server-watches.md)
+- [Many tabs that open at once](opening-storms.md)
 - [What an idle tab costs](idle-tabs.md)
 - [Tabs per core](tabs-per-core.md)
 - [A benchmark with one socket per tab](tabs-benchmark.md)

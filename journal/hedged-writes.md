@@ -35,7 +35,7 @@ A crash costs more than a pause. After a pause only the tabs that write move at 
 
 A stopping server now spreads its announcements over 2.5 s. Its only run, like a second one of the pause, met a load average of over 100, with saves of 200 to 600 ms before the fault and about 4 s after it.
 
-Behind a balancer, a viewer has no standby socket, and its next handshake can reach the paused server again.
+Behind a balancer, a viewer had no standby socket, and its next handshake could reach the paused server again. [Server watches](server-watches.md) continue from here.
 
 ## Found on the way
 
