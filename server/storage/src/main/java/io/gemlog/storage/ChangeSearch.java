@@ -1,9 +1,9 @@
 package io.gemlog.storage;
 
-import java.util.Collection;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.feed.ScanPoint;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the names that start with {@code prefix} and have a stored change after {@code
- * afterSequence}, from {@code start} up to the routing hash {@code endHash}. It includes
- * deleted logs, and no slots.
+ * afterSequence}, from {@code start} up to the routing hash {@code endHash}. It includes deleted
+ * logs, and no slots.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ChangeSearch(
@@ -32,7 +32,8 @@ public record ChangeSearch(
 
   /**
    * Returns all selected names from the changes in memory, or null if they are too many or some may
-   * be on disk only. Those after {@code afterSequence} must be the last of the hash range, in order.
+   * be on disk only. Those after {@code afterSequence} must be the last of the hash range, in
+   * order.
    */
   @Nullable Page searchTail(@Nullable ChangeBuffer newest, long maxEvictedSequence) {
     Set<LogName> names = new TreeSet<>();

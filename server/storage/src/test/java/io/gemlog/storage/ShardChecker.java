@@ -1,11 +1,8 @@
 package io.gemlog.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.gemlog.protocol.feed.ScanPoint;
-import java.util.function.Consumer;
-import java.util.Optional;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.EntryRange;
@@ -14,6 +11,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.feed.ScanPoint;
 import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
@@ -25,9 +23,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;

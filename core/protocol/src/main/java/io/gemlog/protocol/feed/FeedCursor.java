@@ -159,7 +159,8 @@ public final class FeedCursor {
       startHash = position.endHash();
     }
     reader.checkEnd();
-    checkArgument(startHash == request.getPartitionRange().end(), "its ranges do not cover the partition");
+    checkArgument(
+        startHash == request.getPartitionRange().end(), "its ranges do not cover the partition");
     return positions;
   }
 
