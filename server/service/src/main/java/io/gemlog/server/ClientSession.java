@@ -161,7 +161,7 @@ final class ClientSession implements ConnectionHandler {
     RequireHistory requirement = historyRequirement;
     boolean sameRange =
         shard >= map.getShardCount()
-            || (requirement != null && requirement.requestId() == requestId
+            || ((requirement != null && requirement.requestId() == requestId)
                 ? requirement.rangeVersion() == map.getRangeVersion(shard)
                 : knownShardCount >= map.getRangeVersion(shard));
     if (!sameRange) {

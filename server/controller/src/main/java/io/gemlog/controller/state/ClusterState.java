@@ -346,7 +346,7 @@ public final class ClusterState {
             .map(server -> Partitions.getServerId(server.id()))
             .distinct()
             .count();
-    long initialCount = whole.shardCount() - whole.splitParents().size();
+    long initialCount = (long) whole.shardCount() - whole.splitParents().size();
     return (int) Math.ceilDiv(serverCount * initialCount, Math.max(1, whole.shardCount()));
   }
 

@@ -356,7 +356,7 @@ class PlannerTest {
       ShardConfiguration shard = view.getShard(move.shard());
       share +=
           (double) move.targets().stream().filter(id -> shard.findMember(id) == null).count()
-              / (3 * view.getShardMap().getInitialCount()
+              / ((3 * view.getShardMap().getInitialCount())
                   << view.getShardMap().getDepth(move.shard()));
     }
     applyDelta(

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 final class ManyShardsScenarioTest {
   private static final int SHARD_COUNT = 2_400;
 
-  private abstract static class ManyShards extends ClusterScenario {
+  abstract static class ManyShards extends ClusterScenario {
     final ClusterNode victim = cluster.getServers().getFirst();
     final GemlogClient client = createCaller(cluster.getServerAddresses()).client();
     final Set<Integer> proposedShards = new HashSet<>();

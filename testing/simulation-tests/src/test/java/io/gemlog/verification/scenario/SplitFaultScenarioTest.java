@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Injects each fault, on each role, at each step of a split under pipelined writes. */
+@SuppressWarnings("EnumOrdinal") // The roles are in the order of a shard's members.
 final class SplitFaultScenarioTest extends SplitScenario {
   /** The first message of each step. */
   enum Step {
