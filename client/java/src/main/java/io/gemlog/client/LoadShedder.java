@@ -234,6 +234,8 @@ final class LoadShedder {
                 > (isServerOverloaded() ? STATED_DECISION_INTERVALS : MIN_QUEUEING_INTERVALS)
                     * intervalNanos
             || estimator.getQueueingNanos() + estimator.getRoundTripNanos() > maxNanos;
+    // Rejections for another server stop that growth, and have shown that the caller has no window.
+    growing |= isServerOverloaded() && sheddingCount.get() > 0;
     return growing
         && queueing
         && waitNanos > DECISION_INTERVALS * intervalNanos

@@ -22,6 +22,9 @@ final class CreditController {
   /** A change takes effect only after the delay, so larger steps would oscillate. */
   private static final double MAX_STEP_FACTOR = 1.25;
 
+  /** A credit that needs a smaller factor than this is computed anew. */
+  private static final double RESTART_FACTOR = 0.5;
+
   /** The credits add up to at least this, since a loop can also be late for other reasons. */
   private static final int MIN_TOTAL_COUNT = 256;
 
@@ -73,13 +76,12 @@ final class CreditController {
     long delayNanos = delaySumNanos / Math.max(1, requestCount);
     boolean late = delayNanos > TARGET_DELAY_NANOS;
     boolean idle = delayNanos < IDLE_DELAY_NANOS;
-    if (roundedCredit != RequestCredit.UNLIMITED) {
-      adjustCredit(delayNanos, idle);
-    } else if (late && wasLate) {
-      // By Little's law. One late interval may be a pause, or the backlog of a failover.
-      double totalCount =
-          (double) requestCount * TARGET_DELAY_NANOS / (loop.getNanoTime() - intervalStartNanos);
-      credit = Math.max(totalCount, MIN_TOTAL_COUNT) / connectionCount;
+    if (idle) {
+      credit =
+          credit > Math.max(requestCount, MIN_TOTAL_COUNT) ? RequestCredit.UNLIMITED : 2 * credit;
+    } else if (roundedCredit != RequestCredit.UNLIMITED || (late && wasLate)) {
+      // One late interval may be a pause, or the backlog of a failover.
+      adjustCredit(delayNanos, loop.getNanoTime() - intervalStartNanos);
     }
     roundedCredit = (int) Math.max(1, Math.round(credit));
     wasLate = late;
@@ -93,15 +95,19 @@ final class CreditController {
     }
   }
 
-  private void adjustCredit(long delayNanos, boolean idle) {
-    if (idle) {
-      credit =
-          credit > Math.max(requestCount, MIN_TOTAL_COUNT) ? RequestCredit.UNLIMITED : 2 * credit;
-      return;
+  private void adjustCredit(long delayNanos, long elapsedNanos) {
+    // A round takes as long as the delay, so one interval may see few of the waiting connections.
+    double waitingCount = connectionCount * Math.max(1, (double) delayNanos / elapsedNanos);
+    double factor = (double) TARGET_DELAY_NANOS / delayNanos;
+    credit *= Math.clamp(factor, 1 / MAX_STEP_FACTOR, MAX_STEP_FACTOR);
+    if (roundedCredit == RequestCredit.UNLIMITED || factor < RESTART_FACTOR) {
+      // By Little's law.
+      credit = Math.min(credit, requestCount * (double) TARGET_DELAY_NANOS / elapsedNanos / waitingCount);
     }
-    double factor =
-        Math.clamp(TARGET_DELAY_NANOS / (double) delayNanos, 1 / MAX_STEP_FACTOR, MAX_STEP_FACTOR);
-    double minCredit = Math.max(1, MIN_TOTAL_COUNT / connectionCount);
-    credit = Math.clamp(credit * factor, minCredit, Math.max(requestCount, MIN_TOTAL_COUNT));
+    credit =
+        Math.clamp(
+            credit,
+            Math.max(1, MIN_TOTAL_COUNT / waitingCount),
+            Math.max(requestCount, MIN_TOTAL_COUNT));
   }
 }

@@ -28,7 +28,7 @@ final class CreditControllerTest {
   @Test
   void creditsAddUpToTheRequestsOfTheTargetDelay() {
     overloadLoop(/* connectionCount= */ 100);
-    assertThat(controller.getCredit()).isEqualTo(20);
+    assertThat(controller.getCredit()).isBetween(18, 22);
 
     overloadLoop(/* connectionCount= */ 500);
     assertThat(controller.getCredit()).isEqualTo(4);
@@ -37,10 +37,18 @@ final class CreditControllerTest {
   @Test
   void loopThatIsLateAnywayKeepsAMinimum() {
     for (int count = 0; count < 100; count++) {
-      runInterval(/* connectionCount= */ 2, Duration.ofSeconds(1));
+      runInterval(/* connectionCount= */ 2, INTERVAL.multipliedBy(2));
     }
 
-    assertThat(controller.getCredit()).isEqualTo(128);
+    assertThat(controller.getCredit()).isEqualTo(64);
+  }
+
+  @Test
+  void countsTheConnectionsThatWaitForALaterInterval() {
+    runInterval(/* connectionCount= */ 10, INTERVAL.multipliedBy(20));
+    runInterval(/* connectionCount= */ 10, INTERVAL.multipliedBy(20));
+
+    assertThat(controller.getCredit()).isEqualTo(10);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.gemlog.simulation;
 
+import io.gemlog.protocol.message.SessionMessage.Role;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.codec.ByteReader;
@@ -45,6 +46,7 @@ final class SimulatedConnection implements Connection {
   private long inboundBytes;
   private long readBytes;
   private long inputDelayNanos;
+  private boolean fromClient;
   private boolean inboundEnded;
   private boolean deliveryPending;
   private boolean readEnabled = true;
@@ -252,6 +254,9 @@ final class SimulatedConnection implements Connection {
   }
 
   private void readFrames() {
+    if (fromClient && machine.getProcess().tryHoldClientInput(this::readFrames)) {
+      return;
+    }
     ConnectionHandler receiver = requireNonNull(handler);
     while (!closed
         && readEnabled
@@ -270,6 +275,7 @@ final class SimulatedConnection implements Connection {
       while (!closed && reader.hasRemaining()) {
         Message message = MessageCodec.readMessage(reader);
         negotiation.recordReceived(message);
+        fromClient |= message instanceof Hello hello && hello.role() == Role.CLIENT;
         machine.getProcess().chargeMessageCost();
         receiver.onMessage(message);
       }

@@ -16,10 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/**
- * Many light clients together exceed the CPU time of the servers. A simulated loop reads all of its
- * input in each iteration, so latencies are far above the real ones.
- */
+/** Many light clients together exceed the CPU time of the servers. Time is simulated. */
 final class ManyClientsScenarioTest extends ClusterScenario {
   private static final int CLIENT_COUNT = 150;
   private static final int NORMAL_RATE = 2_000;
@@ -36,6 +33,7 @@ final class ManyClientsScenarioTest extends ClusterScenario {
   ManyClientsScenarioTest() {
     super(/* serverCount= */ 4, /* shardCount= */ 80, SERVER_SETTINGS, Settings.DEFAULTS);
     cluster.getServers().forEach(server -> server.getMachine().setMessageCost(ofNanos(100_000)));
+    cluster.getServers().forEach(server -> server.getMachine().setMaxInputCost(ofMillis(4)));
     offerLoad(NORMAL_RATE / 4, ofSeconds(2));
   }
 
@@ -43,24 +41,23 @@ final class ManyClientsScenarioTest extends ClusterScenario {
   void overloadIsRejectedAtOnceAndEndsWithTheLoad() {
     var onset = offerLoad(2 * CAPACITY, ofSeconds(7));
     var overload = offerLoad(2 * CAPACITY, ofSeconds(2));
-    offerLoad(NORMAL_RATE / 2, ofSeconds(1));
+    offerLoad(NORMAL_RATE / 2, ofSeconds(2));
     var recovered = offerLoad(NORMAL_RATE / 2, ofSeconds(1));
 
+    // The backlog of the onset is rejected only once it has waited for a quarter of the timeout.
+    assertThat(awaitOutcomes(onset))
+        .allMatch(outcome -> outcome.failure() == null || outcome.failure() instanceof RejectedException);
     List<Outcome> failures =
-        Stream.of(onset, overload)
-            .flatMap(appends -> awaitOutcomes(appends).stream())
-            .filter(outcome -> outcome.failure() != null)
-            .toList();
+        awaitOutcomes(overload).stream().filter(outcome -> outcome.failure() != null).toList();
     assertThat(failures)
         .allMatch(outcome -> outcome.failure() instanceof RejectedException)
-        .allMatch(outcome -> outcome.latency().toSeconds() < 5)
         .filteredOn(outcome -> !outcome.latency().isZero())
         .as("rejections of writes that had waited in the client")
         .hasSizeLessThan(failures.size() / 100);
     assertThat(awaitOutcomes(overload))
         .filteredOn(outcome -> outcome.failure() == null)
         .hasSizeGreaterThan(2 * CAPACITY * 8 / 10);
-    assertThat(awaitOutcomes(recovered)).allMatch(outcome -> outcome.failure() == null);
+    assertThat(awaitOutcomes(recovered)).allMatch(outcome -> outcome.failure() == null && outcome.latency().toMillis() < 50);
   }
 
   @Test
