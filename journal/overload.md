@@ -95,11 +95,47 @@ The rejection happens on the event loop, which also has to send the accepted wri
 
 ## A thousand clients
 
-This is **not fixed**. `overload-recovery` with 1,000 clients, 64-byte entries and three servers of one core, at twice the peak of 63,000/s, one run: 61,000/s completed, but the rejection p99 was 9.8 s, 77,000 outcomes were unknown, and the p99 was still 9.9 s a second after the overload.
+Before the request credit, `overload-recovery` with 1,000 clients, 64-byte entries and three servers of one core, at twice the peak of 63,000/s, one run: 61,000/s completed, but the rejection p99 was 9.8 s, 77,000 outcomes were unknown, and the p99 was still 9.9 s a second after the overload.
 
 The first guess was that the removal of a "slow" server caused the rest. With that verdict disabled and 200,000/s offered, nobody was removed and 92,000/s completed, but saves still timed out in 20 of 24 seconds, long after the shedding had begun. Reading the code gave two further causes, neither of them measured alone:
 
 - A client's limit has a floor: eight requests per server, and one for each shard whose queue is empty. A thousand light clients stay below it, and together fill the servers.
 - The clients with a backlog then share what the fair scheduler leaves, a millisecond per iteration over a thousand sockets. Their results arrive in bursts that are seconds apart, from which no rate can be estimated.
 
-So a client cannot infer an overload that other clients cause. The next design should have the server state it, with a number of requests for each connection.
+So a client cannot infer an overload that other clients cause. Three more causes showed in the code. Input of up to 2 KiB was handled without any bound, so a thousand sockets could silence the loop for hundreds of milliseconds. A client's ping waited behind its own backlog, so it reconnected through a relay, which added load. And it counted only the queues that had a result in an interval, an eighth of them.
+
+### The request credit
+
+The loop now bounds all client input, and so sees how long it waits. `CreditController` turns that delay into a number of unanswered requests for each connection, and the client keeps the rest. A stated overload lets `LoadShedder` decide at a quarter of the timeout, and turns relays off. It still rejects only for a caller whose backlog grows, so a fixed window or the backlog of a failover is not refused.
+
+| Option | Why not |
+|---|---|
+| Refuse the excess at the server | It would read and answer up to ten times its capacity. |
+| Divide the credit in bytes among the connections | That credit is per shard, and a light client has one request in each of 40. |
+| A credit from each client's own latency | The round trip and the queue are one number there. |
+
+Each row is one run of 20 s with 1,000 clients and three servers of one core, on 12 reserved cores of a machine with a load average above 100. They show only large steps, and the earlier code was not run beside them.
+
+| Version | Peak; completed, per second | Rejection p99 | Unknown outcomes | Removals |
+|---|---|--:|--:|--:|
+| The credit, at twice the peak | 53,000; 72,000 | 9.3 s | 3,292 | 0 |
+| No relay in an overload; the credit follows the `Hello` | 61,000; 99,000 | 0.03 ms | 0 | 0 |
+| The client's limit ignores its estimate of the round trip | 53,000; 74,000 | 9.4 s | 0 | 0 |
+| Small input has its own queue; waiting requests are rejected at a quarter of the timeout | 64,000; 86,000 | 2.9 s | 0 | 0 |
+| The same at ten times the peak | 131,000; 141,000 | 13.5 s | 331 | 0 |
+
+In the last row the median rejection took 8 s, probably because three generator threads could not offer 1.3 million appends a second. Two later fixes, below, were checked only in the simulator.
+
+### Wrong guesses
+
+- **One queue for all held input is fair.** A hot log's client then gets one quantum per round of a thousand, and starves below saturation.
+- **The connections of an interval are those that wait.** When each turn serves a deep backlog, an interval sees few. The minimum credit then rose with the delay, to 128 requests at 7 s. The simulator showed that only once it bounded its input too.
+- **A client's total backlog shows an open loop.** It stops growing once the client rejects for one server, and the others then kept 2.5 s of backlog.
+
+### What is missed
+
+The backlog of the onset is rejected after 2.5 s, not in 10 ms. In the simulator that was 15% of the rejections of a 9 s overload, and the latency was normal 2 s after its end, not 1 s. Rejecting sooner would refuse bursts and cold starts that succeed today.
+
+The credit added about 370 lines and replaced nothing. `RoundTripEstimator` and the credit in bytes still serve overloads that a loop cannot see: a saturated link, a slow disk, one hot shard. The scheduler and the memory accounts of the HTTP gateway were not merged with the server's.
+
+**Tests.** `CreditControllerTest`, `LoadShedderTest`, `FairSchedulerTest`, `WriteTest`, `ManyClientsScenarioTest`.

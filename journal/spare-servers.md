@@ -42,6 +42,7 @@ A later tester (a model) still counted appends on two copies in three cases. The
 | The same with a disk that stays slow | 1,442, 1,462 | The same, and the spare ends its quarantine only between its slow syncs. | The same |
 | Four one-way cuts among five servers | 450 | A member that reached one peer won the compare-and-set, although another reached two. | The leader replaces such a proposal by a handoff, at most once a second for each shard, since its observations may be outdated. |
 | The same, after that fix | 119, 118 | The badly connected server had already become the only member, with two witnesses. | Its proposal waits for up to 3 s while another holder reaches two servers. The others then fence the shard and reopen it. |
+| The same, after both | 0, 132 | Probably no commit had followed the appointment of the witnesses, so [nobody else could recover](stored-decisions.md#wrong-guesses). The simulator shows that case. | Open |
 
 Two real runs of each of the first two faults had no append on two copies.
 

@@ -25,13 +25,18 @@ With stored views as separate state, the model found more losses of one kind: a 
 | It reopens a fenced shard | No inventory or reopening before the fence is stored. A shard that was fenced at the reboot waits for all of its servers. | One sync in a recovery |
 | It joins, and takes over | The primary stores the proposal first, and shows it with its view. | One sync in a join |
 | It replaces a new sole member at its floor | The same for a proposal to continue alone | One sync after the timeout of 1.5 s |
-| It reopens with only a new witness's bound | That witness must have seen a commit. An idle shard commits an empty record for it. | If both members fail within that commit, the shard waits for one of them |
+| It reopens with only a new witness's bound | That witness must have seen a commit. An idle shard commits an empty record for it. | If the members fail or are cut off before that commit, the shard waits for one of them |
 | It is a new target at the floor | It needs the response of a holder. The model has no targets, so only a unit test covers this. | |
 
 Awaiting all of a shard's servers after every reboot would have replaced the last four rules. That had been tried, and blocks every cluster that has one dead server at a power cut or an upgrade.
 
+## On real processes
+
+Every write of one server's view file was made to fail. It continued alone with entry 2, and was killed; the controllers rebooted with earlier disks. Before this change, the other two servers acknowledged another entry 2. After it, they refused, and a forced recovery kept both entries. The other rules were tested only in the simulator, since they need faults between two messages.
+
 ## Wrong guesses
 
+- **The window before a witness's first commit is a millisecond.** A commit also waits for a copy that is cut off but not yet suspected, so a series of cuts can leave every witness without one. The shard then [continues on two copies](spare-servers.md#two-copies-for-an-instant). Telling the witness directly that its appointment is stored would close that, and was not built.
 - **The server that reopens need not store the fence, since it stores the reopening before it commits.** The model passed with four versions and failed with five: that server can die first, and another replaces it at the floor.
 - **A learner that is about to join is no copy.** The first test of the join passed on the old code, because a returning server of three becomes a witness first. It needs a fourth server.
 

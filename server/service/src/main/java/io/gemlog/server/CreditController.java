@@ -102,7 +102,9 @@ final class CreditController {
     credit *= Math.clamp(factor, 1 / MAX_STEP_FACTOR, MAX_STEP_FACTOR);
     if (roundedCredit == RequestCredit.UNLIMITED || factor < RESTART_FACTOR) {
       // By Little's law.
-      credit = Math.min(credit, requestCount * (double) TARGET_DELAY_NANOS / elapsedNanos / waitingCount);
+      credit =
+          Math.min(
+              credit, requestCount * (double) TARGET_DELAY_NANOS / elapsedNanos / waitingCount);
     }
     credit =
         Math.clamp(

@@ -1,6 +1,5 @@
 package io.gemlog.simulation;
 
-import io.gemlog.protocol.message.SessionMessage.Role;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.codec.ByteReader;
@@ -8,6 +7,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.VersionNegotiation;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;

@@ -44,6 +44,7 @@ public final class SimulatedProcess implements EventLoop {
 
   /** The CPU time that the current iteration has used. */
   private final List<Runnable> heldInputs = new ArrayList<>();
+
   private long iterationCostNanos;
 
   SimulatedProcess(Simulation simulation, SimulatedMachine machine, SplittableRandom random) {

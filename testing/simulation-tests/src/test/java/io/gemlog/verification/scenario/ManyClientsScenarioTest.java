@@ -46,7 +46,8 @@ final class ManyClientsScenarioTest extends ClusterScenario {
 
     // The backlog of the onset is rejected only once it has waited for a quarter of the timeout.
     assertThat(awaitOutcomes(onset))
-        .allMatch(outcome -> outcome.failure() == null || outcome.failure() instanceof RejectedException);
+        .allMatch(
+            outcome -> outcome.failure() == null || outcome.failure() instanceof RejectedException);
     List<Outcome> failures =
         awaitOutcomes(overload).stream().filter(outcome -> outcome.failure() != null).toList();
     assertThat(failures)
@@ -57,7 +58,8 @@ final class ManyClientsScenarioTest extends ClusterScenario {
     assertThat(awaitOutcomes(overload))
         .filteredOn(outcome -> outcome.failure() == null)
         .hasSizeGreaterThan(2 * CAPACITY * 8 / 10);
-    assertThat(awaitOutcomes(recovered)).allMatch(outcome -> outcome.failure() == null && outcome.latency().toMillis() < 50);
+    assertThat(awaitOutcomes(recovered))
+        .allMatch(outcome -> outcome.failure() == null && outcome.latency().toMillis() < 50);
   }
 
   @Test
