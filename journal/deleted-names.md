@@ -28,6 +28,10 @@ The merge of index files already builds each replica's table on a worker, so it 
 - An update omits an unchanged summary. If a fenced log was recreated during the merge that evicted it, a restart would have lost its writer epoch. The first update after a delete now repeats the summary.
 - Removing slots in their order empties the start of a table. Shrinking it then puts more logs into its end than fit. The removals are ordered by other bits of the fingerprint.
 
+## On a running cluster
+
+Three servers with a `log-index-size` of 1 MiB were filled until they refused new logs, and emptied, four times with new names and a pause of 6 s. Each round created 17,000 logs. After all three were killed and restarted, an append to 5,000 of the deleted names got the number 2 in each.
+
 ## 7.5 million logs
 
 `gemlog bench failure large-restart --set logs.count=7500000`, with 4 GiB heaps on 12 cores of a busy machine, needed no change. In one run, the save p99 was 6.6 ms, and the killed server was ready 4.2 s after its start, with its files evicted from the page cache. Three copies returned after 5.9 s.
