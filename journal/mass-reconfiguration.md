@@ -18,7 +18,7 @@ Each row is one run, and adds to the one above. Rows marked † ran under a prof
 | Small transfers overlap | 5.4 | 750 | 143 | 6.4 |
 
 - **The window** also ended the elections. Before it, 15,000 proposals of witnesses arrived at once, and deposed one leader after another.
-- **Takeovers** remained: a backup sees none of the requests that wait for its primary. The client now names those shards to the successor. Earlier clients do not, so idle backups precede idle primaries. Only the simulator has tested this, and the table does not include it.
+- **Takeovers** remained: a backup sees none of the requests that wait for its primary. The client now names those shards to the successor. Earlier clients do not, so idle backups precede idle primaries. The table does not include this. Its one run, on 12 cores of a busy machine, had a longest save of 515 ms and three copies after 11.8 s. That proves nothing: a save took 780 ms before the fault, and the baseline p99 was 725 ms. No server reported a pause then, and the cause was not found.
 - **The copies** were not short of CPU, as we had assumed: the loops were 37% busy. The throttle charged each step a whole page in advance, so 15,000 empty shards were copied one round trip at a time. It now charges the largest recent step, and at least 1/32 of a page.
 - **The leader** of a cluster with a spare server decoded every configuration four times a second, and again within each suspension. It now keeps an index by server. That was not measured.
 
