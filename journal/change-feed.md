@@ -42,3 +42,17 @@ The HTTP API reserves memory for a page before it asks the shards, and shortens 
 | None | 19.5 ms | | | 3.79 |
 | `--feed java` | 8.7 ms | 14, 29, 46 ms | 1.1 ms | 4.23 |
 | `--feed http` | 9.9 ms | 21, 35, 54 ms | 2.8 ms | 3.98 |
+
+`gemlog bench gemline --warmup 20 --duration 20 --set generator.readBackShare=0.002`, with 2 million logs on six servers of two cores, on a VM with 32 vCPUs. Three runs each. The cluster was overloaded with and without a consumer, so the runs say nothing about a consumer's effect on saves, and the lag misses its target of 100 ms.
+
+| | No consumer | `--feed http` |
+|---|---|---|
+| Save p99, ms | 4,112, 3,949, 69 | 1,294, 4,981, 872 |
+| Failed operations, thousands | 107, 319, 15 | 736, 207, 119 |
+| Lag p50, ms | | 2,192, 2,091, 127 |
+| Lag p99, s | | 13.3, 11.2, 10.8 |
+| Empty poll after the load, p50 and max, ms | | 2.7 to 2.8, 8 to 12 |
+| Listing of all logs, s | | 13.8, 18.0, 14.9 |
+| Cursor, characters | | 895 to 908 |
+
+The lag's p99 exceeds that of the saves by far, and its cause was not examined. One candidate: a range that has more changes than a probe returns needs a scan, and a consumer runs only four scans at a time.

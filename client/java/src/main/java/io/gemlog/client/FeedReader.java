@@ -213,10 +213,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
     endQuery(query);
     FeedRange range = query.range;
     if (result.position().endHash() < range.position.endHash()) {
-      // The shard has split.
-      List<FeedRange> parts = new ArrayList<>();
-      addRanges(range.splitAt(result.position().endHash()), parts);
-      parts.forEach(this::enqueueRange);
+      addSplitRange(range.splitAt(result.position().endHash()), query.mode);
     }
     if (!range.position.isStarted()) {
       unstartedCount--;
@@ -234,6 +231,24 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
       addResult(range, result);
     }
     handleProgress();
+  }
+
+  /** Continues in the part of a range that a split has moved, without a second pass for a page. */
+  private void addSplitRange(FeedRange moved, Mode mode) {
+    List<FeedRange> parts = new ArrayList<>();
+    if (moved.position.scan() == null) {
+      addRanges(moved, parts);
+    } else {
+      rangeCount++; // Its primary ends the pass in any completed part.
+      parts.add(moved);
+    }
+    for (FeedRange part : parts) {
+      if (mode == Mode.WATCH) {
+        handleIdleRange(part, /* unchanged= */ false);
+      } else {
+        enqueueRange(part);
+      }
+    }
   }
 
   private void addResult(FeedRange range, FeedResult result) {

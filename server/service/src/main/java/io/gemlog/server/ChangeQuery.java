@@ -101,6 +101,14 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
       sendResult(List.of(), position.startAt(mark), /* needsScan= */ false);
       return true;
     }
+    if (request.position().scan() != null && position.scan() == null) {
+      // A split has left this shard a range that the pass has completed. Another could repeat a
+      // log.
+      ScanPoint end = ScanPoint.ofHash(position.endHash());
+      sendResult(
+          List.of(), position.advanceTo(end, position.sequence(), mark), /* needsScan= */ false);
+      return true;
+    }
     ChangeSearch.Page page = shard.getStorage().findChangedLogsInMemory(search);
     if (page == null && request.mode() == ReadFeed.Mode.SCAN) {
       return false;

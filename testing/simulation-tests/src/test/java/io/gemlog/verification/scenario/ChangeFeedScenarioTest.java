@@ -153,6 +153,24 @@ final class ChangeFeedScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void pageHasALogOnceAlthoughASplitDividesItsScan() {
+    // The first scan has 40 of about 60 logs, and so ends in the shard's upper half.
+    FeedRequest request = DOCUMENTS.withPartition(0, SHARD_COUNT).withMaxChanges(160);
+    appendToLogs("doc/", 60 * SHARD_COUNT);
+    var continuations =
+        messages.select(ReadFeed.class).where(read -> read.position().scan() != null).drop();
+    var poll = client.readChanges(request);
+    waitUntil(continuations::wasSent);
+    appendToLogs("doc/", 60 * SHARD_COUNT);
+    continuations.stopDropping();
+    splitShards(1);
+
+    FeedPage page = awaitResult(poll);
+    assertThat(page.changes()).extracting(ChangedLog::log).doesNotHaveDuplicates();
+    assertThat(page.changes()).hasSizeGreaterThan(40);
+  }
+
+  @Test
   void waitingSubscriptionFollowsSplits() {
     var subscriber = new RecordingFeedSubscriber(client, DOCUMENTS);
     runFor(ofSeconds(1));
