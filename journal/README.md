@@ -52,6 +52,9 @@ One entry for each design decision, with the options, their measurements and the
 - [The reversible swap](reversible-swap.md)
 - [A failover, measured step by step](measured-failover.md)
 - [Suspension on silence](suspension-on-silence.md)
+- [Announced pauses](announced-pauses.md)
+- [Failover drills](failover-drills.md)
+- [Saves, reads and subscriptions directly after a failover](catch-up-after-a-failover.md)
 - [Slowness is judged at the leader](slowness-at-the-leader.md)
 - [Failover at peak load](failover-at-peak-load.md)
 - [Repeating subscriptions behind the writes](paced-resubscription.md)
@@ -93,6 +96,7 @@ One entry for each design decision, with the options, their measurements and the
 - [What a read and a delivery cost the server](request-cost.md)
 - [JVM options, and the search for the tail](jvm-options.md)
 - [A young generation that grows with the load](growing-young-generation.md)
+- [A concurrent collector](concurrent-collector.md)
 - [An ahead-of-time cache, and less inlining](ahead-of-time-cache.md)
 - [Where the slow saves of `gemline` come from](tail-latency.md)
 - [The structure of a busy event loop](event-loop-structure.md)

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.Entry;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.Storage;
@@ -61,6 +62,20 @@ final class ReadOverloadScenarioTest extends ShardScenario {
     assertThat(reads)
         .filteredOn(read -> read.isDone() && !read.isCompletedExceptionally())
         .hasSizeGreaterThan(200);
+  }
+
+  @Test
+  void subscriptionGetsAnEntryInMemoryWhileReadsWaitForTheDisk() {
+    primary.getDisk().stallWorker(Storage.FLUSH_WORKER_NAME, ofSeconds(2));
+    long entryNumber = append("recent").lastEntryNumber();
+    primary.getDisk().stallWorker(Storage.READ_WORKER_NAME, ofSeconds(2));
+    readRepeatedly();
+    runFor(ofMillis(200));
+
+    var subscriber = RecordingSubscriber.subscribe(reader, LOG, entryNumber);
+    runFor(ofMillis(200));
+
+    assertThat(subscriber.entries).extracting(Entry::number).containsExactly(entryNumber);
   }
 
   @Test
