@@ -8,7 +8,7 @@
 
 | Option | Verdict |
 |---|---|
-| Heartbeats or pings every 50 ms | Not built: 20 writes a second for each active tab, where its deliveries and presence need about 8 |
+| Heartbeats or pings every 50 ms | Not built: 20 writes a second for each active tab, where its deliveries and presence need about 9 |
 | A second subscription on another server | Not built: it doubles the writes to tabs, which are a quarter of a loaded server's time |
 | Another server reports the cluster's verdict, and the tab moves at once | Not built. A rising load suspends healthy servers, and each such mistake would move thousands of tabs. |
 | The same, and the tab first pings its own server | Chosen. A wrong verdict costs a ping and a read for each tab. |
