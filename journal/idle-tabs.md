@@ -29,3 +29,9 @@ The changes were measured together, in one run of 52 s after 90 s, with 14,000 t
 | Garbage collector | 0.4 |
 
 The memory is the growth of the whole process, including compiled code and a heap of three to seven times its live data. It misses the target of 20 KiB. The descriptor limit prevented a run with 50,000 tabs, and the default limit of about 31,000 connections would refuse it.
+
+## Memory
+
+A heap histogram of 10,000 idle tabs showed 5.7 KB of live objects for each, which the heap's growth multiplies. About a sixth was the decoded query of the live read, which is now dropped when the response starts. The same run as above then gave **2.8 µs** and **17.5 KiB**. The growth of the heap varies between runs, so that change need not explain the whole difference.
+
+The share of HTTP connections rose from 4% to 8% of the budget, which admits 62,000 connections and 51,000 live reads with a 4 GiB heap. Running reads gave up 3%, and Java connections 1%. Taking 1% from client sessions instead made a test's snapshot of sessions too small, and was undone. A Yjs tab has two open requests, so 31,000 of those fit.

@@ -26,6 +26,8 @@ The price is a second socket for each tab whose log has changed within 5 minutes
 | Before watches | 99 | 1,180 | 108 | 317 | 38 | 297 |
 | Watches, and presence and idle tabs wait 150 ms | 99, 106, 125‡ | 124, 134, 897‡ | 98, 102, 81‡ | 98, 117, 109‡ | 18‡ | 41‡ |
 
+Behind nginx, on the shared machine, one pause gave a longest save of 140 ms and a longest delivery of 162. The median second's delivery p99 was 9 ms.
+
 The timeline of the second row's pause:
 
 | Time, ms | Step |

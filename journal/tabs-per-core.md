@@ -43,10 +43,41 @@ One short run per row, of 12 to 20 s, with the servers on cores of their own and
 
 A fair quantum of a large room's fan-out queued about 200 sockets, whose writes then ran outside the scheduler in one piece. They are now charged to the quantum, like those to Java clients.
 
+## Hocuspocus's limit
+
+On an otherwise idle VM, 30 s after the start, Hocuspocus had a delivery p99 of 72 ms at 8,000 tabs, 121 at 9,500 and 4,358 at 11,000. It thus holds about 8,800, and the target is 26,400.
+
+## Merging chunks under load
+
+At 21,000 warm tabs, writes to tabs take 27% of each core, and the fan-out before them 7%. `ChunkPacer` is a second design of delayed deliveries. It measures the shortage by the lateness of a timer on the loop, which includes the time that other threads take from a shared core. A socket's first chunk after a quiet interval leaves at once, and later ones wait until up to 40 ms after that write.
+
+These are warm runs of 20 s on a shared machine, one each, with three generators. None had an error or a wrong answer.
+
+| Tabs | Design | Delivery p50; p99, ms | Save p99, ms | Gateway; loop; log, cores |
+|--:|---|---|--:|---|
+| 21,000 | Neither, and no second sockets for viewers | 4.2; 69 | 44 | 1.88; 0.97; 0.37 |
+| 24,000 | Neither | 15; 342 | 87 | 2.35; 1.01; 0.32 |
+| 24,000 | Merged chunks (chosen) | 21; 256 | 83 | 2.30; 1.02; 0.32 |
+| 24,000 | That, and up to 8 ms instead of 1 for long fan-outs in each iteration | 18; 185 | 101 | 2.20; 1.02; 0.32 |
+
+The estimate was again a third fewer writes, and the gateways again saved only a few percent of their time. The writes were not counted. The last row addresses another finding. A saturated gateway gives all rooms that need more than one quantum 1 ms per iteration together, so deliveries lag far behind saves. That run also had 2,128 reconnections against 431, and 4 suspensions against 1. One run could not tell whether the longer iterations caused those, so the change was not kept.
+
+## Without warm compilers
+
+With default settings and `cluster train`, the load rose for 75 s, and was measured from 150 to 210 s. The host delayed this VM by 7% to 16% of its CPU time, and Hocuspocus had a p99 of 232 ms at 8,800 tabs on it.
+
+| Tabs | Delivery p50; p99, ms | Save p50; p99, ms |
+|--:|---|---|
+| 17,500, without merged chunks | 162; 4,260 | 23; 103 |
+| 17,500 | 89; 2,556 | 26; 98 |
+| 21,000 | 72; 6,586 | 22; 262 |
+| 26,400 | 137; 3,834 | 28; 130 |
+
+Every run kept up with its edits, and none is near the target. C2 still ran at its starved 0.06 cores per server at the end. It needs over 20 s of CPU time per untrained server under this load. At normal priority it got them within a minute, but took a third of each core meanwhile: the p99 of 12,000 tabs from 30 to 60 s was 223 ms, against 244. On a shared machine and without training, 13,200 tabs had a p99 of 93 ms from 96 to 136 s, with 7 suspensions of healthy servers.
+
 ## What remains
 
-1. The compilers' work in the first minutes.
-2. Shedding opens before edits. Only the further handshakes of a late attempt are spaced out.
-3. The wake-ups of the server loop and the write-ahead log, which are about three per stored copy.
-
-Not measured: 18,000 tabs, which need two generators; Hocuspocus beyond 6,000; TLS.
+1. The compilers' work in the first minutes, which separates 21,000 tabs from about 13,000.
+2. The share of long fan-outs on a saturated gateway.
+3. Netty's part of a write to a tab, which is a fifth of it: a pooled buffer, a promise and the outbound queue.
+4. Shedding opens before edits. Only the further handshakes of a late attempt are spaced out.
