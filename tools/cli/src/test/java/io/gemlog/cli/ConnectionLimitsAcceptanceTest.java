@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.GemlogClient;
-import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Limits;
@@ -51,7 +50,7 @@ final class ConnectionLimitsAcceptanceTest {
       new ClusterExtension(
           3,
           1,
-          new LaunchOptions()
+          ClusterExtension.createStallTolerantOptions()
               .addJvmOptions(
                   NodeId.Role.SERVER, List.of("-Xmx192m", "-XX:MaxDirectMemorySize=192m"))
               .putSetting(NodeId.Role.SERVER, "max-client-connections", "" + MAX_CLIENT_COUNT)
