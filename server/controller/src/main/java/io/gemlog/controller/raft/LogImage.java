@@ -133,7 +133,8 @@ final class LogImage {
             .setLocalEndpoint(self)
             .setVoting(initial.getVotingMembers().contains(self))
             .build(),
-        LogCodec.createMembers(0, initial.getMembers(), initial.getVotingMembers()),
+        // MicroRaft never adds an initial member again, but a removed learner may return.
+        LogCodec.createMembers(0, initial.getVotingMembers(), initial.getVotingMembers()),
         LogCodec.MODELS
             .createRaftTermPersistentStateBuilder()
             .setTerm(term)
