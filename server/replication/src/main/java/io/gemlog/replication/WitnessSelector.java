@@ -84,7 +84,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       boolean full = context.detector().getFullDisks().isFull(member);
       if (includesServer(copySet, member)
           || removed.contains(member)
-          || configuration.hasSiblingOf(member.serverId())
+          || isRepresentedBySibling(member.serverId())
           || (isDraining(member) && !configuration.targets().contains(member.serverId()))
           || (copySet.size() >= context.settings().minReplicas()
               && (full
@@ -117,6 +117,11 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       }
     }
     return best;
+  }
+
+  /** A server is a witness only through a partition that the configuration names, if it names any. */
+  private boolean isRepresentedBySibling(int id) {
+    return configuration.hasSiblingOf(id) && !configuration.targets().contains(id) && !configuration.hasCopyOn(id);
   }
 
   private boolean isUsable(Peer peer) {

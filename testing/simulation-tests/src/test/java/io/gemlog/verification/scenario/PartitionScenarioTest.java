@@ -1,5 +1,7 @@
 package io.gemlog.verification.scenario;
 
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
+import java.util.function.Predicate;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -317,6 +319,28 @@ final class PartitionScenarioTest {
 
       assertThat(findUsedPartitions(1)).containsExactly(0, 1, 2, 3);
       assertLogsAreWhole();
+    }
+
+    @Test
+    void serverIsAWitnessWhileItsReplicaMovesToASibling() {
+      ClusterNode server = cluster.getServer(2);
+      server.setSettings(server.getSettings().with(NodeSettings.PARTITIONS, 2));
+      crash(server);
+      restart(server);
+      int siblingId = Partitions.getId(2, 1);
+      Predicate<ShardConfiguration> isMoving = shard -> shard.getLearners().equals(List.of(siblingId)) && shard.getBackups().stream().anyMatch(backup -> backup.serverId() == 2);
+      waitUntil(() -> cluster.getMonitor().getShards().stream().anyMatch(isMoving));
+      messages.select(RequestStream.class).drop();
+      int shard = cluster.getMonitor().getShards().stream().filter(isMoving).findFirst().orElseThrow().shard();
+      ClusterView view = cluster.getMonitor().getView();
+      
+      ClusterNode[] servers = cluster.getServers().toArray(ClusterNode[]::new);
+
+      crash(servers);
+      restart(servers);
+      waitUntil(() -> view.getShard(shard).members().size() == 1);
+
+      assertThat(view.getShard(shard).getCopyCount()).isEqualTo(3);
     }
 
     @Test
