@@ -100,6 +100,7 @@ One entry for each design decision, with the options, their measurements and the
 - [An ahead-of-time cache, and less inlining](ahead-of-time-cache.md)
 - [Where the slow saves of `gemline` come from](tail-latency.md)
 - [The structure of a busy event loop](event-loop-structure.md)
+- [Partitions: one server on many cores](partitions.md)
 - [Network runtime](network-runtime.md)
 - [epoll or io_uring](epoll-or-io-uring.md)
 - [Fan-out or chain replication](fan-out-or-chain.md)

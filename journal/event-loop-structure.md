@@ -32,7 +32,7 @@ On two cores at 75,000/s, the loop fell from 97% to 76% busy and the thread took
 
 ## What this says about shard loops
 
-Three times the rate on eight cores is beyond any design with one loop for the requests: it needs `u` divided among threads. Loops that share nothing would do that, but each that has its own client connections pays all of `F` again. They need shared socket threads, as above, and one log writer.
+Three times the rate on eight cores is beyond any design with one loop for the requests: it needs `u` divided among threads. Loops that share nothing would do that, but each that has its own client connections pays all of `F` again. They need shared socket threads, as above, and one log writer. That conclusion was wrong where each loop has a core of its own: [partitions](partitions.md) scale without either.
 
 ## The Java client
 
