@@ -46,10 +46,10 @@ A saturated partition needs 1.3 to 1.4 cores, so the default is one for every 1.
 
 That is the design's whole cost, and each place that counts servers can get it wrong. Several were missed at first. None affected an answer, and these two showed in runs:
 
-- A client could follow the views of two partitions of one server. In two of four pauses, saves took 690 and 705 ms although a logged one was decided after 56, against 86 and 96 in the others and 129 in one with a single partition. The simulated comparison had one client, which chose well.
+- A client could follow the views of two partitions of one server. In two of four pauses, saves took 690 and 705 ms although a logged one was decided after 56, against 86 and 96 in the others and 129 in one with a single partition. After the fix, two runs had 104 and 84 ms. The simulated comparison had one client, which chose well.
 - While a replica moved within a server, the member and the target excluded each other as witnesses. With that on two of three servers, a fenced shard never reopened. A random seed found it.
 
-Rather than rewrite each majority among peers, `Peers` keeps one representative of each server for them. A silent partition suspends its siblings too: probing each would save them only when one loop stalls alone. That has a price on too few cores. With three partitions on two cores of a busy machine, two of those four runs also had needless suspensions.
+Rather than rewrite each majority among peers, `Peers` keeps one representative of each server for them. A silent partition suspends its siblings too: probing each would save them only when one loop stalls alone. That has a price on too few cores. With three partitions on two cores of a busy machine, three of those six runs also had needless suspensions.
 
 The longest save in the simulator, in ms, with one and with three partitions:
 

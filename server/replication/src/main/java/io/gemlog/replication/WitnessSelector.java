@@ -119,9 +119,13 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
     return best;
   }
 
-  /** A server is a witness only through a partition that the configuration names, if it names any. */
+  /**
+   * A server is a witness only through a partition that the configuration names, if it names any.
+   */
   private boolean isRepresentedBySibling(int id) {
-    return configuration.hasSiblingOf(id) && !configuration.targets().contains(id) && !configuration.hasCopyOn(id);
+    return configuration.hasSiblingOf(id)
+        && !configuration.targets().contains(id)
+        && !configuration.hasCopyOn(id);
   }
 
   private boolean isUsable(Peer peer) {

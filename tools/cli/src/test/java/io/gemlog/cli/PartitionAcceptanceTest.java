@@ -94,7 +94,7 @@ final class PartitionAcceptanceTest {
     String token = cluster.createOwnerCredentials().tokenSupplier().get();
     String metrics = api.send("GET", "/metrics", "", "Authorization", "Bearer " + token).body();
     api.client().shutdownNow();
-    assertThat(metrics.lines()).contains("gemlog_ready 1");
+    assertThat(metrics.lines()).contains("gemlog_ready 1.0");
     return Long.parseLong(metrics.replaceFirst("(?s).*\\ngemlog_reads_total (\\d+).*", "$1"));
   }
 

@@ -1,7 +1,5 @@
 package io.gemlog.verification.scenario;
 
-import io.gemlog.protocol.message.PeerMessage.RequestStream;
-import java.util.function.Predicate;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
@@ -328,12 +328,20 @@ final class PartitionScenarioTest {
       crash(server);
       restart(server);
       int siblingId = Partitions.getId(2, 1);
-      Predicate<ShardConfiguration> isMoving = shard -> shard.getLearners().equals(List.of(siblingId)) && shard.getBackups().stream().anyMatch(backup -> backup.serverId() == 2);
+      Predicate<ShardConfiguration> isMoving =
+          shard ->
+              shard.getLearners().equals(List.of(siblingId))
+                  && shard.getBackups().stream().anyMatch(backup -> backup.serverId() == 2);
       waitUntil(() -> cluster.getMonitor().getShards().stream().anyMatch(isMoving));
       messages.select(RequestStream.class).drop();
-      int shard = cluster.getMonitor().getShards().stream().filter(isMoving).findFirst().orElseThrow().shard();
+      int shard =
+          cluster.getMonitor().getShards().stream()
+              .filter(isMoving)
+              .findFirst()
+              .orElseThrow()
+              .shard();
       ClusterView view = cluster.getMonitor().getView();
-      
+
       ClusterNode[] servers = cluster.getServers().toArray(ClusterNode[]::new);
 
       crash(servers);
