@@ -123,8 +123,9 @@ Each row is one run of 20 s with 1,000 clients and three servers of one core, on
 | The client's limit ignores its estimate of the round trip | 53,000; 74,000 | 9.4 s | 0 | 0 |
 | Small input has its own queue; waiting requests are rejected at a quarter of the timeout | 64,000; 86,000 | 2.9 s | 0 | 0 |
 | The same at ten times the peak | 131,000; 141,000 | 13.5 s | 331 | 0 |
+| With the last two fixes below, at twice the peak | 84,000; 132,000 | 2.6 s | 0 | 0 |
 
-In the last row the median rejection took 8 s, probably because three generator threads could not offer 1.3 million appends a second. Two later fixes, below, were checked only in the simulator.
+At ten times the peak, the median rejection took 8 s, probably because three generator threads could not offer 1.3 million appends a second. In the last row, the p99 was 23 ms from a second after the overload, against 36 ms before it.
 
 ### Wrong guesses
 
@@ -134,7 +135,7 @@ In the last row the median rejection took 8 s, probably because three generator 
 
 ### What is missed
 
-The backlog of the onset is rejected after 2.5 s, not in 10 ms. In the simulator that was 15% of the rejections of a 9 s overload, and the latency was normal 2 s after its end, not 1 s. Rejecting sooner would refuse bursts and cold starts that succeed today.
+The backlog of the onset is rejected after 2.5 s, not in 10 ms. In the simulator that was 15% of the rejections of a 9 s overload, and its test allows 2 s for the latency to return to normal. Rejecting sooner would refuse bursts and cold starts that succeed today.
 
 The credit added about 370 lines and replaced nothing. `RoundTripEstimator` and the credit in bytes still serve overloads that a loop cannot see: a saturated link, a slow disk, one hot shard. The scheduler and the memory accounts of the HTTP gateway were not merged with the server's.
 
