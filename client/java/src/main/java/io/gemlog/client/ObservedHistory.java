@@ -37,7 +37,7 @@ final class ObservedHistory {
 
   /** Adds what the client has seen of a shard that held some of the same names. */
   void inheritMark(ObservedHistory earlier) {
-    recordMark(null, earlier.getMark());
+    raiseMark(earlier.getMark());
   }
 
   /** Must precede each attempt on {@code socket}. */
@@ -63,6 +63,10 @@ final class ObservedHistory {
 
   private void recordMark(@Nullable Connection socket, HistoryMark received) {
     verifiedSocket = received.epoch() >= minVerifyingEpoch ? socket : null;
+    raiseMark(received);
+  }
+
+  private void raiseMark(HistoryMark received) {
     if (received.getPosition().isAfter(new Position(epoch, sequence))) {
       branchId = received.branchId();
       epoch = received.epoch();

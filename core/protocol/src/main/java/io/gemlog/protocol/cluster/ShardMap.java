@@ -64,7 +64,7 @@ public final class ShardMap {
       rangeVersions[child] = rangeVersions[parent] = child + 1;
       maxDepth = Math.max(maxDepth, depths[child]);
     }
-    shardsByRange = new char[initialCount << maxDepth];
+    shardsByRange = new char[Math.max(1, initialCount << maxDepth)];
     for (int shard = 0; shard < shardCount; shard++) {
       int shift = maxDepth - depths[shard];
       int index = rangeIndexes[shard];
@@ -126,8 +126,8 @@ public final class ShardMap {
 
   /** Returns the shard whose range contains {@code routingHash}, or 0 if the map is empty. */
   public int getShardOfHash(long routingHash) {
-    int index = HashRange.computeIndex(routingHash, shardsByRange.length);
-    return hasSplits() ? shardsByRange[index] : index;
+    // A branch for maps without splits would make the first split deoptimize every caller.
+    return shardsByRange[HashRange.computeIndex(routingHash, shardsByRange.length)];
   }
 
   /** Returns the shards whose ranges overlap {@code range}, in the order of their ranges. */
