@@ -39,10 +39,14 @@ public final class FullDisks {
   private SpaceReport latestReport = SpaceReport.AMPLE;
   private long tickNanos;
 
+  /** A report can be lost, so it is repeated while a peer may still believe an earlier one. */
+  private long repeatUntilNanos;
+
   FullDisks(Member self, Storage storage, Peers peers, long nowNanos) {
     this.self = self;
     this.storage = storage;
     this.peers = peers;
+    repeatUntilNanos = nowNanos;
     onTick(nowNanos, /* heartbeatDue= */ false);
   }
 
@@ -112,8 +116,10 @@ public final class FullDisks {
   void onTick(long nowNanos, boolean heartbeatDue) {
     tickNanos = nowNanos;
     SpaceReport report = new SpaceReport(storage.getDiskSpace(), storage.getIndexSpace());
-    boolean reportDue =
-        !report.equals(latestReport) || (heartbeatDue && !report.equals(SpaceReport.AMPLE));
+    if (!report.equals(SpaceReport.AMPLE)) {
+      repeatUntilNanos = nowNanos + PeerHealth.SPACE_REPORT_LIFETIME_NANOS;
+    }
+    boolean reportDue = !report.equals(latestReport) || (heartbeatDue && nowNanos - repeatUntilNanos < 0);
     latestReport = report;
     List<Member> fullMembers = new ArrayList<>();
     fullIndexes.clear();

@@ -18,7 +18,7 @@ final class PeerHealth {
   private static final int DELAY_DECAY_DIVISOR = 128;
 
   /** A peer that has not reported its space for this long has ample space. */
-  private static final long SPACE_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+  static final long SPACE_REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ReplicationSettings settings;
   private final Connectivity connectivity;
