@@ -64,3 +64,31 @@ The first planner split as fast as it could, with a cap of 360 replicas for a se
 ## Clients of 0.2.0
 
 Such a client computes a shard from the count, and sizes its routes once. Serving it would need a proxy for its pipelines and receipts in each server. Refusing it as a side effect of adding a server would be an outage that nobody had asked for. The first split therefore waits while one is in use, and the status says so.
+
+## What the simulation found
+
+- **A change feed missed the upper half.** The client repeated its idle watch for the whole former range. The primary of the lower half narrowed it and kept it, and only a result tells a feed of a split. The first scenario tests had no idle feed, and one of 250 seeds with splits showed it. A narrowed watch is now answered at once.
+- **A full disk stayed full for its peers.** The report that it had room again was sent once, and a peer without it believed the earlier one for 3 s. One seed of 600 ended its faults within that time. The report is now repeated.
+
+## Measurements
+
+All are single runs on 12 cores of a machine that other work kept overloaded, so the baselines are poor too.
+
+| `bench failure growth --rate 1500 --set cluster.maxServers=24 --duration 2` | |
+|---|---|
+| Servers; shards | 3 to 24, with a crash or a pause in each doubling; 120 to 960 |
+| Time | 109 s |
+| Replicas of the fullest server, relative to the mean | 1.04 |
+| Failed saves, unknown outcomes, violations | 0 |
+| Removals of a healthy member from a shard | 144 |
+| Longest save before, during and after | 17, 674 and 21 ms |
+
+`bench failure split gemline` splits each shard once, at 25,000 appends/s with 300,000 logs:
+
+| Servers | Save p99 before; during | Longest save before; during |
+|---|---|---|
+| 3 | 21; 75 ms | 37; 176 ms |
+| 3, with the two changes below | 11; 51 ms | 28; 146 ms |
+| 4, with them | 98; 54 ms | 159; 143 ms |
+
+**That misses the aim of 30 ms.** In the simulation, where code takes no time, no save waits 10 ms. On three servers, the saves above 100 ms came in the first two seconds, and later splits caused at most 61 ms. `-Xlog:deoptimization` shows 117 to 194 deoptimizations in each process, most at the first split, and most in the branches that any first change of an epoch takes. Two were peculiar to splits and on the path of every request: a test for an unsplit map, and the inheritance of a client's history mark. Removing them gave the second row, whose gain is within the noise. The filter by range still deoptimizes the application of records once.
