@@ -64,7 +64,7 @@ public final class Controller implements Node {
                   ControllerSettings.REPAIR_DELAY,
                   ControllerSettings.MAX_LEARNERS,
                   ControllerSettings.SHARDS_PER_SERVER,
-                  ControllerSettings.AUTOMATIC_SPLITS))
+                  ControllerSettings.MANUAL_SPLITS))
           .toList();
 
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);

@@ -26,10 +26,7 @@ public final class ControllerSettings {
           "40",
           "Shards are split to keep about this many for each server, or as many as at bootstrap if that is fewer.");
 
-  public static final Setting<Boolean> AUTOMATIC_SPLITS =
-      Setting.ofBoolean(
-          "automatic-splits",
-          "Whether the controllers split shards as the cluster grows, and those that are far hotter or larger than the rest.");
+  public static final Setting<Boolean> MANUAL_SPLITS = Setting.ofBoolean("manual-splits", "Whether only `admin split` splits shards.");
 
   private ControllerSettings() {}
 }

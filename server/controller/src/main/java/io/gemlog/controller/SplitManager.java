@@ -60,7 +60,7 @@ final class SplitManager {
     this.commands = commands;
     this.liveness = liveness;
     int maxDensity = context.settings().get(ControllerSettings.SHARDS_PER_SERVER);
-    automatic = context.settings().get(ControllerSettings.AUTOMATIC_SPLITS);
+    automatic = !context.settings().get(ControllerSettings.MANUAL_SPLITS);
 
     int initialServerCount = Math.max(1, state.getExpectedServerCount());
     planner =

@@ -67,7 +67,7 @@ final class SplitAcceptanceTest {
     return TemporaryCluster.start(
         directory,
         ClusterLayout.onFreePorts(1, 1).withShardCount(2),
-        new LaunchOptions().putSetting(Role.CONTROLLER, "automatic-splits", "true"));
+        new LaunchOptions());
   }
 
   private static void appendToEachLog(GemlogClient client, long expectedEntryNumber) {

@@ -25,7 +25,7 @@ final class GrowthScenarioTest extends ClusterScenario {
         /* serverCount= */ 3,
         /* shardCount= */ 6,
         Settings.DEFAULTS,
-        Settings.DEFAULTS.with(ControllerSettings.AUTOMATIC_SPLITS, true));
+        Settings.DEFAULTS);
   }
 
   private void addServers() {
