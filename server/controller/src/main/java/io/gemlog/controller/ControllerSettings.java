@@ -26,7 +26,8 @@ public final class ControllerSettings {
           "40",
           "Shards are split to keep about this many for each server, or as many as at bootstrap if that is fewer.");
 
-  public static final Setting<Boolean> MANUAL_SPLITS = Setting.ofBoolean("manual-splits", "Whether only `admin split` splits shards.");
+  public static final Setting<Boolean> MANUAL_SPLITS =
+      Setting.ofBoolean("manual-splits", "Whether only `admin split` splits shards.");
 
   private ControllerSettings() {}
 }

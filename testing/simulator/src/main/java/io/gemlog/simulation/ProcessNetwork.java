@@ -88,6 +88,9 @@ final class ProcessNetwork implements Network {
   }
 
   void abortConnections() {
+    // Pending events reach this object, and must not keep the ended node's memory.
+    acceptors.clear();
+    receivers.clear();
     for (SimulatedConnection connection :
         List.copyOf(simulation.getNetwork().getOpenConnections())) {
       connection.abortIfOn(machine);

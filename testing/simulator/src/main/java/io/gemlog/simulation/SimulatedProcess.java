@@ -9,7 +9,9 @@ import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,10 @@ public final class SimulatedProcess implements EventLoop {
   private final ProcessNetwork network;
   private final ProcessDisk disk;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  /** In an event, a task would keep the memory of an ended process reachable until it is due. */
+  private final Map<Long, Runnable> tasksByTimerId = new HashMap<>();
+
   private final List<Runnable> pausedWorkerTasks = new ArrayList<>();
   private final Runnable iteration = this::runIteration;
   private final Runnable taskRunner = this::runTasks;
@@ -41,6 +47,7 @@ public final class SimulatedProcess implements EventLoop {
   private boolean running = true;
   private boolean paused;
   private boolean iterationScheduled;
+  private long timerCount;
 
   /** The CPU time that the current iteration has used. */
   private final List<Runnable> heldInputs = new ArrayList<>();
@@ -122,7 +129,18 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    simulation.schedule(machine.getClock().toTrueNanos(delayNanos), () -> execute(task));
+    Long timerId = timerCount++;
+    if (running) {
+      tasksByTimerId.put(timerId, task);
+    }
+    simulation.schedule(machine.getClock().toTrueNanos(delayNanos), () -> fireTimer(timerId));
+  }
+
+  private void fireTimer(Long timerId) {
+    Runnable task = tasksByTimerId.remove(timerId);
+    if (task != null) {
+      execute(task);
+    }
   }
 
   @Override
@@ -188,6 +206,7 @@ public final class SimulatedProcess implements EventLoop {
     if (running) {
       running = false;
       tasks.clear();
+      tasksByTimerId.clear();
       network.abortConnections();
     }
   }

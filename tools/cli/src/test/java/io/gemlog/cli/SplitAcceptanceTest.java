@@ -7,7 +7,6 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
-import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.cluster.Polling;
 import io.gemlog.cluster.TemporaryCluster;
 import java.io.IOException;
@@ -65,9 +64,7 @@ final class SplitAcceptanceTest {
 
   private TemporaryCluster startCluster() throws IOException {
     return TemporaryCluster.start(
-        directory,
-        ClusterLayout.onFreePorts(1, 1).withShardCount(2),
-        new LaunchOptions());
+        directory, ClusterLayout.onFreePorts(1, 1).withShardCount(2), new LaunchOptions());
   }
 
   private static void appendToEachLog(GemlogClient client, long expectedEntryNumber) {

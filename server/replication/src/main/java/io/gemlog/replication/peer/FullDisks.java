@@ -119,7 +119,8 @@ public final class FullDisks {
     if (!report.equals(SpaceReport.AMPLE)) {
       repeatUntilNanos = nowNanos + PeerHealth.SPACE_REPORT_LIFETIME_NANOS;
     }
-    boolean reportDue = !report.equals(latestReport) || (heartbeatDue && nowNanos - repeatUntilNanos < 0);
+    boolean reportDue =
+        !report.equals(latestReport) || (heartbeatDue && nowNanos - repeatUntilNanos < 0);
     latestReport = report;
     List<Member> fullMembers = new ArrayList<>();
     fullIndexes.clear();

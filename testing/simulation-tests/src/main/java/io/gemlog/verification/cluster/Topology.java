@@ -88,7 +88,6 @@ public record Topology(
   private static Settings drawControllerSettings(Choices choices) {
     return Settings.DEFAULTS
         .with(ControllerSettings.REPAIR_DELAY, drawMillis(choices, 500, 60_000))
-        
         .with(ControllerSettings.MAX_LEARNERS, choices.drawLogUniform(1, 16));
   }
 

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
-import io.gemlog.controller.ControllerSettings;
 import io.gemlog.protocol.cluster.ClusterStatus;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedMachine;
@@ -21,11 +20,7 @@ final class GrowthScenarioTest extends ClusterScenario {
   private final GemlogClient client = createCaller(cluster.getServerAddresses()).client();
 
   GrowthScenarioTest() {
-    super(
-        /* serverCount= */ 3,
-        /* shardCount= */ 6,
-        Settings.DEFAULTS,
-        Settings.DEFAULTS);
+    super(/* serverCount= */ 3, /* shardCount= */ 6, Settings.DEFAULTS, Settings.DEFAULTS);
   }
 
   private void addServers() {
