@@ -137,6 +137,7 @@ One entry for each design decision, with the options, their measurements and the
 
 - [The black-box check](black-box-check.md)
 - [Checking the browser client from its promises](browser-check.md)
+- [Histories under suspensions and splits](histories-under-suspensions-and-splits.md)
 - [Design review](design-review.md)
 - [Deterministic simulation](deterministic-simulation.md)
 - [Checking durability per append](durability-checks.md)
