@@ -37,7 +37,7 @@ paths:
         - name: Stream-Forked-From
           in: header
           description: Create the log as a copy of the one at this path. Needs read on it. See forks.md.
-          schema: { type: string, examples: [/v1/stream/doc/7] }
+          schema: { type: string, example: /v1/stream/doc/7 }
         - name: Stream-Fork-Offset
           in: header
           description: Copy the entries up to this offset. The default is the source's end.
