@@ -108,8 +108,15 @@ record SuspensionPlanner(
   boolean hasConnectedHolder(ShardConfiguration current, Member proposer) {
     return current.getHolders().stream()
         .filter(serverId -> serverId != proposer.serverId())
-        .map(serverId -> usablePeers.apply(state.getView().getServer(serverId).toMember()))
-        .anyMatch(peers -> Partitions.countServers(peers) >= 2);
+        .map(serverId -> state.getView().getServer(serverId).toMember())
+        .anyMatch(this::couldKeepThreeCopies);
+  }
+
+  /** A server with a full disk reaches its peers, but none of them would continue with it. */
+  private boolean couldKeepThreeCopies(Member server) {
+    List<Member> peers = usablePeers.apply(server);
+    return Partitions.countServers(peers) >= 2
+        && peers.stream().anyMatch(peer -> usablePeers.apply(peer).contains(server));
   }
 
   private List<Propose> planShards(
