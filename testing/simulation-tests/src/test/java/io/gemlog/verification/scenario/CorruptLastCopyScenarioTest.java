@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class CorruptLastCopyScenarioTest extends ShardScenario {
   private static final int ENTRY_BYTES = 1_000;
   private static final int MAX_ENTRIES_PER_BLOCK = 5;
+  private static final int MAX_RANDOM_ATTEMPTS = 10;
 
   private final Map<String, Long> lastEntryNumbers = new TreeMap<>(Map.of(LOG, 1L));
 
@@ -293,9 +295,9 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     lastEntryNumbers
         .keySet()
         .forEach(log -> states.put(log, awaitResult(client.readLast(log, 0)).state()));
-    for (int attempt = 0; !damageRandomBlock(random); attempt++) {
+    for (int attempt = 0; !damageBlock(random, attempt); attempt++) {
       // The block had only obsolete changes, and was retired without a salvage.
-      assertThat(attempt).isLessThan(10);
+      assertThat(attempt).isLessThan(MAX_RANDOM_ATTEMPTS);
       forEachSoleMember(() -> states.forEach(this::assertComplete));
       recoverCluster();
       continueAlone();
@@ -327,16 +329,45 @@ final class CorruptLastCopyScenarioTest extends ShardScenario {
     assertThat(getMembers().stream().map(this::describeLogs).distinct()).hasSize(1);
   }
 
-  /** Damages the sole member, starts the others, and returns whether the shard is blocked. */
-  private boolean damageRandomBlock(SplittableRandom random) {
+  /**
+   * Damages the sole member, starts the others, and returns whether the shard is blocked. Each
+   * attempt adds a run with an obsolete witness segment, so all random attempts may miss the live
+   * blocks. The attempt after them damages a live entry, which must block the shard.
+   */
+  private boolean damageBlock(SplittableRandom random, int attempt) {
     runFor(ofSeconds(5));
+    if (attempt < MAX_RANDOM_ATTEMPTS) {
+      damageRandomBlock(random);
+    } else {
+      damageLiveEntry();
+    }
+    restart(backup1, backup2);
+    waitUntil(() -> !getBlockedShards().isEmpty() || getMembers().size() == 3);
+    return !getBlockedShards().isEmpty();
+  }
+
+  private void damageRandomBlock(SplittableRandom random) {
     List<String> runs = listRuns(primary);
     String run = runs.get(random.nextInt(runs.size()));
     // The directory and the footer are in the last eighth.
     primary.getDisk().flipBit(run, random.nextLong(primary.getDisk().getFileSize(run) * 7));
-    restart(backup1, backup2);
-    waitUntil(() -> !getBlockedShards().isEmpty() || getMembers().size() == 3);
-    return !getBlockedShards().isEmpty();
+  }
+
+  /** Flips one bit that makes an entry unreadable in an image of the primary's disk. */
+  private void damageLiveEntry() {
+    for (String run : listRuns(primary)) {
+      long endBitIndex = primary.getDisk().getFileSize(run) * 7;
+      for (long bitIndex = 0; bitIndex < endBitIndex; bitIndex += ENTRY_BYTES * Byte.SIZE) {
+        primary.getDisk().flipBit(run, bitIndex);
+        Throwable failure = catchThrowable(() -> describeLogs(primary));
+        if (failure != null) {
+          assertThat(failure).hasStackTraceContaining("cannot read its disk");
+          return;
+        }
+        primary.getDisk().flipBit(run, bitIndex);
+      }
+    }
+    throw new AssertionError("No live entry is in runs=" + listRuns(primary));
   }
 
   private void assertComplete(String log, LogState expected) {
