@@ -160,7 +160,7 @@ final class BadInputAcceptanceTest {
             "--controllers=1",
             "--base-port=" + basePort,
             "--directory=" + directory)
-        .assertFailure(1, "server-1 failed to start", "in use", ":" + basePort);
+        .assertFailure(1, "controller-1 failed to start", "in use", ":" + (basePort + 2));
 
     assertThat(LocalCluster.open(directory).getNodes()).noneMatch(LocalNode::isRunning);
 

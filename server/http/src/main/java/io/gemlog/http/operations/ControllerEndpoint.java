@@ -73,7 +73,7 @@ public final class ControllerEndpoint {
 
   private CompletableFuture<FullHttpResponse> handleRequest(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
-      return completeWithText(HttpResponseStatus.BAD_REQUEST, "the request is not valid HTTP/1.1");
+      return completeWithText(HttpResponseStatus.BAD_REQUEST, "the HTTP/1.1 request is malformed");
     }
     return switch (new QueryStringDecoder(request.uri()).rawPath()) {
       case "/health" -> completeWithText(HttpResponseStatus.OK, "ok");

@@ -52,7 +52,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     return switch (cause) {
       case TooLongHttpLineException _ -> HeaderLimits.createLineRefusal();
       case TooLongHttpHeaderException _ -> HeaderLimits.createHeaderRefusal();
-      default -> HttpError.ofInvalid("the request is not valid HTTP/1.1: " + cause.getMessage());
+      default -> HttpError.ofInvalid("the HTTP/1.1 request is malformed: " + cause.getMessage());
     };
   }
 }
