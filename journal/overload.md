@@ -106,6 +106,8 @@ So a client cannot infer an overload that other clients cause. Three more causes
 
 ### The request credit
 
+This was built in 8c535590 and 3444d433, and then [removed](#why-it-was-removed). The account below describes those commits.
+
 The loop now bounds all client input, and so sees how long it waits. `CreditController` turns that delay into a number of unanswered requests for each connection, and the client keeps the rest. A stated overload lets `LoadShedder` decide at a quarter of the timeout, and turns relays off. It still rejects only for a caller whose backlog grows, so a fixed window or the backlog of a failover is not refused.
 
 | Option | Why not |
@@ -139,4 +141,18 @@ The backlog of the onset is rejected after 2.5 s, not in 10 ms. In the simulator
 
 The credit added about 370 lines and replaced nothing. `RoundTripEstimator` and the credit in bytes still serve overloads that a loop cannot see: a saturated link, a slow disk, one hot shard. The scheduler and the memory accounts of the HTTP gateway were not merged with the server's.
 
-**Tests.** `CreditControllerTest`, `LoadShedderTest`, `FairSchedulerTest`, `WriteTest`, `ManyClientsScenarioTest`.
+### Why it was removed
+
+On a machine with a load average of 90, `FailoverAcceptanceTest` had saves rejected during a failover, although its caller has a fixed window and a timeout of 60 s. The claim that the backlog of a failover is not refused was wrong.
+
+A server also states an overload when it is briefly slow. The client then decided after two intervals, from the rate of the second alone, and counted the queues of shards in an outage as backlog. A predicted wait of a quarter of the timeout sufficed, although no request had waited for that long. Two unit tests reproduced such rejections, one with a slowdown of 1.5 s and one with the queues of a failover. We did not reproduce the acceptance test's failure itself.
+
+| Option | Result |
+|---|---|
+| Decide at a quarter of the timeout, once the saturation has lasted for that long | Not built. A slowdown of 3 s would still fail saves that could complete within 10 s. |
+| Also require a wait of three quarters of the timeout | Both unit tests passed. But in `ManyClientsScenarioTest`, 1,031 rejections from 7 to 9 s into the overload were of writes that had waited, where it allows fewer than 94. |
+| Remove the credit | Chosen. That no save fails in a failover matters more than early rejections. |
+
+The bound on small input in `FairScheduler` went with it. An overload from a thousand clients is therefore **not fixed**. The second option is the one to continue from.
+
+**Tests.** `LoadShedderTest`, `FairSchedulerTest`, `WriteTest`.

@@ -63,10 +63,7 @@ final class ConnectionPool {
     return getConnection(view.getServer(member.serverId()).location().address());
   }
 
-  /**
-   * Returns a random server that answers directly, is not overloaded and could relay to {@code
-   * target}, or null.
-   */
+  /** Returns a random server that answers directly and could relay to {@code target}, or null. */
   @Nullable Address findRelay(ServerConnection target) {
     List<ServerConnection> relays =
         connections.values().stream()
@@ -75,7 +72,6 @@ final class ConnectionPool {
                     relay.isReady()
                         && !relay.isRelayed()
                         && !relay.isSuspected()
-                        && !relay.isOverloaded()
                         && !relay.sharesServerWith(target))
             .toList();
     return relays.isEmpty()

@@ -1,6 +1,5 @@
 package io.gemlog.client;
 
-import io.gemlog.protocol.message.ClientMessage.RequestCredit;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -37,17 +36,12 @@ final class LoadShedder {
   private static final long LIMIT_LIFETIME_NANOS = DECISION_INTERVALS * INTERVAL_NANOS;
 
   private static final double MAX_TIMEOUT_SHARE = 0.75;
-
-  // These apply while the server states an overload, which then needs less evidence.
-  private static final int STATED_DECISION_INTERVALS = 2;
-  private static final double STATED_TIMEOUT_SHARE = 0.25;
-
   private static final double MIN_INTERVAL_GROWTH = 1.005;
   private static final double MIN_TOTAL_GROWTH = 1.25;
   private static final double DECAY_FACTOR = 0.75;
   private static final double MAX_TARGET_TIMEOUT_SHARE = 0.5;
   private static final int MIN_LIMIT_COUNT = 8;
-  private static final int UNLIMITED = RequestCredit.UNLIMITED;
+  private static final int UNLIMITED = Integer.MAX_VALUE;
 
   /** The length of one queue at its latest result, and the interval of that. */
   static final class Progress {
@@ -66,7 +60,6 @@ final class LoadShedder {
   // Other threads read these without synchronization, since a recent value suffices.
   private int requestCount;
   private int nonEmptyQueueCount;
-  private int serverCredit = UNLIMITED;
 
   private long latestDeadlineNanos;
   private long intervalNanos = INTERVAL_NANOS;
@@ -103,41 +96,20 @@ final class LoadShedder {
 
   /**
    * Returns whether a request must not join a shard's queue of {@code queueLength}. A short queue
-   * passes a flooded one, and an empty one any number, unless the server is overloaded. Any thread
-   * may call this.
+   * passes a flooded one. Any thread may call this.
    */
   boolean rejectsRequest(int queueLength) {
     int limit = limitCount;
     return limit != UNLIMITED
         && requestCount >= limit
-        && (queueLength >= Math.max(1, limit / Math.max(1, nonEmptyQueueCount))
-            || (isServerOverloaded() && nonEmptyQueueCount >= limit))
+        && queueLength >= Math.max(1, limit / Math.max(1, nonEmptyQueueCount))
         && nanoClock.getAsLong() < limitExpiryNanos;
-  }
-
-  /**
-   * Returns whether {@code request}, which waits in this client, belongs to a backlog that the
-   * stated overload will not let it work off.
-   */
-  boolean rejectsWaitingRequest(Request request, long nowNanos) {
-    return isServerOverloaded()
-        && limitCount != UNLIMITED
-        && nowNanos - request.queuedAtNanos
-            > STATED_TIMEOUT_SHARE * (request.deadlineNanos - request.queuedAtNanos);
   }
 
   /** Any thread may call this. */
   void recordRejection() {
     rejectedInInterval = true;
     limitExpiryNanos = nanoClock.getAsLong() + LIMIT_LIFETIME_NANOS;
-  }
-
-  void setServerCredit(int credit) {
-    serverCredit = credit;
-  }
-
-  private boolean isServerOverloaded() {
-    return serverCredit != UNLIMITED;
   }
 
   void recordDeadline(long deadlineNanos) {
@@ -168,8 +140,7 @@ final class LoadShedder {
         nowNanos - intervalStartNanos,
         intervalNanos,
         /* idle= */ Math.max(intervalStartCount, requestCount) < MIN_LIMIT_COUNT);
-    // A credit bounds the rate on any link, and a few results would make a queue look like one.
-    long roundTripNanos = isServerOverloaded() ? 0 : estimator.getRoundTripNanos();
+    long roundTripNanos = estimator.getRoundTripNanos();
     saturatedIntervals =
         resultCount <= intervalStartCount && limitCount == UNLIMITED ? saturatedIntervals + 1 : 0;
     // The first saturated interval may contain an outage, and understate the rate.
@@ -184,14 +155,13 @@ final class LoadShedder {
     double maxTargetNanos = MAX_TARGET_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);
     boolean shedding =
         limitCount == UNLIMITED
-            ? saturatedIntervals
-                    >= (isServerOverloaded() ? STATED_DECISION_INTERVALS : DECISION_INTERVALS)
+            ? saturatedIntervals >= DECISION_INTERVALS
                 && (rejectedInInterval || isOverloaded(resultsPerNano, nowNanos))
             : nowNanos < limitExpiryNanos && !(rateHalved && roundTripNanos > maxTargetNanos);
     if (shedding && limitCount == UNLIMITED) {
       limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
     }
-    if (limitCount == UNLIMITED || rateHalved || isServerOverloaded()) {
+    if (limitCount == UNLIMITED || rateHalved) {
       peakResultsPerNano = resultsPerNano;
       targetLatencyNanos =
           Math.max(
@@ -201,11 +171,9 @@ final class LoadShedder {
     sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
     limitCount =
         shedding
-            ? Math.max(
-                isServerOverloaded() ? serverCredit + 1 : MIN_LIMIT_COUNT,
-                (int) Math.round(resultsPerNano * targetLatencyNanos))
+            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * targetLatencyNanos))
             : UNLIMITED;
-    if ((!shedding || isServerOverloaded()) && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
+    if (!shedding && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
       intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos);
     }
     saturationPeakCount =
@@ -219,23 +187,16 @@ final class LoadShedder {
 
   /** A total that does not grow belongs to a caller with a window of its own. */
   private boolean isOverloaded(double resultsPerNano, long nowNanos) {
-    // With little credit, most queues have no result in an interval.
-    double waitNanos = (isServerOverloaded() ? requestCount : advancingCount) / resultsPerNano;
-    double maxNanos =
-        (isServerOverloaded() ? STATED_TIMEOUT_SHARE : MAX_TIMEOUT_SHARE)
-            * (latestDeadlineNanos - nowNanos);
+    double waitNanos = advancingCount / resultsPerNano;
+    double maxNanos = MAX_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);
     boolean growing =
         totalCount.value
             > Math.max(
                 saturationPeakCount * MIN_INTERVAL_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
     // Without a queue, the rate of results is that of the caller, and not the server's capacity.
     boolean queueing =
-        estimator.getQueueingNanos()
-                > (isServerOverloaded() ? STATED_DECISION_INTERVALS : MIN_QUEUEING_INTERVALS)
-                    * intervalNanos
+        estimator.getQueueingNanos() > MIN_QUEUEING_INTERVALS * intervalNanos
             || estimator.getQueueingNanos() + estimator.getRoundTripNanos() > maxNanos;
-    // Rejections for another server stop that growth, and have shown that the caller has no window.
-    growing |= isServerOverloaded() && sheddingCount.get() > 0;
     return growing
         && queueing
         && waitNanos > DECISION_INTERVALS * intervalNanos

@@ -70,42 +70,13 @@ final class QueryQueue extends RequestQueue {
 
   private void startAttempt(Query query) {
     ServerConnection primary = getPrimary();
-    if (!primary.requestOpen()) {
-      waiting.addLast(query);
-    } else if (needsCredit(query)) {
-      query.id = table.allocateId(); // It orders the turns.
-      waiting.addLast(query);
-      requestTurn(query.id);
+    if (primary.requestOpen()) {
+      primary.writeScheduler.onQueryStarting();
+      sent.addLast(query);
+      table.assignId(query);
+      primary.startAttempt(query, query.createAttempt());
     } else {
-      primary.scheduler.onQueryStarting();
-      sendAttempt(query);
-    }
-  }
-
-  private boolean needsCredit(Query query) {
-    return getPrimary().isOverloaded() && query.hasDeadline();
-  }
-
-  private void sendAttempt(Query query) {
-    sent.addLast(query);
-    table.assignId(query);
-    getPrimary().startAttempt(query, query.createAttempt());
-  }
-
-  @Override
-  void sendInTurn(int maxCount) {
-    Query first = waiting.getFirst();
-    if (first != null && getPrimary().isReady() && !isBackingOff()) {
-      if (getPrimary().loadShedder.rejectsWaitingRequest(first, loop.getNanoTime())) {
-        first.abort(RejectedException.Reason.BUFFER_FULL, "the server is overloaded");
-      } else {
-        unlinkQuery(first);
-        sendAttempt(first);
-      }
-      Query next = waiting.getFirst();
-      if (next != null) {
-        requestTurn(next.id);
-      }
+      waiting.addLast(query);
     }
   }
 
@@ -142,10 +113,6 @@ final class QueryQueue extends RequestQueue {
   boolean tryRepeatFirst(boolean includesIdle) {
     Query first = (includesIdle && waiting.isEmpty() ? idle : waiting).getFirst();
     if (first == null || !getPrimary().isReady() || isBackingOff()) {
-      return false;
-    }
-    if (needsCredit(first)) {
-      requestTurn(first.id);
       return false;
     }
     repeatQuery(first);
@@ -192,7 +159,6 @@ final class QueryQueue extends RequestQueue {
 
   @Override
   void abandonAttempts() {
-    cancelTurn();
     if (!sent.isEmpty()) {
       abandoned.forEach(this::postponeQuery);
       RequestList<Query> empty = abandoned;

@@ -14,15 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   final RequestTable table;
-  final EventLoop loop;
+  private final EventLoop loop;
   private final LoadShedder.Progress progress = new LoadShedder.Progress();
   private final Backoff backoff;
   private final Alarm retryAlarm;
   private ServerConnection primary;
   private @Nullable Refusal lastRefusal;
-
-  /** The queue's turn in the primary's {@link RequestScheduler}, or null if it awaits none. */
-  private RequestScheduler.@Nullable Turn turn;
 
   /** Whether {@link #recordSuccess} has anything to reset. */
   private boolean failedSinceSuccess;
@@ -43,32 +40,6 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
 
   /** Stops waiting for the answers to all current attempts, and prepares to repeat them. */
   abstract void abandonAttempts();
-
-  /** Sends up to {@code maxCount} requests, or one to a full socket, and asks for another turn. */
-  abstract void sendInTurn(int maxCount);
-
-  /** Asks for a turn for the request {@code firstId}, unless the queue awaits one. */
-  final void requestTurn(long firstId) {
-    if (turn == null) {
-      turn = primary.scheduler.addTurn(this, firstId);
-    }
-  }
-
-  final boolean awaitsTurn() {
-    return turn != null;
-  }
-
-  final void cancelTurn() {
-    turn = null;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A void turn may equal the current one.
-  final void takeTurn(RequestScheduler.Turn dueTurn, int maxCount) {
-    if (dueTurn == turn) {
-      turn = null;
-      sendInTurn(maxCount);
-    }
-  }
 
   abstract void removeRequest(Request request);
 

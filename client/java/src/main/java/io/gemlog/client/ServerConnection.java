@@ -6,7 +6,6 @@ import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
-import io.gemlog.protocol.message.ClientMessage.RequestCredit;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
@@ -72,7 +71,7 @@ final class ServerConnection implements ConnectionHandler {
     void onLoss(ServerConnection connection);
   }
 
-  final RequestScheduler scheduler;
+  final WriteScheduler writeScheduler;
   final SubscriptionScheduler subscriptionScheduler;
   final LoadShedder loadShedder;
 
@@ -103,7 +102,6 @@ final class ServerConnection implements ConnectionHandler {
   private boolean incompatible;
   private boolean forbidden;
   private int requestCount;
-  private int requestCredit = RequestCredit.UNLIMITED;
   private int subscriptionCount;
 
   /** The socket's count at the latest input. */
@@ -121,7 +119,7 @@ final class ServerConnection implements ConnectionHandler {
   ServerConnection(ConnectionPool pool, Address address) {
     this.pool = pool;
     this.address = address;
-    this.scheduler = new RequestScheduler(pool.loop, this);
+    this.writeScheduler = new WriteScheduler(pool.loop, this);
     this.subscriptionScheduler = new SubscriptionScheduler(pool.loop, this);
     this.loadShedder =
         new LoadShedder(pool.loop::getNanoTime, pool.sheddingCount, pool.queuedRequestCount);
@@ -242,27 +240,9 @@ final class ServerConnection implements ConnectionHandler {
   private void countAttempt(Request request, int change) {
     if (request.hasDeadline()) {
       requestCount += change;
-      if (change < 0 && requestCount == requestCredit - 1) {
-        scheduler.requestTurns();
-      }
     } else {
       subscriptionCount += change;
     }
-  }
-
-  /** Returns whether the server has stated an overload, and has not ended it. */
-  boolean isOverloaded() {
-    return requestCredit != RequestCredit.UNLIMITED;
-  }
-
-  boolean hasRequestCredit() {
-    return requestCount < requestCredit;
-  }
-
-  private void setRequestCredit(int credit) {
-    requestCredit = Math.max(1, credit);
-    loadShedder.setServerCredit(requestCredit);
-    scheduler.requestTurns();
   }
 
   /** Sets whether the server should push changes of the view, and fetches those it has. */
@@ -301,8 +281,6 @@ final class ServerConnection implements ConnectionHandler {
       fail(refusal.message(), /* permanent= */ forbidden);
     } else if (!ready) {
       fail("the first message is not a Hello", /* permanent= */ true);
-    } else if (message instanceof RequestCredit credit) {
-      setRequestCredit(credit.requestCount());
     } else {
       if (message instanceof ViewUpdate) {
         fetchingView = false;
@@ -354,7 +332,7 @@ final class ServerConnection implements ConnectionHandler {
 
   @Override
   public void onDrained() {
-    scheduler.runTurns();
+    writeScheduler.sendWrites();
   }
 
   @Override
@@ -447,7 +425,7 @@ final class ServerConnection implements ConnectionHandler {
     int limitTicks = ready ? timeoutTicks : MIN_TIMEOUT_TICKS;
     // A relay may itself have failed. Only its handshake, which crosses two links, gets longer.
     boolean hasOtherPath = relayed ? ready : pool.findRelay(this) != null;
-    if (limitTicks == MIN_TIMEOUT_TICKS && hasOtherPath && !isOverloaded()) {
+    if (limitTicks == MIN_TIMEOUT_TICKS && hasOtherPath) {
       limitTicks = RELAY_TIMEOUT_TICKS;
     }
     if (++unansweredTicks >= limitTicks) {
@@ -483,8 +461,7 @@ final class ServerConnection implements ConnectionHandler {
         pool.network.rotateAddress(address);
       }
     }
-    scheduler.clear();
-    setRequestCredit(RequestCredit.UNLIMITED);
+    writeScheduler.clear();
     pingTimer.cancelMeasurement();
     socket = null;
     relayed = false;

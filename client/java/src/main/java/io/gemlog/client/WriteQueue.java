@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * where they delay no other shard.
  */
 final class WriteQueue extends RequestQueue {
+  private final EventLoop loop;
   private final WriteCredit credit = new WriteCredit();
   private final RequestList<WriteRequest> writes = new RequestList<>();
 
@@ -39,6 +40,9 @@ final class WriteQueue extends RequestQueue {
   private final Set<LogName> logsWithRefusedUpdates = new HashSet<>();
 
   private @Nullable WriteRequest nextToSend;
+
+  /** The queue's turn in the primary's {@link WriteScheduler}, or null if it awaits none. */
+  private WriteScheduler.@Nullable Turn turn;
 
   /** The {@link WriteRequest#minCreatedMillis} of a new write. */
   private long minCreatedMillis = Long.MIN_VALUE;
@@ -51,6 +55,7 @@ final class WriteQueue extends RequestQueue {
 
   WriteQueue(EventLoop loop, RequestTable table, ServerConnection primary) {
     super(loop, table, primary);
+    this.loop = loop;
   }
 
   void addWrite(WriteRequest write) {
@@ -114,8 +119,8 @@ final class WriteQueue extends RequestQueue {
 
   @Override
   void sendWaitingRequests() {
-    if (!awaitsTurn() && canSend()) {
-      requestTurn(requireNonNull(nextToSend).id);
+    if (turn == null && canSend()) {
+      turn = getPrimary().writeScheduler.addTurn(this, requireNonNull(nextToSend).id);
     }
   }
 
@@ -128,32 +133,27 @@ final class WriteQueue extends RequestQueue {
         && getPrimary().requestOpen();
   }
 
-  @Override
-  void sendInTurn(int maxCount) {
-    if (canSend()) {
-      WriteRequest first = requireNonNull(nextToSend);
-      long nowNanos = loop.getNanoTime();
-      if (getPrimary().isOverloaded()) {
-        credit.extendOverload(nowNanos);
+  /** Sends up to {@code maxCount} writes, or one to a full socket, and asks for another turn. */
+  @SuppressWarnings("ReferenceEquality") // A void turn may equal the current one.
+  void takeTurn(WriteScheduler.Turn dueTurn, int maxCount) {
+    if (dueTurn == turn) {
+      turn = null;
+      if (canSend()) {
+        WriteRequest first = requireNonNull(nextToSend);
+        long nowNanos = loop.getNanoTime();
+        if (first.isDatedTooEarly()) {
+          first.abort(Reason.TIMEOUT, "a retry could overtake an earlier write of unknown outcome");
+        } else if (credit.isTooLate(first, nowNanos)) {
+          credit.extendOverload(nowNanos);
+          first.abort(
+              Reason.BUFFER_FULL,
+              "the shard is overloaded, and the write would not complete within its timeout");
+        } else {
+          sendWrites(attemptCount + maxCount, nowNanos);
+        }
+        sendWaitingRequests();
       }
-      if (first.isDatedTooEarly()) {
-        first.abort(Reason.TIMEOUT, "a retry could overtake an earlier write of unknown outcome");
-      } else if (isTooLate(first, nowNanos)) {
-        credit.extendOverload(nowNanos);
-        first.abort(
-            Reason.BUFFER_FULL,
-            "the shard is overloaded, and the write would not complete within its timeout");
-      } else {
-        sendWrites(attemptCount + maxCount, nowNanos);
-      }
-      sendWaitingRequests();
     }
-  }
-
-  private boolean isTooLate(WriteRequest write, long nowNanos) {
-    return credit.isTooLate(write, nowNanos)
-        || (getPrimary().loadShedder.rejectsWaitingRequest(write, nowNanos)
-            && !write.mayHaveEarlierEffect());
   }
 
   private void sendWrites(int attemptLimit, long nowNanos) {
@@ -177,8 +177,8 @@ final class WriteQueue extends RequestQueue {
         && !nextToSend.awaitsDependency()
         && attemptCount < attemptLimit
         && credit.admitsAttempt(attemptBytes)
-        && !isTooLate(nextToSend, nowNanos)
-        && primary.scheduler.hasCapacity());
+        && !credit.isTooLate(nextToSend, nowNanos)
+        && primary.writeScheduler.hasCapacity());
     if (!credit.admitsAttempt(attemptBytes)) {
       primary.measureRoundTrip(nowNanos);
     }
@@ -244,7 +244,7 @@ final class WriteQueue extends RequestQueue {
       if (--attemptCount == 0 && draining) {
         draining = false;
         nextToSend = writes.getFirst();
-        cancelTurn();
+        turn = null;
         scheduleRetry();
       }
     }
@@ -253,7 +253,7 @@ final class WriteQueue extends RequestQueue {
   @Override
   void abandonAttempts() {
     draining = false;
-    cancelTurn();
+    turn = null;
     credit.resetLimits();
     for (WriteRequest write = writes.getFirst();
         write != null && attemptCount > 0;

@@ -87,34 +87,6 @@ class LoadShedderTest {
   }
 
   @Test
-  void statedOverloadIsShedAtAQuarterOfTheTimeout() {
-    shedder.setServerCredit(4);
-    runQueue(20_000, 2, 1);
-    assertThat(longestQueue).isBetween(2500, 3000);
-    assertThat(arrivalTimes.size()).isBetween(240, 250);
-  }
-
-  @Test
-  void statedOverloadAlsoRejectsForEmptyQueues() {
-    shedder.setServerCredit(4);
-    runQueue(10_000, 2, 1);
-    for (int queue = 0; queue < 1000; queue++) {
-      shedder.recordQueueLength(0, 1);
-    }
-    assertThat(shedder.rejectsRequest(0)).isTrue();
-  }
-
-  @Test
-  void statedOverloadRejectsNeitherABacklogNorAFixedWindow() {
-    shedder.setServerCredit(4);
-    runQueue(400, 4, 0);
-    runQueue(3000, 4, 5);
-    runQueue(1, 5000, 0);
-    runQueue(20_000, 1, 1);
-    assertThat(rejections).isEmpty();
-  }
-
-  @Test
   void slightOverloadIsShedLongBeforeTheTimeout() {
     runQueue(20_000, 6, 5);
     assertThat(longestQueue).isLessThan(2000 * 5);

@@ -14,9 +14,7 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.HistoryMark;
-import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
-import io.gemlog.protocol.message.ClientMessage.RequestCredit;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.Message;
@@ -106,40 +104,6 @@ class WriteTest {
             IntStream.of(150_000, 1, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 1)
                 .map(this::answerHotWrites))
         .containsExactly(2, 2, 1, 2, 4, 8, 11, 11);
-  }
-
-  @Test
-  void requestCreditLimitsWritesAndReadsInTheirOrder() {
-    primary.script = (message, normal) -> isRequest(message) ? null : normal.get();
-    primary.received.clear();
-    primary.sendToAll(new RequestCredit(3));
-    cluster.simulation.runFor(Duration.ofMillis(10));
-    var append = client.append("a", DATA);
-    var read = client.getState("b");
-    var laterAppends = IntStream.range(0, 5).mapToObj(index -> client.append("c", DATA)).toList();
-    var laterRead = client.getState("b");
-    cluster.simulation.runFor(Duration.ofMillis(10));
-    assertThat(primary.received)
-        .filteredOn(WriteTest::isRequest)
-        .extracting(message -> message.getClass().getSimpleName())
-        .containsExactly("Write", "Read", "Write");
-
-    primary.script = ScriptedServer.NORMAL;
-    for (Message request : primary.received.stream().filter(WriteTest::isRequest).toList()) {
-      long requestId =
-          request instanceof Write write ? write.requestId() : ((Read) request).requestId();
-      primary.sendToAll(new Refusal(requestId, RefusalCode.UNAVAILABLE, 0, "scripted"));
-    }
-    cluster.simulation.runFor(Duration.ofMillis(100));
-    assertThat(laterAppends)
-        .allMatch(future -> future.isDone() && !future.isCompletedExceptionally());
-    assertThat(append).isCompleted();
-    assertThat(read).isCompleted();
-    assertThat(laterRead).isCompleted();
-  }
-
-  private static boolean isRequest(Message message) {
-    return message instanceof Write || message instanceof Read;
   }
 
   private long countWrites(String log) {

@@ -29,11 +29,6 @@ public interface Connection {
     return 0;
   }
 
-  /** Returns how long the message that is being handled has waited for its turn on the loop. */
-  default long getInputDelayNanos() {
-    return 0;
-  }
-
   /**
    * Returns whether the buffers that all clients of a node share can take {@code bytes} of output.
    * A client that is sent more may be disconnected. Other connections always have capacity.

@@ -23,7 +23,6 @@ import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.protocol.message.ClientMessage.ReadSnapshot;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
-import io.gemlog.protocol.message.ClientMessage.RequestCredit;
 import io.gemlog.protocol.message.ClientMessage.RequireHistory;
 import io.gemlog.protocol.message.ClientMessage.StatisticsResult;
 import io.gemlog.protocol.message.ClientMessage.Subscribe;
@@ -67,8 +66,6 @@ final class ClientSession implements ConnectionHandler {
   private final SessionChangeWatches changeWatches;
 
   private long pendingWriteBytes;
-  private int statedCredit = RequestCredit.UNLIMITED;
-  private long creditIntervalNumber;
   private Runnable closeListener = () -> {};
 
   /** The last write to each shard that a tenant rule has refused, or null if there was none. */
@@ -92,7 +89,6 @@ final class ClientSession implements ConnectionHandler {
     this.queries =
         new QueryScheduler(server.loop(), connection, server.readQuota(), server.runningReads());
     server.shards().oldClients.addIfOld(this);
-    stateCredit();
   }
 
   @Override
@@ -131,10 +127,7 @@ final class ClientSession implements ConnectionHandler {
       case AwaitTakeover awaited -> expediteTakeover(awaited.shard());
       case FetchStatistics fetch ->
           connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
-      case Ping _ -> {
-        stateCredit();
-        connection.send(new Pong(view.getIndex()));
-      }
+      case Ping _ -> connection.send(new Pong(view.getIndex()));
       case FetchView fetch -> server.views().respondToFetch(connection, fetch);
       case InspectLog inspect ->
           LogInspector.start(server.shards(), inspect.name(), connection::send);
@@ -381,8 +374,6 @@ final class ClientSession implements ConnectionHandler {
 
   /** Returns the service of {@code shard} if this server is its primary, or refuses the request. */
   private @Nullable ShardService findShard(long requestId, int shard) {
-    creditIntervalNumber =
-        server.shards().credit.recordRequest(connection.getInputDelayNanos(), creditIntervalNumber);
     if (!checkRoute(requestId, shard)) {
       return null;
     }
@@ -461,17 +452,7 @@ final class ClientSession implements ConnectionHandler {
   }
 
   void send(ClientMessage message) {
-    stateCredit();
     connection.send(message);
-  }
-
-  /** A change shares the packet of a response. An earlier client waits in its socket instead. */
-  private void stateCredit() {
-    int credit = server.shards().credit.getCredit();
-    if (credit != statedCredit && connection.getVersion() >= 3) {
-      statedCredit = credit;
-      connection.send(new RequestCredit(credit));
-    }
   }
 
   /** Sends a {@code delivery} of {@code entryCount} entries, counted over its subscriptions. */

@@ -26,7 +26,6 @@ final class ShardServices implements PrimaryListener.Factory {
   final RecoveryArchiveClient recoveryArchive;
   final ServerMetrics metrics;
   final WriteAdmission admission;
-  final CreditController credit;
   final Quota subscriptionQuota;
   final PresenceRooms presence;
   final OldClients oldClients;
@@ -60,7 +59,6 @@ final class ShardServices implements PrimaryListener.Factory {
     this.presence = new PresenceRooms(loop, subscriptionQuota);
     this.listings = new ListingQueue(loop);
     this.tenants = new TenantService(loop, view, controllers);
-    this.credit = new CreditController(node.loop());
     this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);
   }
 

@@ -7,7 +7,6 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage.Hello;
-import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.VersionNegotiation;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -45,8 +44,6 @@ final class SimulatedConnection implements Connection {
   private @Nullable ConnectionHandler handler;
   private long inboundBytes;
   private long readBytes;
-  private long inputDelayNanos;
-  private boolean fromClient;
   private boolean inboundEnded;
   private boolean deliveryPending;
   private boolean readEnabled = true;
@@ -103,11 +100,6 @@ final class SimulatedConnection implements Connection {
   @Override
   public int getVersion() {
     return negotiation.getVersion();
-  }
-
-  @Override
-  public long getInputDelayNanos() {
-    return inputDelayNanos;
   }
 
   @Override
@@ -254,9 +246,6 @@ final class SimulatedConnection implements Connection {
   }
 
   private void readFrames() {
-    if (fromClient && machine.getProcess().tryHoldClientInput(this::readFrames)) {
-      return;
-    }
     ConnectionHandler receiver = requireNonNull(handler);
     while (!closed
         && readEnabled
@@ -265,7 +254,6 @@ final class SimulatedConnection implements Connection {
       Frame frame = inboundFrames.remove();
       inboundBytes -= frame.bytes.length;
       readBytes += frame.bytes.length;
-      inputDelayNanos = simulation.getNowNanos() - frame.arrivalNanos;
       if (frame.type == FrameType.CLOSE || frame.type == FrameType.REFUSE) {
         markClosed();
         boolean refused = frame.type == FrameType.REFUSE;
@@ -275,7 +263,6 @@ final class SimulatedConnection implements Connection {
       while (!closed && reader.hasRemaining()) {
         Message message = MessageCodec.readMessage(reader);
         negotiation.recordReceived(message);
-        fromClient |= message instanceof Hello hello && hello.role() == Role.CLIENT;
         machine.getProcess().chargeMessageCost();
         receiver.onMessage(message);
       }

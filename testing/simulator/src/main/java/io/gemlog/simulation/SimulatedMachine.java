@@ -26,7 +26,6 @@ public final class SimulatedMachine {
   private boolean powered = true;
   private long lastPowerLossNanos = -1;
   private long messageCostNanos;
-  private long maxInputCostNanos = Long.MAX_VALUE;
   private long cpuStallEndNanos;
   private int maxProtocolVersion = PROTOCOL_VERSION;
 
@@ -127,15 +126,6 @@ public final class SimulatedMachine {
   /** Makes each message and datagram that is sent or received occupy the loop for {@code cost}. */
   public void setMessageCost(Duration cost) {
     messageCostNanos = cost.toNanos();
-  }
-
-  /** Lets the input of clients wait once an iteration has cost this much, as a real loop does. */
-  public void setMaxInputCost(Duration cost) {
-    maxInputCostNanos = cost.toNanos();
-  }
-
-  long getMaxInputCostNanos() {
-    return maxInputCostNanos;
   }
 
   /** Keeps the event loop from starting an iteration until {@code duration} has passed. */

@@ -50,8 +50,6 @@ public final class SimulatedProcess implements EventLoop {
   private long timerCount;
 
   /** The CPU time that the current iteration has used. */
-  private final List<Runnable> heldInputs = new ArrayList<>();
-
   private long iterationCostNanos;
 
   SimulatedProcess(Simulation simulation, SimulatedMachine machine, SplittableRandom random) {
@@ -215,11 +213,6 @@ public final class SimulatedProcess implements EventLoop {
     iterationCostNanos += machine.getMessageCostNanos();
   }
 
-  /** Returns whether {@code reader} of a client's input must wait, and runs it first next time. */
-  boolean tryHoldClientInput(Runnable reader) {
-    return iterationCostNanos >= machine.getMaxInputCostNanos() && heldInputs.add(reader);
-  }
-
   private void runIteration() {
     long stallNanos = machine.getCpuStallEndNanos() - simulation.getNowNanos();
     if (stallNanos > 0) {
@@ -244,12 +237,6 @@ public final class SimulatedProcess implements EventLoop {
       network.flushConnections();
     }
     iterationScheduled = false;
-    if (running && !heldInputs.isEmpty()) {
-      heldInputs.addAll(tasks);
-      tasks.clear();
-      tasks.addAll(heldInputs);
-      heldInputs.clear();
-    }
     if (!tasks.isEmpty()) {
       requestIteration();
     }

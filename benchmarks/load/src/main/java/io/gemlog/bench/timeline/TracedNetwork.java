@@ -156,11 +156,6 @@ public final class TracedNetwork implements Network {
     }
 
     @Override
-    public long getInputDelayNanos() {
-      return connection.getInputDelayNanos();
-    }
-
-    @Override
     public long getQueuedBytes() {
       return connection.getQueuedBytes();
     }

@@ -193,24 +193,6 @@ public sealed interface ClientMessage extends Message {
   }
 
   /**
-   * States that the server is overloaded, and limits the unanswered writes and reads of this
-   * connection until the next such message. It goes only to clients of version 3.
-   */
-  record RequestCredit(int requestCount) implements ClientMessage {
-    /** The credit of a new connection, and after an overload. */
-    public static final int UNLIMITED = Integer.MAX_VALUE;
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeVarLong(requestCount);
-    }
-
-    static RequestCredit readFrom(ByteReader reader) {
-      return new RequestCredit(reader.readVarInt());
-    }
-  }
-
-  /**
    * A linearizable read of a log's state and of up to {@code maxEntries} entries.
    *
    * @param range of which the first entries are returned. Version 2 has only those of {@link

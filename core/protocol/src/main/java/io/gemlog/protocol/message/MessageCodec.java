@@ -88,7 +88,6 @@ public final class MessageCodec {
     registerType(69, PeerMessage.PauseNotice.class, PeerMessage.PauseNotice::readFrom);
     registerType(70, PeerMessage.Leaving.class, PeerMessage.Leaving::readFrom);
     registerType(71, PeerMessage.SpaceReport.class, PeerMessage.SpaceReport::readFrom);
-    registerType(39, ClientMessage.RequestCredit.class, ClientMessage.RequestCredit::readFrom);
     registerType(80, ControlMessage.Leadership.class, ControlMessage.Leadership::readFrom);
     registerType(81, ControlMessage.Register.class, ControlMessage.Register::readFrom);
     registerType(82, ControlMessage.Report.class, ControlMessage.Report::readFrom);

@@ -22,13 +22,7 @@ final class FairScheduler {
 
   static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Beyond this, small input waits too, so that many busy sockets cannot silence the loop. */
-  static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
   private final LongSupplier clock;
-
-  /** In the order of arrival. Among them, a busy connection would get one quantum per round. */
-  private final Queue<Runnable> smallInputs = new ArrayDeque<>();
 
   /** Input and waiting writes. Behind the other tasks, they would wait for a whole round. */
   private final Queue<Runnable> priorityTasks = new ArrayDeque<>();
@@ -59,15 +53,8 @@ final class FairScheduler {
     priorityTasks.add(task);
   }
 
-  void addSmallInput(Runnable task) {
-    smallInputs.add(task);
-  }
-
   boolean hasTasks() {
-    return !smallInputs.isEmpty()
-        || !priorityTasks.isEmpty()
-        || !newTasks.isEmpty()
-        || !backlog.isEmpty();
+    return !priorityTasks.isEmpty() || !newTasks.isEmpty() || !backlog.isEmpty();
   }
 
   /**
@@ -78,12 +65,6 @@ final class FairScheduler {
       inputStarted = true;
       quantumEndNanos = clock.getAsLong() + INPUT_NANOS;
     }
-  }
-
-  /** Returns whether small input that has just been read must wait, in {@link #addSmallInput}. */
-  boolean shouldHoldInput() {
-    return !smallInputs.isEmpty()
-        || clock.getAsLong() - quantumEndNanos >= MAX_INPUT_NANOS - INPUT_NANOS;
   }
 
   boolean shouldYield() {
@@ -99,8 +80,7 @@ final class FairScheduler {
     inputStarted = false;
     if (hasTasks()) {
       boolean hadBacklog = !backlog.isEmpty();
-      long nowNanos = runTasks(smallInputs, clock.getAsLong(), MAX_INPUT_NANOS);
-      nowNanos = runTasks(priorityTasks, nowNanos, MAX_SLICE_NANOS);
+      long nowNanos = runTasks(priorityTasks, clock.getAsLong(), MAX_SLICE_NANOS);
       nowNanos = runTasks(newTasks, nowNanos, MAX_SLICE_NANOS);
       long shareNanos =
           Math.min(Math.max(QUANTUM_NANOS, nowNanos - sliceEndNanos), MAX_BACKLOG_NANOS);

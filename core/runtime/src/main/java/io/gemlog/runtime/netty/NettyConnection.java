@@ -71,16 +71,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** The rest of a frame, and the bytes that were read after it. */
-  private record HeldInput(ByteReader payload, ByteBuf following, int sizeBytes) {
-    /** Other connections reuse both buffers. */
-    static HeldInput copyOf(ByteReader rest, ByteBuf following) {
-      byte[] payload = rest.readRemainingBytes();
-      return new HeldInput(
-          new ByteReader(payload).setVersion(rest.getVersion()),
-          Unpooled.buffer(following.readableBytes()).writeBytes(following.slice()),
-          payload.length + following.readableBytes());
-    }
-  }
+  private record HeldInput(ByteReader payload, ByteBuf following, int sizeBytes) {}
 
   private final LoopThread loop;
   private final FrameBuffers buffers;
@@ -110,8 +101,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable Observer observer;
   private boolean fromClient;
   private @Nullable HeldInput heldInput;
-  private long heldSinceNanos;
-  private long inputDelayNanos;
 
   // The client of chargeBuffersTo, and the next in the list of the connections charged to it.
   private NettyConnection chargedConnection = this;
@@ -481,11 +470,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public long getInputDelayNanos() {
-    return inputDelayNanos;
-  }
-
-  @Override
   public long getReceivedBytes() {
     return receivedBytes;
   }
@@ -599,20 +583,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     receivedBytes += input.readableBytes();
     if (fromClient) {
       loop.fairScheduler.startInput();
-      inputDelayNanos = 0;
       if (frameTicket != null) {
         frameTicket.recordProgress(input.readableBytes());
       }
     }
-    if (fromClient
-        && heldInput == null
-        && input.readableBytes() <= MAX_UNHELD_BYTES
-        && loop.fairScheduler.shouldHoldInput()) {
-      setHeldInput(HeldInput.copyOf(new ByteReader(new byte[0]), input));
-      loop.fairScheduler.addSmallInput(this::resumeInput);
-    } else {
-      loop.runGuarded(() -> receiveInput(input));
-    }
+    loop.runGuarded(() -> receiveInput(input));
     input.release();
     if (fromClient && parser.getIncompletePayloadLength() >= TARGET_FRAME_BYTES) {
       loop.runGuarded(this::reportFrameProgress);
@@ -652,19 +627,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     ByteReader rest = deliverMessages(null, input);
     if (rest != null) {
-      holdInput(HeldInput.copyOf(rest, input));
+      // Other connections reuse both buffers.
+      byte[] payload = rest.readRemainingBytes();
+      holdInput(
+          new HeldInput(
+              new ByteReader(payload).setVersion(rest.getVersion()),
+              Unpooled.buffer(input.readableBytes()).writeBytes(input.slice()),
+              payload.length + input.readableBytes()));
     }
   }
 
   private void holdInput(HeldInput input) {
-    setHeldInput(input);
-    loop.executeWithPriority(this::resumeInput);
-  }
-
-  private void setHeldInput(HeldInput input) {
     heldInput = input;
-    heldSinceNanos = System.nanoTime();
     updateAutoRead();
+    loop.executeWithPriority(this::resumeInput);
   }
 
   private void resumeInput() {
@@ -672,7 +648,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (held == null) {
       return;
     }
-    inputDelayNanos = System.nanoTime() - heldSinceNanos;
     if (deliverMessages(held.payload(), Unpooled.EMPTY_BUFFER) != null) {
       holdInput(held);
       return;

@@ -59,33 +59,6 @@ class FairSchedulerTest {
   }
 
   @Test
-  void holdsAllInputOnceItHasTakenItsTimeInAnIteration() {
-    scheduler.startInput();
-    nowNanos += FairScheduler.MAX_INPUT_NANOS - 1;
-    assertThat(scheduler.shouldHoldInput()).isFalse();
-    nowNanos++;
-    assertThat(scheduler.shouldHoldInput()).isTrue();
-
-    runSliceAfter(0);
-    scheduler.startInput();
-    assertThat(scheduler.shouldHoldInput()).isFalse();
-  }
-
-  @Test
-  void smallInputsWaitInOrderAndLeaveTimeForLargeOnes() {
-    for (int count = 0; count < 100; count++) {
-      scheduler.addSmallInput(() -> nowNanos += QUANTUM_NANOS);
-    }
-    scheduler.addPriorityTask(() -> executedTaskIds.add(0));
-    long startNanos = nowNanos;
-
-    assertThat(runSliceAfter(0)).containsExactly(0);
-    assertThat(nowNanos - startNanos).isEqualTo(FairScheduler.MAX_INPUT_NANOS);
-    scheduler.startInput();
-    assertThat(scheduler.shouldHoldInput()).isTrue();
-  }
-
-  @Test
   void resumesARoundThatExceedsTheSlice() {
     IntStream.range(0, QUANTA_PER_SLICE + 1).forEach(this::addInfiniteTask);
     long startNanos = nowNanos;

@@ -5,12 +5,12 @@ import io.gemlog.runtime.EventLoop;
 import java.util.PriorityQueue;
 
 /**
- * Sends the waiting writes of all shards to one server, and in its overload the reads too: oldest
- * first, within its credit, and no faster than the socket accepts them. A write that must be
- * repeated thus goes ahead of the newer ones, which keeps the longest save short while a server
- * works off a backlog. Owned by the loop. See journal/failover-at-peak-load.md.
+ * Sends the waiting writes of all shards to one server: oldest first, and no faster than the socket
+ * accepts them. A write that must be repeated thus goes ahead of the newer ones, which keeps the
+ * longest save short while a server works off a backlog. Owned by the loop. See
+ * journal/failover-at-peak-load.md.
  */
-final class RequestScheduler {
+final class WriteScheduler {
   /** With this much unsent, writes stay in their queues, where older ones can still pass them. */
   static final long MAX_QUEUED_BYTES = 256 << 10;
 
@@ -18,7 +18,7 @@ final class RequestScheduler {
   private static final int MAX_WRITES_PER_TURN = 16;
 
   /** A queue's position in the order. It is void unless the queue still refers to it. */
-  record Turn(long firstId, RequestQueue queue) implements Comparable<Turn> {
+  record Turn(long firstId, WriteQueue queue) implements Comparable<Turn> {
     @Override
     public int compareTo(Turn other) {
       return Long.compare(firstId, other.firstId);
@@ -29,28 +29,21 @@ final class RequestScheduler {
   private final PriorityQueue<Turn> turns = new PriorityQueue<>();
   private final DeferredTask sendTask;
 
-  RequestScheduler(EventLoop loop, ServerConnection connection) {
+  WriteScheduler(EventLoop loop, ServerConnection connection) {
     this.connection = connection;
-    this.sendTask = new DeferredTask(loop, this::runTurns);
+    this.sendTask = new DeferredTask(loop, this::sendWrites);
   }
 
-  /** Gives {@code queue} a turn for the request {@code firstId}, in this iteration if possible. */
-  Turn addTurn(RequestQueue queue, long firstId) {
+  /** Gives {@code queue} a turn for the write {@code firstId}, in this iteration if possible. */
+  Turn addTurn(WriteQueue queue, long firstId) {
     Turn turn = new Turn(firstId, queue);
     turns.add(turn);
     sendTask.request();
     return turn;
   }
 
-  /** Continues in this iteration, since the credit may permit it. */
-  void requestTurns() {
-    if (!turns.isEmpty()) {
-      sendTask.request();
-    }
-  }
-
   /** Continues after the socket has accepted a backlog. */
-  void runTurns() {
+  void sendWrites() {
     while (!turns.isEmpty() && hasCapacity()) {
       runNextTurn();
     }
@@ -58,7 +51,7 @@ final class RequestScheduler {
 
   /** Lets one write precede a query, since queries alone could keep the socket full for ever. */
   void onQueryStarting() {
-    if (!turns.isEmpty() && !hasCapacity() && !connection.isOverloaded()) {
+    if (!turns.isEmpty() && !hasCapacity()) {
       runNextTurn();
     }
   }
@@ -69,7 +62,7 @@ final class RequestScheduler {
   }
 
   boolean hasCapacity() {
-    return connection.hasRequestCredit() && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
   /** Forgets all turns. The queues must abandon their attempts, and ask again. */
