@@ -50,6 +50,13 @@ No run lost an acknowledged entry, reused a number or returned a stale read, and
 | The browser client retried a refusal by a quota without end | Four appends at `6167eb81` | Gone once the client knew the code, in `70cd9a44` |
 | The browser client's page does not name an entry's `timestampMillis` | The chat's first version guessed the name | Open |
 
+## The last run
+
+A 29th history, at `88707df7`, had 16 faults on servers with two partitions, and went from 24 to 178 shards. The history checker found no violation. Two results are unexplained:
+
+- **One log outlived a prefix deletion,** although the writer's next creation was refused with `prefix-deleting`. A server was cut off for a second meanwhile. The log may have been created after the deletion had ended, and the refusal may have come from that server's older view; the check cannot tell that from a missed log. It happened once, and was not reproduced.
+- **One of the 24 planted errors was missed,** a stale read of a browser client. The plant lowers the last read's result by 20, which is legal if that read spanned the final outage. That was not verified.
+
 ## What was no find
 
 - **Deadlines exceeded by up to 2.5 s, in one upgrade.** The recorder itself had been descheduled for 2 s, and all four clients' timeouts ended in the same instant.
