@@ -11,6 +11,6 @@
 
 A server sends a notice at each tick while its eden space will be full within 120 ms. A wait that starts within 60 ms of a notice has a threshold of half the failure timeout, and is not learned as noise. The learned thresholds no longer need to remember a collection, so they now halve in 10 s instead of 20 and 60.
 
-**Result.** Under `gemline` at 30,000 appends/s on four servers of a busy machine, in one run, 33 of the 36 pauses above 12 ms had been announced, and notices covered 1.4% of the time. That run had three needless suspensions, two of them at an unannounced pause. One of those was a marking that a large allocation had started. The share of time grows with the allocation rate. The gain in latency was [measured](../docs/performance.md) only together with the drills.
+**Result.** Under `gemline` at 30,000 appends/s on four servers of a busy machine, in one run, 33 of the 36 pauses above 12 ms had been announced, and notices covered 1.4% of the time. That run had three needless suspensions, two of them at an unannounced pause. One of those was a marking that a large allocation had started. The share of time grows with the allocation rate. Its gain in latency is not measured by itself.
 
 **The price.** A server that fails within such a window is suspended after 200 ms. A collection still delays saves by its own length.

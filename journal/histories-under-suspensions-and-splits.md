@@ -74,7 +74,7 @@ The tester read the changes to existing tests from `2c8c2ab6` to `88707df7`. Mos
 
 | Test | Change | Verdict |
 |---|---|---|
-| `ManyClientsScenarioTest`, itself new in this release | It first required every rejection at once. `ed173d34` allowed 1% to wait up to 5 s. `3444d433` exempted the onset, dropped that bound and doubled the time to recover; it added a bound of 50 ms afterwards. | Looser. It no longer shows how soon an overload's first writes are rejected. |
+| `ManyClientsScenarioTest`, since deleted with the request credit | It first required every rejection at once. `ed173d34` allowed 1% to wait up to 5 s. `3444d433` exempted the onset, dropped that bound and doubled the time to recover; it added a bound of 50 ms afterwards. | Looser. It no longer shows how soon an overload's first writes are rejected. |
 | `OldControllerDisksScenarioTest` | No longer expected to fail; it gained a forced recovery and `admin reopen` | The same assertion. The entry is kept, but needs an operator. |
 | `ConnectionLimitsAcceptanceTest` | Its servers tolerate stalls | The same assertions; failure detection is not its subject |
 | The simulator's `SpareAudit` | Ignores the probes of servers with several partitions | Its bookkeeping of probes covers only the seeds with one partition |
