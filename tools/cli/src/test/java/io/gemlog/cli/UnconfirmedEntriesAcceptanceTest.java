@@ -93,11 +93,16 @@ final class UnconfirmedEntriesAcceptanceTest {
     }
     String lost = "--lost=" + members.get(0) + "," + members.get(2);
     CLUSTER.runCommand("admin", "force-recovery", lost, "--yes", "--timeout=60").assertSuccess();
-    while (CLUSTER.runCommand("admin", "salvage", String.valueOf(SHARD), "--yes").exitStatus()
-        != 0) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    while (true) {
+      CommandResult salvage =
+          CLUSTER.runCommand("admin", "salvage", String.valueOf(SHARD), "--yes");
+      if (salvage.exitStatus() == 0) {
+        return survivor;
+      }
+      assertThat(System.nanoTime() - deadlineNanos).as(salvage.error()).isNegative();
       Thread.sleep(Duration.ofMillis(500));
     }
-    return survivor;
   }
 
   private static void waitUntilStored(LocalNode server, String text)

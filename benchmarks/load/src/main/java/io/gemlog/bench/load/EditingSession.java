@@ -196,7 +196,7 @@ final class EditingSession {
     Consumer<AppendOutcome> callback =
         outcome -> {
           document.checkAppend(pending, outcome);
-          completeRequest(() -> applyOutcome(edits, outcome));
+          completeRequest(() -> applyOutcome(edits, expectedLast, outcome));
         };
     outstandingCount++;
     if (role == Role.CONDITIONAL_EDITOR) {
@@ -206,11 +206,14 @@ final class EditingSession {
     }
   }
 
-  private void applyOutcome(List<Edit> edits, AppendOutcome outcome) {
+  private void applyOutcome(List<Edit> edits, long expectedLast, AppendOutcome outcome) {
     if (!aborted) {
       metrics.countSessionAppend(outcome);
     }
-    if (aborted || outcome.status() != AppendOutcome.Status.CONFLICT) {
+    // If the store has lost an entry that this session has seen, every repetition would conflict.
+    if (aborted
+        || outcome.status() != AppendOutcome.Status.CONFLICT
+        || outcome.lastEntryNumber() < expectedLast) {
       lastSeenNumber = Math.max(lastSeenNumber, outcome.lastEntryNumber());
       recordWaits(edits);
       return;
