@@ -1,5 +1,7 @@
 package io.gemlog.cli;
 
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.client.admin.AdminClient;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,8 +84,9 @@ final class UnconfirmedEntriesAcceptanceTest {
     }
     CLUSTER.runCommand("append", "doc", "lost").assertSuccess();
 
+    // Only the leader is certain to have stored the survivor's removal.
+    List<LocalNode> controllers = listFollowers();
     LocalNode.killAll(CLUSTER.getCluster().getNodes());
-    List<LocalNode> controllers = CLUSTER.getCluster().getNodes(NodeId.Role.CONTROLLER);
     for (LocalNode node :
         List.of(members.get(0), members.get(2), controllers.get(0), controllers.get(1))) {
       Directories.deleteTree(node.getDataDirectory());
@@ -102,6 +105,15 @@ final class UnconfirmedEntriesAcceptanceTest {
       }
       assertThat(System.nanoTime() - deadlineNanos).as(salvage.error()).isNegative();
       Thread.sleep(Duration.ofMillis(500));
+    }
+  }
+
+  private static List<LocalNode> listFollowers() throws IOException {
+    try (AdminClient admin = CLUSTER.getCluster().connectAdmin(ClusterExtension.TIMEOUT)) {
+      return admin.getStatus().join().controllers().stream()
+          .filter(controller -> controller.role() != ControllerRole.LEADER)
+          .map(controller -> CLUSTER.getCluster().getNode(NodeId.ofController(controller.id())))
+          .toList();
     }
   }
 
