@@ -1,18 +1,18 @@
 package io.gemlog.cli;
 
-import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
-import io.gemlog.client.admin.AdminClient;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.IncompleteLogException;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.DirectoryStream;
