@@ -118,3 +118,14 @@ Fewer peers was the only remedy that we built. Holding small frames for a millis
 - The leader's heap grows to 1 GiB under load with 400 servers, from the garbage of planning and of statuses.
 - Every server gets every change, so a cold start or the loss of a zone moves shards x servers configurations. Sending a server only its own shards would need a view rule per shard.
 - A client rereads a server's address only when one of that server's shards changes. A restart changes them all.
+
+## The question for the next run
+
+Suspensions, drills, splits, partitions and browser tabs have run on at most 100 servers, on one machine. One machine of 32 cores cannot give 400 servers a core each, nor a network and hosts that pause independently. Only separate machines can answer these:
+
+1. Do 400 servers form, and carry 150,000 appends/s beside browser tabs, with every answer right? What breaks first on the way to 1 million appends/s and 1 million tabs?
+2. What do a crash, a pause, a slow disk, a lost machine and a lost zone cost a save, beside the machines' own round trips and syncs?
+3. How often is a healthy server suspended when 134 machines pause independently, and do suspensions then help or harm?
+4. Where does the time go: computing, sending, the disk, or waiting?
+
+The first, second and fourth need the full size, since a gateway's connections, the view and the leader's work grow with it. The comparison in the third runs on 48 servers at the same density.
