@@ -3,11 +3,11 @@ package io.gemlog.storage;
 import java.util.function.IntPredicate;
 
 /** Searches a sorted sequence that is accessed by index. */
-final class BinarySearch {
+public final class BinarySearch {
   private BinarySearch() {}
 
   /** Returns the first index in {@code [from, to)} for which {@code isBefore} is false, or to. */
-  static int findBoundary(int from, int to, IntPredicate isBefore) {
+  public static int findBoundary(int from, int to, IntPredicate isBefore) {
     while (from < to) {
       int middle = (from + to) >>> 1;
       if (isBefore.test(middle)) {

@@ -2,6 +2,12 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.feed.ScanPoint;
+import io.gemlog.storage.change.ChangeCursor;
+import io.gemlog.storage.change.EncodedChange;
+import io.gemlog.storage.change.StoreKey;
+import io.gemlog.storage.memtable.ChangeBuffer;
+import io.gemlog.storage.read.ShardView;
+import io.gemlog.storage.run.DamagedChunkException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,7 +41,7 @@ public record ChangeSearch(
    * be on disk only. Those after {@code afterSequence} must be the last of the hash range, in
    * order.
    */
-  @Nullable Page searchTail(@Nullable ChangeBuffer newest, long maxEvictedSequence) {
+  public @Nullable Page searchTail(@Nullable ChangeBuffer newest, long maxEvictedSequence) {
     Set<LogName> names = new TreeSet<>();
     int rowCount = 0;
     int changeCount = 0;
@@ -67,7 +73,7 @@ public record ChangeSearch(
     return maxEvictedSequence <= afterSequence ? createLastPage(names) : null;
   }
 
-  Page createLastPage(Collection<LogName> names) {
+  public Page createLastPage(Collection<LogName> names) {
     return new Page(List.copyOf(names), ScanPoint.ofHash(endHash));
   }
 

@@ -6,11 +6,11 @@ import io.gemlog.protocol.codec.ByteWriter;
 /** Identifies a chunk by its run and the offset of its directory. */
 public record ChunkId(String runName, long offset) {
 
-  void writeTo(ByteWriter writer) {
+  public void writeTo(ByteWriter writer) {
     writer.writeString(runName).writeVarLong(offset);
   }
 
-  static ChunkId readFrom(ByteReader reader) {
+  public static ChunkId readFrom(ByteReader reader) {
     return new ChunkId(reader.readString(), reader.readVarLong());
   }
 }

@@ -163,7 +163,7 @@ public final class ClientSessions {
   }
 
   /** Captures the sessions in constant time, unless the previous snapshot is still incomplete. */
-  Snapshot beginSnapshot() {
+  public Snapshot beginSnapshot() {
     completeSnapshot();
     snapshotParity = !snapshotParity;
     incompleteSnapshot = new Snapshot();
@@ -205,7 +205,7 @@ public final class ClientSessions {
   }
 
   /** The sessions at one instant. Each is encoded by a slice, or else just before it changes. */
-  final class Snapshot {
+  public final class Snapshot {
     private final ByteWriter writer = new ByteWriter(SESSION_BYTES);
     private final long capturedTimestampMillis = maxTimestampMillis;
     private final byte[] encodedTimeline = ByteWriter.encode(ttlTimeline::writeTo);
@@ -224,12 +224,12 @@ public final class ClientSessions {
       }
     }
 
-    boolean isComplete() {
+    public boolean isComplete() {
       return !equals(incompleteSnapshot);
     }
 
     /** Encodes sessions until they reach {@code maxBytes}, and returns their size. */
-    int encodeSlice(int maxBytes) {
+    public int encodeSlice(int maxBytes) {
       int start = writer.getSize();
       while (!isComplete() && writer.getSize() - start < maxBytes) {
         if (nextIndex < sessionList.size()) {
@@ -244,7 +244,7 @@ public final class ClientSessions {
     }
 
     /** Encodes any remaining sessions, and returns the input for {@link #decode}. */
-    byte[] finishEncoding() {
+    public byte[] finishEncoding() {
       encodeSlice(Integer.MAX_VALUE);
       return Arrays.copyOf(writer.getArray(), writer.getSize());
     }

@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
+import io.gemlog.storage.change.StoreKey;
 import java.util.List;
 
 /** The arguments of {@link ShardStorage#readEntries}. */
@@ -17,13 +18,13 @@ public record EntryRequest(
   }
 
   /** Returns whether the change at {@code key} precedes all requested entries. */
-  boolean isBefore(StoreKey key) {
+  public boolean isBefore(StoreKey key) {
     int order = key.name().compareTo(name);
     return order < 0 || (order == 0 && key.lastEntryNumber() < fromEntryNumber);
   }
 
   /** Returns whether the change at {@code key} precedes the last requested entry. */
-  boolean isBeforeEnd(StoreKey key) {
+  public boolean isBeforeEnd(StoreKey key) {
     int order = key.name().compareTo(name);
     return order < 0 || (order == 0 && key.lastEntryNumber() < throughEntryNumber);
   }

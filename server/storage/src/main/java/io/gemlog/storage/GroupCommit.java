@@ -4,6 +4,16 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
+import io.gemlog.storage.checkpoint.Flusher;
+import io.gemlog.storage.memtable.Memtables;
+import io.gemlog.storage.memtable.SlabAllocator;
+import io.gemlog.storage.merge.SpaceMonitor;
+import io.gemlog.storage.state.ApplyQueue;
+import io.gemlog.storage.state.ViewFrames;
+import io.gemlog.storage.wal.BatchHeader;
+import io.gemlog.storage.wal.WalBatch;
+import io.gemlog.storage.wal.WalEntryType;
+import io.gemlog.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +23,7 @@ import java.util.function.IntConsumer;
  * Decides when the write-ahead log submits a batch and when a checkpoint follows it, and reports
  * what has become durable. Owned by the loop.
  */
-final class GroupCommit {
+public final class GroupCommit {
   /** With this many memtable sizes waiting for their flush, the storage is overloaded. */
   private static final int OVERLOAD_FROZEN_SIZES = 2;
 
@@ -133,7 +143,7 @@ final class GroupCommit {
     submitTask.request();
   }
 
-  void requestCheckpoint() {
+  public void requestCheckpoint() {
     if (!closed) {
       checkpointRequested = true;
       requestSync();
@@ -141,13 +151,13 @@ final class GroupCommit {
   }
 
   /** Starts a requested checkpoint that has waited for disk space. */
-  void resumeCheckpoint() {
+  public void resumeCheckpoint() {
     if (checkpointRequested && hasRoomForFlush()) {
       requestCheckpoint();
     }
   }
 
-  boolean hasRoomForFlush() {
+  public boolean hasRoomForFlush() {
     return space.hasRoomFor(memtables.estimateFlushBytes());
   }
 

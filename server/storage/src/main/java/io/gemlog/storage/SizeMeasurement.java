@@ -4,6 +4,11 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.storage.change.ChangeCursor;
+import io.gemlog.storage.change.EncodedChange;
+import io.gemlog.storage.change.StoreKey;
+import io.gemlog.storage.read.ShardView;
+import io.gemlog.storage.run.DamagedChunkException;
 import java.util.Comparator;
 import java.util.List;
 

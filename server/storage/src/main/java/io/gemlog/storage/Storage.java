@@ -6,6 +6,7 @@ import io.gemlog.protocol.cluster.IndexSpace;
 import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.NodeFailureException;
+import io.gemlog.storage.io.DataDirectory;
 import java.util.List;
 import java.util.function.IntPredicate;
 

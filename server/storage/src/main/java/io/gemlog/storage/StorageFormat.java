@@ -2,6 +2,9 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.runtime.Disk;
+import io.gemlog.storage.checkpoint.Identity;
+import io.gemlog.storage.io.CorruptFileException;
+import io.gemlog.storage.io.DataDirectory;
 import java.io.IOException;
 
 /** Inspects the format of a data directory, without changing it. */

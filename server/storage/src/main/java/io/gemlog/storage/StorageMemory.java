@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 public record StorageMemory(
     MemoryAccount writes, MemoryAccount sessions, BooleanSupplier flushPending) {
-  StorageMemory(Settings settings, BooleanSupplier flushPending) {
+  public StorageMemory(Settings settings, BooleanSupplier flushPending) {
     this(
         new MemoryAccount(settings, StorageSettings.MAX_UNFLUSHED_BYTES),
         new MemoryAccount("client sessions", MemoryShare.SESSIONS.getBytes(settings)),

@@ -4,6 +4,7 @@ import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.Setting;
+import io.gemlog.storage.memtable.Memtables;
 import java.util.List;
 import java.util.function.Function;
 

@@ -15,6 +15,8 @@ import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.storage.io.DataDirectory;
+import io.gemlog.storage.wal.BatchHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

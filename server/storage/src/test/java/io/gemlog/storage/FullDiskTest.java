@@ -11,6 +11,7 @@ import io.gemlog.runtime.Disk;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.storage.io.DataDirectory;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;

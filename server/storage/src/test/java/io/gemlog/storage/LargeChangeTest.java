@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
+import io.gemlog.storage.io.DataDirectory;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

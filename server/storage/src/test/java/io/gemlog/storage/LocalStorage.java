@@ -15,6 +15,7 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
+import io.gemlog.storage.io.DataDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,13 +25,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One storage on a real disk and event loop, for benchmarks. */
-final class LocalStorage implements Closeable {
+public final class LocalStorage implements Closeable {
   static final int SHARD_COUNT = 120;
-  static final Settings SETTINGS =
+  public static final Settings SETTINGS =
       Settings.DEFAULTS.with(NodeSettings.CLUSTER_ID, "benchmark").with(NodeSettings.ID, 1);
 
-  final ReadCounter reads = new ReadCounter();
-  final Storage storage;
+  public final ReadCounter reads = new ReadCounter();
+  public final Storage storage;
   private final Path directory;
   private final LocalDisk disk;
   private final NettyRuntime runtime =
@@ -41,7 +42,7 @@ final class LocalStorage implements Closeable {
             Runtime.getRuntime().halt(1);
           });
 
-  LocalStorage(Path directory, Settings settings) throws IOException {
+  public LocalStorage(Path directory, Settings settings) throws IOException {
     this.directory = directory;
     disk = LocalDisk.open(directory);
     NodeContext context = new NodeContext(runtime, runtime, reads.wrapDisk(disk), settings);
@@ -56,19 +57,19 @@ final class LocalStorage implements Closeable {
     }
   }
 
-  static long getProcessCpuNanos() {
+  public static long getProcessCpuNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 
   /** Runs {@code operation} on the loop, and waits until it has run its argument. */
-  void runOnLoop(Consumer<Runnable> operation) {
+  public void runOnLoop(Consumer<Runnable> operation) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     runtime.execute(() -> operation.accept(() -> done.complete(null)));
     done.join();
   }
 
   /** Looks up the log, as a primary does, and commits an append. Runs on the loop. */
-  void commitAppend(LogName name, EntryBatch entries, long requestId) {
+  public void commitAppend(LogName name, EntryBatch entries, long requestId) {
     ShardStorage shard = storage.openShard(name.getRangeIndex(SHARD_COUNT));
     long number = shard.getLogState(name).lastEntryNumber() + 1;
     Receipt receipt = new Receipt(1, requestId, requestId - 1, 0, true, number);
@@ -78,7 +79,7 @@ final class LocalStorage implements Closeable {
   }
 
   /** Reads the first {@code entryCount} entries of a log. Runs on the loop. */
-  void readLog(LogName name, int entryCount, Runnable onRead) {
+  public void readLog(LogName name, int entryCount, Runnable onRead) {
     ShardStorage shard = storage.openShard(name.getRangeIndex(SHARD_COUNT));
     StorageFixture.<List<Entry>>startQuery(
             callback -> shard.readEntries(name, 1, entryCount, Integer.MAX_VALUE, callback))
@@ -92,14 +93,14 @@ final class LocalStorage implements Closeable {
                     }));
   }
 
-  long countRuns() throws IOException {
+  public long countRuns() throws IOException {
     return disk.listFiles().stream()
         .filter(name -> name.startsWith(DataDirectory.RUN_PREFIX))
         .count();
   }
 
   /** Needs GNU dd. */
-  void evictPageCache() throws IOException, InterruptedException {
+  public void evictPageCache() throws IOException, InterruptedException {
     for (String name : disk.listFiles()) {
       String input = "if=" + directory.resolve(name);
       new ProcessBuilder("dd", input, "iflag=nocache", "count=0").start().waitFor();

@@ -9,6 +9,8 @@ import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.simulation.ChecksumPreservingMutation;
 import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.storage.io.DataDirectory;
+import io.gemlog.storage.wal.BatchHeader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

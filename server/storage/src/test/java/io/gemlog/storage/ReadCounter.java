@@ -9,13 +9,13 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts the reads of a disk's files. Thread-safe. */
-final class ReadCounter {
-  final AtomicLong readCount = new AtomicLong();
-  final AtomicLong cachedReadCount = new AtomicLong();
-  final AtomicLong uncachedBytes = new AtomicLong();
-  volatile Runnable readListener = () -> {};
+public final class ReadCounter {
+  public final AtomicLong readCount = new AtomicLong();
+  public final AtomicLong cachedReadCount = new AtomicLong();
+  public final AtomicLong uncachedBytes = new AtomicLong();
+  public volatile Runnable readListener = () -> {};
 
-  Disk wrapDisk(Disk disk) {
+  public Disk wrapDisk(Disk disk) {
     return wrapTarget(Disk.class, disk);
   }
 

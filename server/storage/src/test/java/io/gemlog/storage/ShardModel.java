@@ -26,9 +26,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The expected contents of a shard: a list of records, of which a prefix is committed. */
-final class ShardModel {
+public final class ShardModel {
   /** Includes two names with the same hash. */
-  static final List<LogName> NAMES =
+  public static final List<LogName> NAMES =
       Stream.concat(
               createCollidingNames().stream(),
               IntStream.range(0, 10).mapToObj(index -> LogName.of("doc/" + index)))

@@ -8,6 +8,7 @@ import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ShardStorage.DamagedRange;
+import io.gemlog.storage.io.DataDirectory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

@@ -20,6 +20,7 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.Simulation;
+import io.gemlog.storage.io.DataDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,11 +31,11 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** One storage on a simulated machine, with blocking versions of its asynchronous calls. */
-final class StorageFixture implements Storage.Listener {
-  static final Duration TIMEOUT = Duration.ofSeconds(30);
+public final class StorageFixture implements Storage.Listener {
+  public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Sizes at which a few hundred records cause rollovers, flushes and compactions. */
-  static final Settings SMALL_SETTINGS =
+  public static final Settings SMALL_SETTINGS =
       Settings.DEFAULTS
           .with(NodeSettings.CLUSTER_ID, "test")
           .with(NodeSettings.ID, 1)
@@ -55,18 +56,18 @@ final class StorageFixture implements Storage.Listener {
     }
   }
 
-  final Simulation simulation;
-  final SimulatedMachine machine;
-  final SimulatedDisk disk;
-  final List<Integer> durableEvents = new ArrayList<>();
-  final List<Integer> damageEvents = new ArrayList<>();
-  Settings settings;
-  Storage storage;
+  public final Simulation simulation;
+  public final SimulatedMachine machine;
+  public final SimulatedDisk disk;
+  public final List<Integer> durableEvents = new ArrayList<>();
+  public final List<Integer> damageEvents = new ArrayList<>();
+  public Settings settings;
+  public Storage storage;
 
   /** Wraps the disk at each start. */
-  UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
+  public UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
 
-  StorageFixture(long seed, Settings settings) {
+  public StorageFixture(long seed, Settings settings) {
     this.settings = settings;
     simulation = new Simulation(seed);
     machine = simulation.addMachine("server-1");
@@ -74,18 +75,18 @@ final class StorageFixture implements Storage.Listener {
     start();
   }
 
-  StorageFixture() {
+  public StorageFixture() {
     this(1, SMALL_SETTINGS);
   }
 
-  static ShardRecord createAppend(ShardStorage shard, LogName name, byte[] payload) {
+  public static ShardRecord createAppend(ShardStorage shard, LogName name, byte[] payload) {
     long number = shard.getLogState(name).lastEntryNumber() + 1;
     EntryBatch batch = EntryBatch.of(List.of(payload));
     LogChange change = new LogChange.Append(name, number, 7, batch, LogProperties.EMPTY);
     return new ShardRecord(1, shard.getLastSequence() + 1, null, change);
   }
 
-  static <T> CompletableFuture<T> startQuery(Consumer<ShardStorage.Callback<T>> query) {
+  public static <T> CompletableFuture<T> startQuery(Consumer<ShardStorage.Callback<T>> query) {
     CompletableFuture<T> future = new CompletableFuture<>();
     query.accept(
         new ShardStorage.Callback<>() {
@@ -112,7 +113,7 @@ final class StorageFixture implements Storage.Listener {
     damageEvents.add(shard);
   }
 
-  void start() {
+  public void start() {
     machine.startNode(
         context -> {
           storage =
@@ -128,39 +129,39 @@ final class StorageFixture implements Storage.Listener {
         settings);
   }
 
-  DiskState restartAfterPowerLoss() {
+  public DiskState restartAfterPowerLoss() {
     machine.losePower();
     start();
     assertThat(machine.getProcess().getFailure()).isNull();
     return storage.getRecoveredState();
   }
 
-  void stop() {
+  public void stop() {
     machine.stopNode();
     waitUntil(() -> !machine.isRunning());
   }
 
-  void waitUntil(BooleanSupplier condition) {
+  public void waitUntil(BooleanSupplier condition) {
     simulation.runUntil(condition, TIMEOUT);
   }
 
   /** Runs long enough for flushes, compactions and reclamation to end. */
-  void runBackgroundWork() {
+  public void runBackgroundWork() {
     simulation.runFor(Duration.ofSeconds(1));
   }
 
-  void sync() {
+  public void sync() {
     AtomicBoolean synced = new AtomicBoolean();
     storage.sync(() -> synced.set(true));
     waitUntil(synced::get);
   }
 
-  <T> T runQuery(Consumer<ShardStorage.Callback<T>> query) {
+  public <T> T runQuery(Consumer<ShardStorage.Callback<T>> query) {
     return simulation.awaitResult(startQuery(query), TIMEOUT);
   }
 
   /** Appends and commits entries whose payloads {@link #assertEntries} can verify. */
-  void appendEntries(int shardNumber, LogName name, int entryCount) {
+  public void appendEntries(int shardNumber, LogName name, int entryCount) {
     ShardStorage shard = storage.openShard(shardNumber);
     for (int index = 1; index <= entryCount; index++) {
       long number = shard.getLogState(name).lastEntryNumber() + 1;
@@ -174,11 +175,11 @@ final class StorageFixture implements Storage.Listener {
   }
 
   /** Commits a trim or a delete in shard 0. */
-  void commitReset(LogName name, LogState state) {
+  public void commitReset(LogName name, LogState state) {
     commitChange(new LogChange.Reset(name, state));
   }
 
-  void commitOperation(LogName name, WriteOperation operation) {
+  public void commitOperation(LogName name, WriteOperation operation) {
     commitChange(operation.toChange(name, storage.openShard(0).getLogState(name), 7));
   }
 
@@ -188,7 +189,7 @@ final class StorageFixture implements Storage.Listener {
     shard.commitNextRecord();
   }
 
-  void assertEntries(int shard, LogName name, long from, long through) {
+  public void assertEntries(int shard, LogName name, long from, long through) {
     List<Entry> entries =
         runQuery(
             callback ->
@@ -200,11 +201,11 @@ final class StorageFixture implements Storage.Listener {
     }
   }
 
-  List<String> listFiles(String prefix) {
+  public List<String> listFiles(String prefix) {
     return disk.listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
-  long getRunBytes() {
+  public long getRunBytes() {
     return listFiles(DataDirectory.RUN_PREFIX).stream().mapToLong(disk::getFileSize).sum();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
+import io.gemlog.storage.io.DataDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,76 @@
+package io.gemlog.storage.state;
+
+import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.runtime.MemoryAccount;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring buffer of records with access by index, which {@link ArrayDeque} lacks. It charges them to
+ * an account.
+ */
+final class RecordQueue {
+  private final MemoryAccount account;
+  private @Nullable ShardRecord[] records = new ShardRecord[8];
+
+  /** The charge of each record. Estimating it again would be several cache misses. */
+  private int[] charges = new int[records.length];
+
+  private int head;
+  private int size;
+
+  RecordQueue(MemoryAccount account) {
+    this.account = account;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  ShardRecord getRecord(long index) {
+    return Objects.requireNonNull(records[getSlot((int) Objects.checkIndex(index, size))]);
+  }
+
+  void addLast(ShardRecord record) {
+    if (size == records.length) {
+      records = Arrays.copyOf(records, 2 * size);
+      System.arraycopy(records, 0, records, size, head);
+      Arrays.fill(records, 0, head, null);
+      charges = Arrays.copyOf(charges, 2 * size);
+      System.arraycopy(charges, 0, charges, size, head);
+    }
+    int slot = getSlot(size++);
+    records[slot] = record;
+    charges[slot] = record.estimateBytes();
+    account.addBytes(charges[slot]);
+  }
+
+  ShardRecord removeFirst() {
+    ShardRecord record = getRecord(0);
+    records[head] = null;
+    account.addBytes(-charges[head]);
+    head = getSlot(1);
+    size--;
+    return record;
+  }
+
+  void truncate(long newSize) {
+    while (size > newSize) {
+      int slot = getSlot(--size);
+      account.addBytes(-charges[slot]);
+      records[slot] = null;
+    }
+  }
+
+  List<ShardRecord> copyRecords() {
+    return IntStream.range(0, size).mapToObj(this::getRecord).toList();
+  }
+
+  private int getSlot(int index) {
+    return (head + index) & (records.length - 1);
+  }
+}

@@ -1,0 +1,29 @@
+package io.gemlog.storage.state;
+
+import io.gemlog.storage.index.DeletedNames;
+import io.gemlog.storage.memtable.ChangeBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mutable state that the {@link ShardLogs} of one replica id have in common, besides their
+ * index. A split adds an owner instead of dividing anything. Owned by the loop.
+ */
+final class SharedLogs {
+  /** Those that are not dropped. Their hash ranges are disjoint. */
+  final List<ShardLogs> owners = new ArrayList<>(1);
+
+  @Nullable ChangeBuffer newestBuffer;
+
+  /** Continues the numbers of the changes once no buffer is left. */
+  long nextChangeNumber = 1;
+
+  /** The highest sequence in a buffer that has left memory since the start. */
+  long maxEvictedSequence;
+
+  @Nullable DeletedNames deletedNames;
+
+  long chargedIndexBytes;
+  int chargedDeletedLogCount;
+}

@@ -1,0 +1,133 @@
+package io.gemlog.storage.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriterFence;
+import io.gemlog.storage.StorageFixture;
+import io.gemlog.storage.StorageSettings;
+import io.gemlog.storage.io.DataDirectory;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class DeletedNamesTest {
+  private static final int NAME_COUNT = 1_000;
+  private static final LogName LIVE_LOG = LogName.of("live");
+
+  private final StorageFixture fixture =
+      new StorageFixture(
+          1,
+          StorageFixture.SMALL_SETTINGS
+              .with(StorageSettings.MEMTABLE_SIZE, "1MiB")
+              .with(StorageSettings.SCRUB_INTERVAL, "1s")
+              .with(StorageSettings.DELETED_NAMES_SIZE, "0B"));
+
+  @Test
+  void evictedNamesKeepTheirStatesAcrossMergesAndRestarts() {
+    fixture.appendEntries(0, LIVE_LOG, 1);
+    deleteLogs(0, NAME_COUNT);
+    deleteLogs(NAME_COUNT, 2 * NAME_COUNT);
+    assertDeleted(0, 2 * NAME_COUNT);
+    assertThat(getIndexBytes()).isEqualTo(LogIndex.MAX_BYTES_PER_LOG);
+
+    fixture.restartAfterPowerLoss();
+
+    assertDeleted(0, 2 * NAME_COUNT);
+    assertThat(getIndexBytes()).isEqualTo(LogIndex.MAX_BYTES_PER_LOG);
+    assertThat(IntStream.range(2 * NAME_COUNT, 3 * NAME_COUNT).mapToObj(this::getState))
+        .containsOnly(LogState.NEVER_WRITTEN);
+    fixture.assertEntries(0, LIVE_LOG, 1, 1);
+  }
+
+  @Test
+  void namesAreFoundWithoutMemoryForFilters() {
+    fixture.settings = fixture.settings.with(StorageSettings.LOG_INDEX_SIZE, "1KiB");
+    fixture.restartAfterPowerLoss();
+
+    deleteLogs(0, NAME_COUNT);
+
+    assertDeleted(0, NAME_COUNT);
+    assertThat(getState(NAME_COUNT)).isEqualTo(LogState.NEVER_WRITTEN);
+  }
+
+  @Test
+  void recreatedLogContinuesTheNumbersAndKeepsTheWriterEpoch() {
+    LogState fenced = LogState.ofDeleted(7).withProperties(WriterFence.toProperty(3));
+    fixture.commitReset(getName(0), fenced);
+    fixture.runBackgroundWork();
+    assertThat(getIndexBytes()).isZero();
+
+    fixture.appendEntries(0, getName(0), 1);
+    deleteLogs(1, 2);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(getState(0)).isEqualTo(fenced.withEntryRange(8, 8));
+    fixture.commitReset(getName(0), getState(0).toDeleted());
+    fixture.runBackgroundWork();
+    assertThat(getState(0)).isEqualTo(LogState.ofDeleted(8).withProperties(fenced.properties()));
+  }
+
+  @Test
+  void corruptPageIsReadFromItsCopyAndThenRewritten() {
+    deleteLogs(0, NAME_COUNT);
+    String file = getIndexFile();
+
+    fixture.disk.flipBit(file, 100);
+
+    assertDeleted(0, NAME_COUNT);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(getIndexFile()).isNotEqualTo(file);
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertDeleted(0, NAME_COUNT);
+  }
+
+  @Test
+  void pageWithoutAnIntactCopyStopsTheServerAndCostsTheDisk() {
+    deleteLogs(0, NAME_COUNT);
+    String file = getIndexFile();
+    // The footer is intact.
+    for (long offset = 0; offset < fixture.disk.getFileSize(file) * 3 / 4; offset += 1_000) {
+      fixture.disk.flipBit(file, Byte.SIZE * offset);
+    }
+
+    fixture.waitUntil(() -> !fixture.machine.isRunning());
+
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isTrue();
+  }
+
+  /** Deletes each log at the entry number of its index, and waits for the eviction. */
+  private void deleteLogs(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      fixture.commitReset(getName(index), LogState.ofDeleted(index));
+    }
+    fixture.runBackgroundWork();
+  }
+
+  private void assertDeleted(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      assertThat(getState(index)).isEqualTo(LogState.ofDeleted(index));
+      assertThat(fixture.storage.openShard(0).getLogSequence(getName(index))).isPositive();
+    }
+  }
+
+  private String getIndexFile() {
+    List<String> files = fixture.listFiles(DataDirectory.INDEX_PREFIX);
+    assertThat(files).hasSize(1);
+    return files.getFirst();
+  }
+
+  private long getIndexBytes() {
+    return fixture.storage.getIndexMemory().getUsedBytes();
+  }
+
+  private LogState getState(int index) {
+    return fixture.storage.openShard(0).getLogState(getName(index));
+  }
+
+  private static LogName getName(int index) {
+    return LogName.of("log/" + index);
+  }
+}

@@ -1,0 +1,111 @@
+package io.gemlog.storage.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LogIndexTest {
+  private final NameHasher hasher = new NameHasher(1, 2);
+
+  @Test
+  void createdAfterCostsMemoryOnlyInARecreatedLogThatWasTrimmed() {
+    LogIndex index = new LogIndex();
+    NameHasher.Fingerprint fingerprint = computeFingerprint(1);
+    LogState recreated = LogState.ofDeleted(5).withEntryRange(6, 9);
+    List<Long> heapBytes = new ArrayList<>();
+    for (LogState state :
+        List.of(
+            new LogState(true, 2, 5, LogProperties.EMPTY),
+            LogState.ofDeleted(5),
+            recreated,
+            recreated.withEntryRange(8, 9),
+            LogState.ofDeleted(9))) {
+      index.putState(index.prepareSlot(fingerprint), fingerprint, heapBytes.size() + 1, state, 0);
+      heapBytes.add(index.estimateHeapBytes());
+      LogIndex loaded = new LogIndex();
+      loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)), _ -> {});
+      assertThat(loaded.getState(loaded.findSlot(fingerprint))).isEqualTo(state);
+      assertThat(loaded.getSequence(loaded.findSlot(fingerprint))).isEqualTo(heapBytes.size());
+    }
+    assertThat(heapBytes).containsExactly(64L, 64L, 64L, 152L, 64L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 52", "1000003, 63"})
+  void boundsTheBytesPerLogAndSurvivesEncoding(long numberFactor, long maxBytesPerLog) {
+    LogIndex index = new LogIndex();
+    for (int number = 1; number <= 20_000; number++) {
+      NameHasher.Fingerprint fingerprint = computeFingerprint(number);
+      index.putState(
+          index.prepareSlot(fingerprint),
+          fingerprint,
+          number,
+          createState(number, numberFactor),
+          0);
+      if (number >= 100) {
+        assertThat(index.getTableBytes()).isLessThanOrEqualTo(maxBytesPerLog * number);
+      }
+    }
+    assertThat(index.estimateHeapBytes()).isLessThan(64L * 20_000 + 1_000);
+
+    LogIndex loaded = new LogIndex();
+    loaded.reserveCapacity(index.getLogCount());
+    loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)), _ -> {});
+    assertThat(loaded.getTableBytes()).isLessThanOrEqualTo(maxBytesPerLog * 20_000);
+    for (int number = 1; number <= 20_000; number++) {
+      assertThat(loaded.getState(loaded.findSlot(computeFingerprint(number))))
+          .isEqualTo(createState(number, numberFactor));
+    }
+    assertThat(loaded.getState(loaded.findSlot(computeFingerprint(0))))
+        .isEqualTo(LogState.NEVER_WRITTEN);
+  }
+
+  @Test
+  void keepsTheLargestEntryNumbers() {
+    LogIndex index = new LogIndex();
+    NameHasher.Fingerprint fingerprint = computeFingerprint(1);
+    for (long first :
+        new long[] {
+          (1L << 31) - 1, 1L << 31, (1L << 32) + 1, 5, (1L << 62) - 1, 1L << 62, Long.MAX_VALUE
+        }) {
+      for (boolean exists : new boolean[] {true, false}) {
+        LogState state = new LogState(exists, first, first - 1, LogProperties.EMPTY);
+        index.putState(index.prepareSlot(fingerprint), fingerprint, 1, state, 0);
+        assertThat(index.getState(index.findSlot(fingerprint))).isEqualTo(state);
+      }
+    }
+  }
+
+  /** The expected value is from OpenSSL's SIPHASH with c-rounds:1 and d-rounds:3. */
+  @Test
+  void fingerprintIsSipHash13() {
+    assertThat(
+            new NameHasher(0x0706050403020100L, 0x0f0e0d0c0b0a0908L)
+                .computeFingerprint(LogName.of("documents/42")))
+        .isEqualTo(new NameHasher.Fingerprint(0x85985d833bdca713L, 0xac607681));
+  }
+
+  private NameHasher.Fingerprint computeFingerprint(int number) {
+    return hasher.computeFingerprint(LogName.of("doc/" + number));
+  }
+
+  private static LogState createState(int number, long numberFactor) {
+    Map<String, String> properties =
+        number % 2 == 0 ? Map.of("media-type", "text/v" + number % 3) : Map.of();
+    return new LogState(
+        number % 3 > 0,
+        numberFactor * number,
+        2 * numberFactor * number,
+        LogProperties.of(properties));
+  }
+}
