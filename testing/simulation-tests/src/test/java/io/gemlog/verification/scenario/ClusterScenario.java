@@ -42,18 +42,18 @@ import java.util.stream.Stream;
  * are simulated. {@code -Dscenario.seed=N} changes the latencies, and {@code -Dscenario.trace=true}
  * prints the nodes' logs.
  */
-abstract class ClusterScenario {
+public abstract class ClusterScenario {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = ofMillis(1);
 
   /** Without handoffs, a primary changes only when the schedule makes it fail. */
-  static final Settings SERVER_SETTINGS =
+  public static final Settings SERVER_SETTINGS =
       Settings.DEFAULTS.with(ReplicationSettings.HANDOFF_DELAY, "1h");
 
-  final Simulation simulation = new Simulation(Long.getLong("scenario.seed", 1));
-  final SimulatedNetwork network = simulation.getNetwork();
-  final MessageScript messages = new MessageScript(network);
-  final SimulatedCluster cluster;
+  protected final Simulation simulation = new Simulation(Long.getLong("scenario.seed", 1));
+  protected final SimulatedNetwork network = simulation.getNetwork();
+  protected final MessageScript messages = new MessageScript(network);
+  protected final SimulatedCluster cluster;
 
   private final Trace trace =
       new Trace(simulation, Boolean.getBoolean("scenario.trace") ? System.out::println : null);
@@ -61,9 +61,9 @@ abstract class ClusterScenario {
   private final Set<Long> poweredOffProcessIds = new HashSet<>();
 
   /** A production client on a machine of its own. */
-  record Caller(SimulatedMachine machine, GemlogClient client) {}
+  public record Caller(SimulatedMachine machine, GemlogClient client) {}
 
-  ClusterScenario(
+  protected ClusterScenario(
       int serverCount, int shardCount, Settings serverSettings, Settings controllerSettings) {
     cluster =
         new SimulatedCluster(
@@ -83,10 +83,10 @@ abstract class ClusterScenario {
   }
 
   /** Runs before the nodes start, and before the fields of a subclass are initialized. */
-  void prepareMachines() {}
+  protected void prepareMachines() {}
 
   /** Creates a client whose requests time out after 30 s. */
-  final Caller createCaller(List<Address> bootstrapAddresses) {
+  protected final Caller createCaller(List<Address> bootstrapAddresses) {
     SimulatedMachine machine = simulation.addMachine("client-" + simulation.getMachines().size());
     SimulatedProcess process = machine.startProcess();
     return new Caller(
@@ -96,11 +96,11 @@ abstract class ClusterScenario {
             .build(process, process.getNetwork()));
   }
 
-  final void runFor(Duration duration) {
+  protected final void runFor(Duration duration) {
     trace.capture(() -> simulation.runFor(duration));
   }
 
-  final void waitUntil(BooleanSupplier condition) {
+  protected final void waitUntil(BooleanSupplier condition) {
     long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       if (simulation.getNowNanos() > deadlineNanos) {
@@ -112,28 +112,29 @@ abstract class ClusterScenario {
   }
 
   /** Returns at the instant of the completion, so that a fault can follow it at once. */
-  final <T> T awaitResult(CompletableFuture<T> future) {
+  protected final <T> T awaitResult(CompletableFuture<T> future) {
     trace.capture(() -> simulation.runUntil(future::isDone, TIMEOUT));
     return future.join();
   }
 
   /** Runs for a second, in which none of {@code futures} may complete. */
-  final void assertPending(CompletableFuture<?>... futures) {
+  protected final void assertPending(CompletableFuture<?>... futures) {
     runFor(ofSeconds(1));
     assertThat(futures).noneMatch(CompletableFuture::isDone);
   }
 
-  final void assertFails(CompletableFuture<?> future, Class<? extends GemlogException> type) {
+  protected final void assertFails(
+      CompletableFuture<?> future, Class<? extends GemlogException> type) {
     assertThatThrownBy(() -> awaitResult(future)).hasCauseInstanceOf(type);
   }
 
   /** Returns whether a node has logged a statement whose template contains {@code text}. */
-  final boolean wasLogged(String text) {
+  protected final boolean wasLogged(String text) {
     return trace.getStatementCounts().keySet().stream().anyMatch(key -> key.contains(text));
   }
 
   /** Cuts the power of {@code nodes} at one instant. They stay down until {@link #restart}. */
-  final void powerOff(ClusterNode... nodes) {
+  protected final void powerOff(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
       ServerInfo registered = cluster.getMonitor().getView().findServer(node.getId());
       if (registered != null && cluster.getServers().contains(node)) {
@@ -145,7 +146,7 @@ abstract class ClusterScenario {
   }
 
   /** Kills the processes of {@code nodes} at one instant. They stay down until {@link #restart}. */
-  final void crash(ClusterNode... nodes) {
+  protected final void crash(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
       node.setDowntime(Duration.ofDays(1));
       node.getMachine().crash();
@@ -153,14 +154,14 @@ abstract class ClusterScenario {
   }
 
   /** From their next start, the nodes trust two rebooted disks after 2 s. */
-  final void limitColdRecoveryWait() {
+  protected final void limitColdRecoveryWait() {
     for (ClusterNode node : cluster.getNodes()) {
       node.setSettings(node.getSettings().with(NodeSettings.COLD_RECOVERY_WAIT, "2s"));
     }
   }
 
   /** Starts those of {@code nodes} that are down. */
-  final void restart(ClusterNode... nodes) {
+  protected final void restart(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
       node.setDowntime(Duration.ZERO);
     }
@@ -168,39 +169,39 @@ abstract class ClusterScenario {
   }
 
   /** Cuts the power of {@code nodes}, and empties their disks. */
-  final void wipe(ClusterNode... nodes) {
+  protected final void wipe(ClusterNode... nodes) {
     powerOff(nodes);
     Stream.of(nodes).forEach(node -> node.getDisk().wipe());
   }
 
   /** Cuts both directions between {@code node} and each of {@code others}. */
-  final void cutLinks(ClusterNode node, List<ClusterNode> others) {
+  protected final void cutLinks(ClusterNode node, List<ClusterNode> others) {
     for (ClusterNode other : others) {
       network.cutLink(node.getMachine(), other.getMachine());
       network.cutLink(other.getMachine(), node.getMachine());
     }
   }
 
-  final void resetControllerConnections(ClusterNode server) {
+  protected final void resetControllerConnections(ClusterNode server) {
     for (ClusterNode controller : cluster.getControllers()) {
       network.resetConnections(server.getMachine(), controller.getMachine());
     }
   }
 
   /** Hides silence from the leader, for a test of the members' proposals or of slowness. */
-  final void disableSuspensions() {
+  protected final void disableSuspensions() {
     messages.select(PeerObservation.class).where(sent -> !sent.silentPeers().isEmpty()).drop();
   }
 
   /** Selects the proposals of {@code server}, including those that a peer relays. */
-  final MessageScript.Selection<Propose> selectProposals(ClusterNode server) {
+  protected final MessageScript.Selection<Propose> selectProposals(ClusterNode server) {
     return messages
         .select(Propose.class)
         .where(propose -> propose.proposer().serverId() == server.getId());
   }
 
   /** Hides every later decision of the controllers, until the returned action runs. */
-  final Runnable freezeViews() {
+  protected final Runnable freezeViews() {
     long index = cluster.getMonitor().getView().getIndex();
     var updates =
         messages.select(ViewUpdate.class).where(update -> update.delta().index() > index).drop();
@@ -210,7 +211,7 @@ abstract class ClusterScenario {
     };
   }
 
-  final List<String> selectLogsWithBackup(ClusterNode backup, int count) {
+  protected final List<String> selectLogsWithBackup(ClusterNode backup, int count) {
     return IntStream.range(0, 100 * count)
         .mapToObj(index -> "log/" + index)
         .filter(
@@ -221,7 +222,7 @@ abstract class ClusterScenario {
         .toList();
   }
 
-  final ClusterNode findController(ControllerRole role) {
+  protected final ClusterNode findController(ControllerRole role) {
     return awaitResult(cluster.getAdmin().getStatus()).controllers().stream()
         .filter(controller -> controller.role() == role)
         .map(controller -> cluster.getControllers().get(controller.id() - 1))
@@ -230,7 +231,7 @@ abstract class ClusterScenario {
   }
 
   /** Ends every fault, and waits until each shard has three running members. */
-  final void recoverCluster() {
+  protected final void recoverCluster() {
     messages.stopDropping();
     network.healAllLinks();
     restart(cluster.getNodes().toArray(ClusterNode[]::new));
@@ -248,11 +249,11 @@ abstract class ClusterScenario {
             .noneMatch(server -> poweredOffProcessIds.contains(server.info().processId()));
   }
 
-  static byte[] encode(String text) {
+  public static byte[] encode(String text) {
     return text.getBytes(UTF_8);
   }
 
-  static List<String> decode(List<Entry> entries) {
+  public static List<String> decode(List<Entry> entries) {
     return entries.stream().map(entry -> new String(entry.data(), UTF_8)).toList();
   }
 }

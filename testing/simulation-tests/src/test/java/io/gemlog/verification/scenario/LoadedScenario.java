@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Six servers under a steady load of appends, all of whose acknowledgments are recorded. */
-abstract class LoadedScenario extends ClusterScenario {
+public abstract class LoadedScenario extends ClusterScenario {
   private static final List<String> LOGS =
       IntStream.range(0, 64).mapToObj(index -> "log/" + index).toList();
   private static final Duration APPEND_INTERVAL = ofMillis(2);
@@ -25,24 +25,24 @@ abstract class LoadedScenario extends ClusterScenario {
   private final List<AcknowledgedAppend> appends = new ArrayList<>();
   private boolean loadStopped;
 
-  LoadedScenario(Settings serverSettings) {
+  protected LoadedScenario(Settings serverSettings) {
     super(/* serverCount= */ 6, /* shardCount= */ 24, serverSettings, Settings.DEFAULTS);
     appendRepeatedly(0);
     runFor(ofSeconds(1));
   }
 
   /** Cuts the power of every server and controller, and ends the load. */
-  final void powerOffCluster() {
+  protected final void powerOffCluster() {
     loadStopped = true;
     cluster.getNodes().forEach(this::powerOff);
   }
 
-  final List<Integer> listCopyCounts() {
+  protected final List<Integer> listCopyCounts() {
     return appends.stream().map(append -> append.result().copyCount()).toList();
   }
 
   /** Asserts that every log accepts an append, and has each acknowledged entry at its number. */
-  final void assertEveryLogIsWhole() {
+  protected final void assertEveryLogIsWhole() {
     loadStopped = true;
     for (String log : LOGS) {
       awaitResult(appendEntry(log, "last"));

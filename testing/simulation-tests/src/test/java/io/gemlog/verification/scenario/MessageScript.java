@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Records what nodes and clients send, and drops the messages that a scenario selects. */
-final class MessageScript {
+public final class MessageScript {
   /** Messages of one type, optionally narrowed by their ends and contents. */
-  final class Selection<T extends Message> {
+  public final class Selection<T extends Message> {
     private final Class<T> type;
     private final MessageFilter filter;
     private final List<T> matches = new ArrayList<>();
@@ -23,34 +23,34 @@ final class MessageScript {
       this.filter = filter;
     }
 
-    Selection<T> from(ClusterNode node) {
+    public Selection<T> from(ClusterNode node) {
       return narrow((source, _, _) -> source.equals(node.getMachine()));
     }
 
-    Selection<T> to(ClusterNode node) {
+    public Selection<T> to(ClusterNode node) {
       return toMachine(node.getMachine());
     }
 
-    Selection<T> toMachine(SimulatedMachine machine) {
+    public Selection<T> toMachine(SimulatedMachine machine) {
       return narrow((_, target, _) -> target.equals(machine));
     }
 
-    Selection<T> where(Predicate<T> condition) {
+    public Selection<T> where(Predicate<T> condition) {
       return narrow((_, _, message) -> condition.test(type.cast(message)));
     }
 
     /** Drops these messages until {@link #stopDropping}. */
-    Selection<T> drop() {
+    public Selection<T> drop() {
       dropFilters.add(filter);
       return this;
     }
 
-    void stopDropping() {
+    public void stopDropping() {
       dropFilters.remove(filter);
     }
 
     /** Returns those sent since this selection was created, whether or not they arrived. */
-    List<T> getSent() {
+    public List<T> getSent() {
       for (; nextIndex < sends.size(); nextIndex++) {
         Send send = sends.get(nextIndex);
         if (filter.isDropped(send.source(), send.target(), send.message())) {
@@ -60,7 +60,7 @@ final class MessageScript {
       return List.copyOf(matches);
     }
 
-    boolean wasSent() {
+    public boolean wasSent() {
       return !getSent().isEmpty();
     }
 
@@ -78,18 +78,18 @@ final class MessageScript {
   private final List<Send> sends = new ArrayList<>();
   private final List<MessageFilter> dropFilters = new ArrayList<>();
 
-  MessageScript(SimulatedNetwork network) {
+  public MessageScript(SimulatedNetwork network) {
     network.addObserver((source, target, message) -> sends.add(new Send(source, target, message)));
     network.setFilter(
         (source, target, message) ->
             dropFilters.stream().anyMatch(filter -> filter.isDropped(source, target, message)));
   }
 
-  <T extends Message> Selection<T> select(Class<T> type) {
+  public <T extends Message> Selection<T> select(Class<T> type) {
     return new Selection<>(type, (_, _, message) -> type.isInstance(message));
   }
 
-  void stopDropping() {
+  public void stopDropping() {
     dropFilters.clear();
   }
 }

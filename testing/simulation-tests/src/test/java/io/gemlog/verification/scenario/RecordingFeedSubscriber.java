@@ -10,15 +10,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 
 /** Subscribes to the change feed, and keeps every page. */
-final class RecordingFeedSubscriber implements Flow.Subscriber<FeedPage> {
-  final List<FeedPage> pages = new ArrayList<>();
-  final CompletableFuture<Void> completion = new CompletableFuture<>();
+public final class RecordingFeedSubscriber implements Flow.Subscriber<FeedPage> {
+  public final List<FeedPage> pages = new ArrayList<>();
+  public final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  RecordingFeedSubscriber(GemlogClient client, FeedRequest request) {
+  public RecordingFeedSubscriber(GemlogClient client, FeedRequest request) {
     client.subscribeToChanges(request).subscribe(this);
   }
 
-  List<String> listLogs() {
+  public List<String> listLogs() {
     return pages.stream().flatMap(page -> page.changes().stream()).map(ChangedLog::log).toList();
   }
 

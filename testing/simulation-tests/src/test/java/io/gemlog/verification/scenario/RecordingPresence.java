@@ -12,31 +12,31 @@ import java.util.List;
 import java.util.Map;
 
 /** A presence whose values are texts, with everything that its listeners were told. */
-final class RecordingPresence implements Presence.Listener, Presence.DelegateListener {
-  final Presence presence;
+public final class RecordingPresence implements Presence.Listener, Presence.DelegateListener {
+  public final Presence presence;
 
   /** Each delivered value, and each removed one after a minus sign. */
-  final List<String> events = new ArrayList<>();
+  public final List<String> events = new ArrayList<>();
 
-  final List<String> refusals = new ArrayList<>();
-  final List<Throwable> failures = new ArrayList<>();
-  int supersededCount;
+  public final List<String> refusals = new ArrayList<>();
+  public final List<Throwable> failures = new ArrayList<>();
+  public int supersededCount;
   private final Map<Long, String> valuesById = new LinkedHashMap<>();
 
-  RecordingPresence(GemlogClient client, String log) {
+  public RecordingPresence(GemlogClient client, String log) {
     presence = client.presence(log, this);
   }
 
-  RecordingPresence setValue(String value) {
+  public RecordingPresence setValue(String value) {
     presence.setValue(value.getBytes(UTF_8));
     return this;
   }
 
-  Presence.Delegate addDelegate(String subject, long secret, long epoch, String value) {
+  public Presence.Delegate addDelegate(String subject, long secret, long epoch, String value) {
     return presence.addDelegate(subject, secret, epoch, value.getBytes(UTF_8), this);
   }
 
-  Collection<String> getValues() {
+  public Collection<String> getValues() {
     return valuesById.values();
   }
 

@@ -12,24 +12,25 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records everything that one subscription delivers. */
-final class RecordingSubscriber implements Flow.Subscriber<Entry> {
-  final List<Entry> entries = new ArrayList<>();
+public final class RecordingSubscriber implements Flow.Subscriber<Entry> {
+  public final List<Entry> entries = new ArrayList<>();
 
   /** Completes or fails as the subscription does. */
-  final CompletableFuture<Void> completion = new CompletableFuture<>();
+  public final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   /** Runs within {@link #onNext}. */
-  Consumer<Entry> entryAction = _ -> {};
+  public Consumer<Entry> entryAction = _ -> {};
 
   private Flow.@Nullable Subscription subscription;
 
-  static RecordingSubscriber subscribe(GemlogClient client, String log, long fromEntryNumber) {
+  public static RecordingSubscriber subscribe(
+      GemlogClient client, String log, long fromEntryNumber) {
     RecordingSubscriber subscriber = new RecordingSubscriber();
     client.subscribe(log, fromEntryNumber).subscribe(subscriber);
     return subscriber;
   }
 
-  void cancel() {
+  public void cancel() {
     requireNonNull(subscription).cancel();
   }
 

@@ -29,31 +29,31 @@ import java.util.stream.Stream;
  * One shard with one log, whose entry 1 is "a". The three members keep the names of their initial
  * roles throughout a test.
  */
-abstract class ShardScenario extends SingleShardScenario {
+public abstract class ShardScenario extends SingleShardScenario {
 
-  final ClusterNode primary = getMembers().get(0);
-  final ClusterNode backup1 = getMembers().get(1);
-  final ClusterNode backup2 = getMembers().get(2);
+  protected final ClusterNode primary = getMembers().get(0);
+  protected final ClusterNode backup1 = getMembers().get(1);
+  protected final ClusterNode backup2 = getMembers().get(2);
 
   /** An append whose record the primary has sent. */
-  record PendingAppend(CompletableFuture<Acknowledgment> future, long sequence) {}
+  public record PendingAppend(CompletableFuture<Acknowledgment> future, long sequence) {}
 
-  ShardScenario() {
+  protected ShardScenario() {
     this(3, SERVER_SETTINGS);
   }
 
-  ShardScenario(int serverCount, Settings serverSettings) {
+  protected ShardScenario(int serverCount, Settings serverSettings) {
     super(serverCount, serverSettings);
     assertThat(append("a").copyCount()).isEqualTo(3);
     runFor(ofSeconds(1));
   }
 
-  final List<ClusterNode> listSpareServers() {
+  protected final List<ClusterNode> listSpareServers() {
     return cluster.getServers().stream().filter(server -> !getMembers().contains(server)).toList();
   }
 
   /** Appends {@code data}, powers all members off, and rolls {@code servers} back undetectably. */
-  final void appendAndRollBack(String data, ClusterNode... servers) {
+  protected final void appendAndRollBack(String data, ClusterNode... servers) {
     var reports = messages.select(Report.class).drop();
     var oldDisks = Stream.of(servers).map(server -> server.getDisk().takeSnapshot()).toList();
     append(data);
@@ -65,13 +65,13 @@ abstract class ShardScenario extends SingleShardScenario {
     reports.stopDropping();
   }
 
-  final void removeBackup2() {
+  protected final void removeBackup2() {
     powerOff(backup2);
     waitForMembers(primary, backup1);
   }
 
   /** Powers the primary off, and lets only {@code successor} propose itself. */
-  final void failOver(ClusterNode successor) {
+  protected final void failOver(ClusterNode successor) {
     ClusterNode failed = getMembers().getFirst();
     var rivals =
         messages
@@ -84,32 +84,32 @@ abstract class ShardScenario extends SingleShardScenario {
   }
 
   /** Keeps the boundaries of new epochs from the controllers. */
-  final MessageScript.Selection<RaiseFloors> dropBoundaries() {
+  protected final MessageScript.Selection<RaiseFloors> dropBoundaries() {
     return messages.select(RaiseFloors.class).where(batch -> !batch.boundaries().isEmpty()).drop();
   }
 
   /** Creates a client that is connected to the current primary. */
-  final Caller connectToPrimary() {
+  protected final Caller connectToPrimary() {
     List<Address> addresses = getMembers().stream().map(ClusterNode::getAddress).toList();
     Caller connected = createCaller(addresses);
     awaitResult(connected.client().getLastEntryNumber(LOG));
     return connected;
   }
 
-  final CompletableFuture<?> submitProperty(String key, String value) {
+  protected final CompletableFuture<?> submitProperty(String key, String value) {
     return client.appendBatchIf(
         LOG, WriteCondition.NONE, List.of(), LogProperties.of(Map.of(key, value)));
   }
 
-  final void updateProperty(String key, String value) {
+  protected final void updateProperty(String key, String value) {
     awaitResult(submitProperty(key, value));
   }
 
-  final Acknowledgment append(String data) {
+  protected final Acknowledgment append(String data) {
     return awaitResult(client.append(LOG, encode(data)));
   }
 
-  final PendingAppend beginAppend(Caller writer, String data) {
+  protected final PendingAppend beginAppend(Caller writer, String data) {
     var records = messages.select(Replicate.class).where(sent -> sent.record().receipt() != null);
     CompletableFuture<Acknowledgment> future = writer.client().append(LOG, encode(data));
     waitUntil(records::wasSent);
@@ -119,7 +119,7 @@ abstract class ShardScenario extends SingleShardScenario {
   /**
    * Starts an append whose record {@code excluded} never receives, and every other member syncs.
    */
-  final PendingAppend beginAppendWithout(ClusterNode excluded, String data) {
+  protected final PendingAppend beginAppendWithout(ClusterNode excluded, String data) {
     messages.select(Replicate.class).from(getMembers().getFirst()).to(excluded).drop();
     var acknowledgments = messages.select(Acknowledge.class);
     PendingAppend append = beginAppend(caller, data);
@@ -128,7 +128,7 @@ abstract class ShardScenario extends SingleShardScenario {
   }
 
   /** Leaves uncommitted entries on all members but {@code excluded}. Their writer never retries. */
-  final void storeUncommitted(List<String> entries, ClusterNode... excluded) {
+  protected final void storeUncommitted(List<String> entries, ClusterNode... excluded) {
     Caller writer = connectToPrimary();
     for (ClusterNode backup : excluded) {
       messages.select(Replicate.class).from(getMembers().getFirst()).to(backup).drop();
@@ -139,18 +139,18 @@ abstract class ShardScenario extends SingleShardScenario {
     writer.machine().crash();
   }
 
-  static boolean isAcknowledged(
+  public static boolean isAcknowledged(
       MessageScript.Selection<Acknowledge> acknowledgments, PendingAppend append) {
     return acknowledgments.getSent().stream()
         .anyMatch(sent -> sent.durableSequence() >= append.sequence());
   }
 
-  static List<String> listRuns(ClusterNode server) {
+  public static List<String> listRuns(ClusterNode server) {
     return server.getDisk().listFiles().stream().filter(name -> name.startsWith("run-")).toList();
   }
 
   /** Starts {@code learner}, and powers it off again once it has synced some of a transfer. */
-  final void transferPages(ClusterNode learner, int pageCount) {
+  protected final void transferPages(ClusterNode learner, int pageCount) {
     var pages = messages.select(ChangesResult.class).to(learner);
     restart(learner);
     for (int millis = 0; millis < 3_000 && pages.getSent().size() < pageCount; millis++) {
@@ -162,28 +162,29 @@ abstract class ShardScenario extends SingleShardScenario {
     pages.stopDropping();
   }
 
-  final void assertEntryNumber(CompletableFuture<Acknowledgment> append, long expectedNumber) {
+  protected final void assertEntryNumber(
+      CompletableFuture<Acknowledgment> append, long expectedNumber) {
     assertThat(awaitResult(append).lastEntryNumber()).isEqualTo(expectedNumber);
   }
 
-  final void assertUnavailable() {
+  protected final void assertUnavailable() {
     GemlogClient prober = createCaller(cluster.getServerAddresses()).client();
     var read = prober.read(LOG, 1, 1);
     assertFails(prober.append(LOG, encode("refused")), GemlogException.class);
     assertFails(read, RejectedException.class);
   }
 
-  final void assertEntries(String... expected) {
+  protected final void assertEntries(String... expected) {
     List<Entry> entries = awaitResult(client.read(LOG, 1, Integer.MAX_VALUE)).entries();
     assertThat(decode(entries)).containsExactly(expected);
     assertThat(entries.getLast().number()).isEqualTo(expected.length);
   }
 
-  final void assertEveryReplicaHolds(String... expected) {
+  protected final void assertEveryReplicaHolds(String... expected) {
     forEachSoleMember(() -> assertEntries(expected));
   }
 
-  final void assertEveryReplicaIsSealedWith(String... expected) {
+  protected final void assertEveryReplicaIsSealedWith(String... expected) {
     forEachSoleMember(
         () -> assertThat(decode(readSurvivingEntries(LOG))).containsExactly(expected));
   }

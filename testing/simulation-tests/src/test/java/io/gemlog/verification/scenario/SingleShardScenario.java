@@ -23,49 +23,49 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A cluster with one shard, a client, and the operator's commands for that shard. */
-abstract class SingleShardScenario extends ClusterScenario {
-  static final String LOG = "log";
+public abstract class SingleShardScenario extends ClusterScenario {
+  public static final String LOG = "log";
   private static final int MEMBER_COUNT = 3;
   private static final int MAX_OPERATOR_COMMANDS = 8;
 
-  Caller caller = createCaller(cluster.getServerAddresses());
-  GemlogClient client = caller.client();
+  protected Caller caller = createCaller(cluster.getServerAddresses());
+  protected GemlogClient client = caller.client();
 
-  SingleShardScenario(int serverCount, Settings serverSettings) {
+  protected SingleShardScenario(int serverCount, Settings serverSettings) {
     super(serverCount, /* shardCount= */ 1, serverSettings, Settings.DEFAULTS);
   }
 
   /**
    * Checks that {@link #client}, which has seen lost entries, is refused, and creates a new one.
    */
-  final void replaceRefusedClient() {
+  protected final void replaceRefusedClient() {
     assertThatThrownBy(() -> awaitResult(client.getLastEntryNumber(LOG)))
         .hasMessageContaining("the cluster was rolled back");
     caller = createCaller(cluster.getServerAddresses());
     client = caller.client();
   }
 
-  final ShardConfiguration getConfiguration() {
+  protected final ShardConfiguration getConfiguration() {
     return cluster.getMonitor().getShardOf(LOG);
   }
 
   /** Returns the members of the latest committed configuration, primary first. */
-  final List<ClusterNode> getMembers() {
+  protected final List<ClusterNode> getMembers() {
     return getConfiguration().members().stream()
         .map(member -> cluster.getServer(member.serverId()))
         .toList();
   }
 
-  final List<ClusterNode> listOtherServers(ClusterNode excluded) {
+  protected final List<ClusterNode> listOtherServers(ClusterNode excluded) {
     return cluster.getServers().stream().filter(server -> !server.equals(excluded)).toList();
   }
 
-  final void waitForMembers(ClusterNode... members) {
+  protected final void waitForMembers(ClusterNode... members) {
     waitUntil(() -> getMembers().equals(List.of(members)));
   }
 
   /** Ends every fault, and runs {@code check} once for each member, with all other servers down. */
-  final void forEachSoleMember(Runnable check) {
+  protected final void forEachSoleMember(Runnable check) {
     List<ClusterNode> checked = new ArrayList<>();
     while (checked.size() < MEMBER_COUNT) {
       recoverCluster();
@@ -82,31 +82,31 @@ abstract class SingleShardScenario extends ClusterScenario {
     }
   }
 
-  final BlockedShard waitForBlockedShard() {
+  protected final BlockedShard waitForBlockedShard() {
     waitUntil(() -> !getBlockedShards().isEmpty());
     return getBlockedShards().getFirst();
   }
 
-  final List<BlockedShard> getBlockedShards() {
+  protected final List<BlockedShard> getBlockedShards() {
     runFor(ofMillis(500));
     return awaitResult(cluster.getAdmin().getStatus()).blockedShards();
   }
 
   /** Declares the disk of a stopped {@code server} lost, once the controllers permit that. */
-  final void declareLost(ClusterNode server) {
+  protected final void declareLost(ClusterNode server) {
     runFor(ofSeconds(5));
     awaitResult(cluster.getAdmin().declareLost(server.getId()));
   }
 
   /** Ends every fault, confirms the last disk, and waits for full strength. */
-  final void recoverFromLastDisk() {
+  protected final void recoverFromLastDisk() {
     messages.stopDropping();
     restart(cluster.getNodes().toArray(ClusterNode[]::new));
     reopenAsAdvised();
     recoverCluster();
   }
 
-  final void reopenAsAdvised() {
+  protected final void reopenAsAdvised() {
     waitUntil(
         () ->
             getBlockedShards().stream()
@@ -114,19 +114,19 @@ abstract class SingleShardScenario extends ClusterScenario {
     awaitResult(cluster.getAdmin().reopen(0));
   }
 
-  final void salvageAsAdvised() {
+  protected final void salvageAsAdvised() {
     runFor(ofSeconds(1));
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
     awaitResult(cluster.getAdmin().salvage(0));
   }
 
   /** Accepts the loss, ends every fault, and waits for full strength. */
-  final void acceptLoss() {
+  protected final void acceptLoss() {
     awaitResult(cluster.getAdmin().acceptLoss(0));
     recoverCluster();
   }
 
-  final void assertSealed(CompletableFuture<?> request) {
+  protected final void assertSealed(CompletableFuture<?> request) {
     assertThatThrownBy(() -> awaitResult(request))
         .cause()
         .isInstanceOfSatisfying(
@@ -134,13 +134,13 @@ abstract class SingleShardScenario extends ClusterScenario {
             rejected -> assertThat(rejected.getReason()).isEqualTo(Reason.SEALED));
   }
 
-  final LogSlice awaitSurvivingSlice(CompletableFuture<LogSlice> read) {
+  protected final LogSlice awaitSurvivingSlice(CompletableFuture<LogSlice> read) {
     assertFails(read, IncompleteLogException.class);
     return ((IncompleteLogException) read.exceptionNow()).getSurvivingSlice();
   }
 
   /** Returns every entry that has survived of {@code log}, which must be sealed. */
-  final List<Entry> readSurvivingEntries(String log) {
+  protected final List<Entry> readSurvivingEntries(String log) {
     List<Entry> entries = new ArrayList<>();
     long fromEntryNumber = 1;
     while (entries.addAll(
@@ -151,14 +151,14 @@ abstract class SingleShardScenario extends ClusterScenario {
   }
 
   /** Returns the names in the error of the sealed {@code log}. */
-  final List<String> listUnconfirmedLogs(String log) {
+  protected final List<String> listUnconfirmedLogs(String log) {
     var read = client.read(log, 1, 1);
     assertFails(read, IncompleteLogException.class);
     return SalvageAudit.parseUnconfirmedLogs(read.exceptionNow());
   }
 
   /** Returns each entry of the unconfirmed logs of {@code log} as NUMBER=DATA. */
-  final List<String> readUnconfirmedEntries(String log) {
+  protected final List<String> readUnconfirmedEntries(String log) {
     return listUnconfirmedLogs(log).stream()
         .flatMap(name -> readSurvivingEntries(name).stream())
         .map(entry -> entry.number() + "=" + decode(List.of(entry)).getFirst())
@@ -169,7 +169,7 @@ abstract class SingleShardScenario extends ClusterScenario {
    * Starts every server, and runs the commands that the status names until the shard is at full
    * strength.
    */
-  final void recoverAsAdvised() {
+  protected final void recoverAsAdvised() {
     restart(cluster.getServers().toArray(ClusterNode[]::new));
     runFor(ofSeconds(8));
     for (int count = 0; count < MAX_OPERATOR_COMMANDS; count++) {
@@ -193,7 +193,7 @@ abstract class SingleShardScenario extends ClusterScenario {
   }
 
   /** Returns the durable entries of {@link #LOG} on {@code server}, uncommitted ones included. */
-  static List<String> readDisk(ClusterNode server) {
+  public static List<String> readDisk(ClusterNode server) {
     DiskImage image = DiskImage.open(server).orElseThrow();
     return decode(image.readEntries(image.openReplica(0), LogName.of(LOG)));
   }

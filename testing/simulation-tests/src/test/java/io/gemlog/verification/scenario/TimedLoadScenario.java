@@ -20,33 +20,33 @@ import java.util.function.BiConsumer;
  * A cluster whose code takes time, under an open-loop load that has run for long enough to adapt
  * the timeouts.
  */
-class TimedLoadScenario extends ClusterScenario {
+public class TimedLoadScenario extends ClusterScenario {
 
   private static final Duration MESSAGE_COST = Duration.ofNanos(20_000);
   private static final int LOG_COUNT = 500;
 
-  record TimedAppend(Duration latency, int copyCount) {}
+  public record TimedAppend(Duration latency, int copyCount) {}
 
   /** The appends that were due in one period. */
-  record Measurement(List<TimedAppend> appends) {
-    Duration getLatency(double percentile) {
+  public record Measurement(List<TimedAppend> appends) {
+    public Duration getLatency(double percentile) {
       List<Duration> sorted = appends.stream().map(TimedAppend::latency).sorted().toList();
       return sorted.get((int) ((sorted.size() - 1) * percentile / 100));
     }
 
-    int getMinCopyCount() {
+    public int getMinCopyCount() {
       return appends.stream().mapToInt(TimedAppend::copyCount).min().orElseThrow();
     }
   }
 
   /** The servers that have been missing from a shard of which they are a target. */
-  final Set<Integer> removedServerIds = new TreeSet<>();
+  public final Set<Integer> removedServerIds = new TreeSet<>();
 
   private final GemlogClient client = createCaller(cluster.getServerAddresses()).client();
   private final List<CompletableFuture<TimedAppend>> appends = new ArrayList<>();
   private Duration appendInterval = ofMillis(10);
 
-  TimedLoadScenario(int serverCount, int shardCount, Settings serverSettings) {
+  public TimedLoadScenario(int serverCount, int shardCount, Settings serverSettings) {
     super(serverCount, shardCount, serverSettings, Settings.DEFAULTS);
     cluster.getNodes().forEach(node -> node.getMachine().setMessageCost(MESSAGE_COST));
     cluster
@@ -63,7 +63,7 @@ class TimedLoadScenario extends ClusterScenario {
   }
 
   /** Runs for {@code period}, and then until its appends have succeeded. */
-  final Measurement measureAppends(Duration period) {
+  public final Measurement measureAppends(Duration period) {
     appends.clear();
     runFor(period);
     return new Measurement(List.copyOf(appends).stream().map(this::awaitResult).toList());
@@ -72,7 +72,7 @@ class TimedLoadScenario extends ClusterScenario {
   /**
    * Calls {@code action} with the source and the target of each link from or to {@code machine}.
    */
-  final void forEachLink(
+  public final void forEachLink(
       SimulatedMachine machine, BiConsumer<SimulatedMachine, SimulatedMachine> action) {
     for (SimulatedMachine other : simulation.getMachines()) {
       action.accept(machine, other);
@@ -80,7 +80,7 @@ class TimedLoadScenario extends ClusterScenario {
     }
   }
 
-  final void setPacketLossOfAllServers(double probability) {
+  public final void setPacketLossOfAllServers(double probability) {
     for (ClusterNode server : cluster.getServers()) {
       forEachLink(
           server.getMachine(),

@@ -4,17 +4,17 @@ import io.gemlog.verification.scenario.ClusterScenario.Caller;
 import java.time.Duration;
 
 /** Clock faults of a whole cluster. Servers ignore those of a single node. */
-final class WallClocks {
+public final class WallClocks {
   private WallClocks() {}
 
   /** Moves the wall clocks of all nodes, and waits until the servers have read them. */
-  static void jumpAllClocks(ClusterScenario scenario, Duration jump) {
+  public static void jumpAllClocks(ClusterScenario scenario, Duration jump) {
     scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().jumpWallClock(jump));
     scenario.runFor(Duration.ofMillis(1_100));
   }
 
   /** Returns a client that dates its writes to the current primary {@code skew} ahead. */
-  static Caller connectWithSkew(ShardScenario scenario, Duration skew) {
+  public static Caller connectWithSkew(ShardScenario scenario, Duration skew) {
     jumpAllClocks(scenario, skew);
     Caller caller = scenario.connectToPrimary();
     jumpAllClocks(scenario, skew.negated());

@@ -1,0 +1,2 @@
+/** Registration, outages of the controllers, and their forced recovery. */
+package io.gemlog.verification.scenario.controller;

@@ -1,0 +1,2 @@
+/** Joins, moves and handoffs, and the catch-up of learners. */
+package io.gemlog.verification.scenario.membership;

@@ -1,0 +1,2 @@
+/** Memory limits, admission control and the largest requests. */
+package io.gemlog.verification.scenario.overload;

@@ -1,0 +1,2 @@
+/** The reopening of a fenced shard after all of its members have stopped. */
+package io.gemlog.verification.scenario.recovery;

@@ -1,0 +1,2 @@
+/** Splits of shards, and servers with several partitions. */
+package io.gemlog.verification.scenario.sharding;

@@ -1,0 +1,2 @@
+/** Subscriptions, the change feed and presence. */
+package io.gemlog.verification.scenario.subscription;

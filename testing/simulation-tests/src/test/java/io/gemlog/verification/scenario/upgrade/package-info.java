@@ -1,0 +1,2 @@
+/** The disks and protocol versions of earlier releases. */
+package io.gemlog.verification.scenario.upgrade;
