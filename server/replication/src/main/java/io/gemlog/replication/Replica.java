@@ -17,6 +17,9 @@ import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.recovery.Recovering;
+import io.gemlog.replication.recovery.SealCheck;
+import io.gemlog.replication.repair.DamageRepair;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * This server's part in one shard: it installs each configuration, derives the role from it, and
  * holds the proposal for the next. Owned by the loop.
  */
-final class Replica {
+public final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   /**
@@ -81,11 +84,11 @@ final class Replica {
     this.damageRepair = new DamageRepair(context, this);
   }
 
-  int getShard() {
+  public int getShard() {
     return configuration.shard();
   }
 
-  ShardConfiguration getConfiguration() {
+  public ShardConfiguration getConfiguration() {
     return configuration;
   }
 
@@ -133,15 +136,15 @@ final class Replica {
     return witnessDuty;
   }
 
-  boolean isRunningMember() {
+  public boolean isRunningMember() {
     return roleType == ReplicaRole.Type.PRIMARY || roleType == ReplicaRole.Type.BACKUP;
   }
 
-  ShardStorage getStorage() {
+  public ShardStorage getStorage() {
     return storage;
   }
 
-  ReplicaRole getRole() {
+  public ReplicaRole getRole() {
     return role;
   }
 
@@ -154,7 +157,7 @@ final class Replica {
     return installedNanos;
   }
 
-  @Nullable Proposal getUndecidedProposal() {
+  public @Nullable Proposal getUndecidedProposal() {
     return undecidedProposal;
   }
 
@@ -165,7 +168,7 @@ final class Replica {
   /**
    * Returns false if a recovery has abandoned changes that this replica has committed or copied.
    */
-  boolean isUsable() {
+  public boolean isUsable() {
     ShardStorage.Transfer transfer = storage.getTransfer();
     return transfer == null
         ? getMissedRecoveries().admitsPosition(storage.getCommitPosition())
@@ -415,7 +418,7 @@ final class Replica {
   }
 
   /** Proposes to end the fence, with this server as the only member. */
-  void proposeReopening(@Nullable RecoveryPoint recovery, String reason) {
+  public void proposeReopening(@Nullable RecoveryPoint recovery, String reason) {
     proposeChange(Proposal.Kind.REOPEN, List.of(context.self()), List.of(), recovery, reason);
   }
 

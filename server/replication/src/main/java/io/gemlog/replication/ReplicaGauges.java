@@ -3,6 +3,7 @@ package io.gemlog.replication;
 import io.gemlog.protocol.HashRange;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.shard.ChangeKey;
+import io.gemlog.replication.recovery.Recovering;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
 import java.util.function.Predicate;

@@ -12,6 +12,7 @@ import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.protocol.message.ControlMessage.ShardAlerts;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.PeerStatus;
+import io.gemlog.replication.recovery.Recovering;
 import io.gemlog.storage.Storage;
 import java.util.List;
 import java.util.Objects;

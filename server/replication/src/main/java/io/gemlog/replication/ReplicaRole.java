@@ -16,7 +16,7 @@ import io.gemlog.replication.peer.Peer;
  * Recovering      -> Primary     it reopens the shard
  * </pre>
  */
-interface ReplicaRole {
+public interface ReplicaRole {
   /** One constant for each implementation. */
   enum Type {
     PRIMARY,

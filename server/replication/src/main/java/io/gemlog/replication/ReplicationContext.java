@@ -16,7 +16,7 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
 
 /** What the replicas of one server share. All of it belongs to the server's event loop. */
-record ReplicationContext(
+public record ReplicationContext(
     EventLoop loop,
     ReplicationSettings settings,
     Member self,

@@ -26,6 +26,7 @@ import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.recovery.InventoryExchange;
 import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.transfer.TransferSource;

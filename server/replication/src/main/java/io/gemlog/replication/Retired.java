@@ -3,4 +3,4 @@ package io.gemlog.replication;
 /**
  * Neither a running member nor a usable target. Its data stays as long as {@link Retention} says.
  */
-record Retired() implements ReplicaRole {}
+public record Retired() implements ReplicaRole {}

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,10 +10,9 @@ import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
-import io.gemlog.replication.recovery.LogRewriter;
-import io.gemlog.replication.recovery.RecordClassifier;
-import io.gemlog.replication.recovery.Seal;
-import io.gemlog.replication.recovery.StoredInterval;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
+import io.gemlog.replication.repair.PartialRepair;
 import io.gemlog.replication.witness.Segment;
 import io.gemlog.storage.ChunkId;
 import io.gemlog.storage.ShardStorage;

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
@@ -6,6 +6,8 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.PeerMessage.CommitBound;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import java.util.HashMap;
@@ -18,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * Sends this server's inventory of a fenced shard to the shard's other servers, and keeps theirs,
  * for one version of the configuration. Owned by the loop.
  */
-final class InventoryExchange {
+public final class InventoryExchange {
   private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A server that stops repeating its inventory no longer counts after this long. */
@@ -33,7 +35,7 @@ final class InventoryExchange {
   private long nextSendNanos;
   private boolean fenceStored;
 
-  InventoryExchange(ReplicationContext context, Replica replica) {
+  public InventoryExchange(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     this.configuration = replica.getConfiguration();
@@ -112,7 +114,7 @@ final class InventoryExchange {
   }
 
   /** A salvage also takes what earlier recoveries abandoned, in case nothing later has survived. */
-  Inventory createInventory() {
+  public Inventory createInventory() {
     boolean salvaging = configuration.hasFenceState(Fence.State.SALVAGING);
     return new Inventory(
         configuration.shard(),

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.repair;
 
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.shard.ChangePage;
@@ -8,6 +8,8 @@ import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.transfer.TransferClient;
@@ -23,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Restores the changes of a damaged range from several {@link StoredInterval}s. Owned by the loop.
  */
-final class PartialRepair implements SegmentCallback {
+public final class PartialRepair implements SegmentCallback {
   private static final int MAX_CONSECUTIVE_FAILURES = 20;
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Receives the results. */
-  interface Listener {
+  public interface Listener {
     void onComplete();
 
     void onFailure(String reason);
@@ -54,7 +56,8 @@ final class PartialRepair implements SegmentCallback {
    * While {@code salvaging}, it restores whatever has survived: it skips unreadable records and
    * blocks, and searches the rest of each segment for committed ones.
    */
-  PartialRepair(ReplicationContext context, Replica replica, boolean salvaging, Listener listener) {
+  public PartialRepair(
+      ReplicationContext context, Replica replica, boolean salvaging, Listener listener) {
     this.context = context;
     this.replica = replica;
     this.salvaging = salvaging;
@@ -62,7 +65,7 @@ final class PartialRepair implements SegmentCallback {
   }
 
   /** The previous range must be complete. */
-  void restoreRange(ChangeRange range, List<StoredInterval> intervals) {
+  public void restoreRange(ChangeRange range, List<StoredInterval> intervals) {
     for (StoredInterval interval : intervals) {
       Member holder = context.view().getServer(interval.serverId()).toMember();
       SegmentRange segment = interval.segment();
@@ -76,7 +79,7 @@ final class PartialRepair implements SegmentCallback {
     startNextFetch();
   }
 
-  void close() {
+  public void close() {
     closed = true;
   }
 

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.shard.SegmentRange;

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,12 +11,11 @@ import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.SegmentRange;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicaRole;
+import io.gemlog.replication.ReplicationContext;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
-import io.gemlog.replication.recovery.CompletenessProof;
-import io.gemlog.replication.recovery.RecordClassifier;
-import io.gemlog.replication.recovery.SalvageMerge;
-import io.gemlog.replication.recovery.Seal;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.storage.ShardStorage;
 import java.util.Collections;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * reopens the shard. Copying never discards a committed record, so it is safe if several servers
  * take themselves for the highest. See journal/fenced-recovery.md.
  */
-final class Recovering implements ReplicaRole {
+public final class Recovering implements ReplicaRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovering.class);
 
   /** The first report waits this long for targets that are still starting. */
@@ -63,7 +62,7 @@ final class Recovering implements ReplicaRole {
   private @Nullable ReplicaRebuild rebuild;
   private boolean closed;
 
-  Recovering(ReplicationContext context, Replica replica) {
+  public Recovering(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     this.storage = replica.getStorage();
@@ -107,7 +106,7 @@ final class Recovering implements ReplicaRole {
   }
 
   /** Returns the id of a running server that keeps failing to supply a segment, or null. */
-  @Nullable Integer findStalledSource() {
+  public @Nullable Integer findStalledSource() {
     return fetcher.getDamagedServerIds().stream().findFirst().orElse(null);
   }
 

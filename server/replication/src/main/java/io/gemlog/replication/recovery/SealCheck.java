@@ -1,7 +1,9 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
 import io.gemlog.replication.peer.Peer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * seal starts over only after that, since it may have the only intact copy of a block that the
  * primary has not yet found damaged. Owned by the loop.
  */
-final class SealCheck {
+public final class SealCheck {
   private final ReplicationContext context;
   private final Replica replica;
 
@@ -19,7 +21,7 @@ final class SealCheck {
 
   private boolean fetching;
 
-  SealCheck(ReplicationContext context, Replica replica) {
+  public SealCheck(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     long sealSequence = replica.getConfiguration().recoveries().getSeal().sequence();
@@ -27,7 +29,7 @@ final class SealCheck {
   }
 
   /** Returns whether the check has passed, and otherwise continues it. */
-  boolean tryComplete() {
+  public boolean tryComplete() {
     ChangeRange range = remaining;
     Peer primary = context.peers().findPeer(replica.getConfiguration().getPrimary());
     if (range != null && primary != null && !fetching) {

@@ -1,9 +1,9 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.ShardRecord;
-import io.gemlog.replication.SegmentFetcher.PageReader;
-import io.gemlog.replication.SegmentFetcher.Source;
+import io.gemlog.replication.recovery.SegmentFetcher.PageReader;
+import io.gemlog.replication.recovery.SegmentFetcher.Source;
 import io.gemlog.replication.witness.SegmentCallback;
 import java.util.Iterator;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.repair;
 
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -8,7 +8,10 @@ import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
 import io.gemlog.replication.peer.Peer;
+import io.gemlog.replication.recovery.InventoryExchange;
 import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.ShardStorage.DamagedRange;
@@ -35,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <p>Only a running member does this. A source omits the changes that a committed trim or delete
  * has made obsolete, so another replica must also catch up: see {@link SegmentRepair}.
  */
-final class DamageRepair {
+public final class DamageRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepair.class);
   private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -61,7 +64,7 @@ final class DamageRepair {
   /** When the replica last had no damage, or repaired a range. */
   private long progressNanos;
 
-  DamageRepair(ReplicationContext context, Replica replica) {
+  public DamageRepair(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
     this.segmentRepair = new SegmentRepair(context, replica);
@@ -69,7 +72,7 @@ final class DamageRepair {
     this.nextUnionNanos = progressNanos;
   }
 
-  void onTick(long nowNanos) {
+  public void onTick(long nowNanos) {
     if (!replica.isRunningMember()) {
       segmentRepair.onTick(nowNanos);
       progressNanos = nowNanos;
@@ -107,21 +110,21 @@ final class DamageRepair {
   }
 
   /** Damage that was found without a tick before has not lasted since the last one. */
-  void onActivated() {
+  public void onActivated() {
     progressNanos = context.loop().getNanoTime();
   }
 
-  boolean hasTickWork() {
+  public boolean hasTickWork() {
     return search != null || searchFailed || !replica.getStorage().getDamagedRanges().isEmpty();
   }
 
   /** Returns whether damage has remained for a long time without any repair. */
-  boolean isStalled() {
+  public boolean isStalled() {
     return context.loop().getNanoTime() - progressNanos >= STALL_TIMEOUT_NANOS
         && !replica.getStorage().getDamagedRanges().isEmpty();
   }
 
-  void close() {
+  public void close() {
     segmentRepair.cancelAttempt();
     if (search != null) {
       search.finish();

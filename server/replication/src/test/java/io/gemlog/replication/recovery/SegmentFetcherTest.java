@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.gemlog.replication;
+package io.gemlog.replication.repair;
 
 import io.gemlog.protocol.cluster.DiskSpace;
 import io.gemlog.protocol.cluster.IndexSpace;
@@ -7,6 +7,9 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
+import io.gemlog.replication.Retired;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.replication.transfer.Throttle;
@@ -21,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the damaged records of this server's segments by a replica that has committed them.
- * Members keep no committed records, so it copies the shard from one, as a {@link Learner} would. A
+ * Members keep no committed records, so it copies the shard from one, as a {@code Learner} would. A
  * recovery then starts at that replica, and needs only the later records. Owned by the loop.
  *
  * <p>It also repairs that replica. The source omits what its trims and deletes have made obsolete,

@@ -1,5 +1,7 @@
-package io.gemlog.replication;
+package io.gemlog.replication.repair;
 
+import io.gemlog.replication.Replica;
+import io.gemlog.replication.ReplicationContext;
 import io.gemlog.replication.recovery.StoredInterval;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.ShardStorage.DamagedRange;
