@@ -79,7 +79,7 @@ final class WriteChains {
         }
       } else if (candidate.pipeline == null
           || !candidate.pipeline.equals(write.predecessor.pipeline)) {
-        write.continuesRivals = true;
+        write.hasAmbiguousPredecessor = true;
         return;
       }
     }

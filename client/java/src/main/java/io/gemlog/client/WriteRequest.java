@@ -43,7 +43,7 @@ final class WriteRequest extends Request {
    * Whether this continues several incomplete appends. At most one of them is applied, and the
    * caller's may be another, so this write must conflict.
    */
-  boolean continuesRivals;
+  boolean hasAmbiguousPredecessor;
 
   /** The write that must have been applied for this one to apply; null after completion. */
   @Nullable WriteRequest predecessor;
@@ -197,7 +197,7 @@ final class WriteRequest extends Request {
 
   /** Returns the id of the write that must have been applied, or 0. No write precedes itself. */
   private long getRequiredId() {
-    if (continuesRivals || dependencyFailed) {
+    if (hasAmbiguousPredecessor || dependencyFailed) {
       return id;
     }
     return predecessor == null || predecessor.applied ? 0 : predecessor.id;
@@ -267,7 +267,7 @@ final class WriteRequest extends Request {
     return new PredecessorFailedException(
         "the write continues %s with expectedLastEntryNumber=%d, at%s"
             .formatted(
-                continuesRivals
+                hasAmbiguousPredecessor
                     ? "rival appends of this client, one"
                     : "a failed append of this client",
                 predecessorExpected,

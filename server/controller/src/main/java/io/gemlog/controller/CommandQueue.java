@@ -88,7 +88,7 @@ final class CommandQueue {
   }
 
   /** Decides {@code commands} on a draft of the state, and discards it. */
-  void rehearseCommands(List<Command> commands) {
+  void dryRunCommands(List<Command> commands) {
     log.prepareEntry(loop.getClockMillis(), commands);
   }
 

@@ -83,7 +83,7 @@ final class Leader {
 
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final int REHEARSAL_COUNT = 16;
+  private static final int WARM_UP_COUNT = 16;
 
   private final EventLoop loop;
   private final Executor worker;
@@ -108,7 +108,7 @@ final class Leader {
   /** The reports that only raise a position, which share one entry per round. */
   private final SortedMap<Integer, Report> routineReports = new TreeMap<>();
 
-  private int remainingRehearsals = REHEARSAL_COUNT;
+  private int remainingWarmUpCount = WARM_UP_COUNT;
   private boolean planInFlight;
 
   Leader(
@@ -404,9 +404,9 @@ final class Leader {
     arbiters.updateArbiters();
     splits.runRound();
     placeShards();
-    if (remainingRehearsals > 0 && state.getView().getShardCount() > 0) {
-      remainingRehearsals--;
-      commands.rehearseCommands(FailoverRehearsal.createCommands(state.getView()));
+    if (remainingWarmUpCount > 0 && state.getView().getShardCount() > 0) {
+      remainingWarmUpCount--;
+      commands.dryRunCommands(FailoverWarmUp.createCommands(state.getView()));
     }
     if (state.getView().getShardCount() > 0 && !planInFlight && liveness.isWarm()) {
       startPlanning(

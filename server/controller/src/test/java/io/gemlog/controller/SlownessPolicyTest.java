@@ -50,7 +50,7 @@ class SlownessPolicyTest {
   }
 
   @Test
-  void verdictLastsUntilMostPeersFindTheServerPunctual() {
+  void verdictLastsUntilMostPeersNoLongerReportDelays() {
     assertThat(updateVerdicts(".... r... r... r...", true)).isEqualTo("0");
     assertThat(updateVerdicts(".... b... b... ....", false)).isEqualTo("0");
     assertThat(updateVerdicts(".... b... .... ....", true)).isEmpty();

@@ -69,9 +69,9 @@ public final class Backup implements ReplicaRole {
     if (!context.peers().getStatus(primary).isAtLeast(PeerStatus.SLOW)) {
       waitStartNanos = NOT_WAITING;
     } else if (replica.getUndecidedProposal() == null) {
-      List<Member> failed = Survivors.selectFailed(context, configuration);
+      List<Member> failed = RemovalSelector.selectFailed(context, configuration);
       if (failed.contains(primary) && !waitsForSuccessor(configuration)) {
-        replica.proposeRemoval(failed, Survivors.describeFailures(context, failed));
+        replica.proposeRemoval(failed, RemovalSelector.describeFailures(context, failed));
       }
     }
   }

@@ -92,7 +92,7 @@ final class FailoverDrills {
         && context.controllers().hasResponsiveLeader()
         && context.peers().countPeers(PeerStatus.LATE) == 0
         && !context.detector().isQuarantined()
-        && !context.departure().hasStarted()
+        && !context.gracefulShutdown().hasStarted()
         && !context.listeners().isBacklogged();
   }
 

@@ -81,7 +81,7 @@ final class Learner implements ReplicaRole {
     if (nowNanos >= nextAttemptNanos
         && !copying
         && !context.detector().isQuarantined()
-        && !context.departure().hasStarted()
+        && !context.gracefulShutdown().hasStarted()
         && tryStart()) {
       copying = true;
       new Attempt().startRound();

@@ -119,9 +119,9 @@ final class MembershipPolicy {
   private boolean removeFailedCopies() {
     for (OutboundStream copy : replicaSet.getCopies()) {
       if (copy.getStatus().isAtLeast(PeerStatus.SLOW)) {
-        List<Member> failed = Survivors.selectFailed(context, replica.getConfiguration());
+        List<Member> failed = RemovalSelector.selectFailed(context, replica.getConfiguration());
         if (!failed.isEmpty()) {
-          replica.proposeRemoval(failed, Survivors.describeFailures(context, failed));
+          replica.proposeRemoval(failed, RemovalSelector.describeFailures(context, failed));
           return true;
         }
       }
@@ -251,7 +251,7 @@ final class MembershipPolicy {
     for (Member backup : configuration.getBackups()) {
       Peer peer = context.peers().findPeer(backup);
       if (peer != null
-          && peer.isPunctual()
+          && peer.isWithinLatencyLimit()
           && configuration.targets().contains(backup.serverId())
           && !peer.reportsLateServer(List.of(remote.getMember().serverId()))
           && !lacksPaths(peer)) {

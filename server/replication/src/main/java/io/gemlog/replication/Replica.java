@@ -47,7 +47,7 @@ public final class Replica {
   private final ReplicationContext context;
   private final ShardStorage storage;
   private final DamageRepair damageRepair;
-  private final WitnessDuty witnessDuty;
+  private final WitnessStreamReceiver witnessReceiver;
   private final HistoryResolver historyResolver;
   private final SoleMemberDryRun dryRun;
   private ShardConfiguration configuration;
@@ -78,7 +78,7 @@ public final class Replica {
     this.role = new Retired();
     this.follower = new Follower(context, this, storage);
     this.sealCheck = new SealCheck(context, this);
-    this.witnessDuty = new WitnessDuty(context, this);
+    this.witnessReceiver = new WitnessStreamReceiver(context, this);
     this.dryRun = new SoleMemberDryRun(context, this);
     this.historyResolver = new HistoryResolver(context, storage);
     this.damageRepair = new DamageRepair(context, this);
@@ -132,8 +132,8 @@ public final class Replica {
     return sealCheck;
   }
 
-  WitnessDuty getWitnessDuty() {
-    return witnessDuty;
+  WitnessStreamReceiver getWitnessReceiver() {
+    return witnessReceiver;
   }
 
   public boolean isRunningMember() {
@@ -297,7 +297,7 @@ public final class Replica {
       follower = new Follower(context, this, storage);
       sealCheck = new SealCheck(context, this);
     }
-    witnessDuty.onReconfigured();
+    witnessReceiver.onReconfigured();
     markRemovedMembers(previous);
     ReplicaRole.Type nextType = selectRoleType();
     if (nextType == roleType && next.epoch() == previous.epoch() && !next.isFenced()) {
@@ -400,9 +400,9 @@ public final class Replica {
   }
 
   /** Prepares a removal and discards it, so that a real one runs linked and compiled code. */
-  void rehearseRemoval() {
+  void warmUpRemovalPath() {
     List<Member> members = List.of(context.self());
-    List<Member> failed = Survivors.selectFailed(context, configuration);
+    List<Member> failed = RemovalSelector.selectFailed(context, configuration);
     List<Member> witnesses =
         new WitnessSelector(context, configuration).selectWitnesses(members, failed);
     Proposal proposal =
@@ -411,7 +411,7 @@ public final class Replica {
             members,
             witnesses,
             null,
-            Survivors.describeFailures(context, failed));
+            RemovalSelector.describeFailures(context, failed));
     ByteWriter.encode(
         SessionMessage.PROTOCOL_VERSION,
         new ControlMessage.Propose(context.self(), List.of(proposal))::writeTo);

@@ -25,7 +25,8 @@ final class ReplicaGauges {
   }
 
   void updateGauges(List<Replica> replicas, long nowNanos) {
-    setCount(Metric.WITNESS_SHARDS, replicas, replica -> replica.getWitnessDuty().isAppointed());
+    setCount(
+        Metric.WITNESS_SHARDS, replicas, replica -> replica.getWitnessReceiver().isAppointed());
     setCount(
         Metric.UNDER_REPLICATED_SHARDS,
         replicas,

@@ -36,7 +36,7 @@ public record ReplicationContext(
     EvaluationQueue evaluations,
     SharingServers sharingServers,
     ShardLoads loads,
-    Departure departure,
+    GracefulShutdown gracefulShutdown,
     Throttle throttle,
     TransferClient transfers,
     ServerMetrics metrics,

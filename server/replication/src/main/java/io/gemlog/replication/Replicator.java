@@ -57,7 +57,7 @@ public final class Replicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
 
   /** More than the calls after which the JVM first compiles a method. */
-  private static final int REHEARSAL_COUNT = 400;
+  private static final int WARM_UP_COUNT = 400;
 
   private final Storage storage;
   private final ReplicationContext context;
@@ -71,7 +71,7 @@ public final class Replicator {
   /** The shards that were on the disk at the start or were split there, and have no replica yet. */
   private final Set<Integer> recoveredShards;
 
-  private int remainingRehearsals = REHEARSAL_COUNT;
+  private int remainingWarmUpCount = WARM_UP_COUNT;
   private long nanosSinceTick;
   private boolean closed;
 
@@ -121,7 +121,7 @@ public final class Replicator {
             new EvaluationQueue(loop, proposals),
             new SharingServers(self.serverId()),
             new ShardLoads(loop.getNanoTime()),
-            new Departure(),
+            new GracefulShutdown(),
             throttle,
             new TransferClient(loop, storage, throttle, settings.transferPageBytes()),
             metrics,
@@ -161,7 +161,7 @@ public final class Replicator {
 
   /** Leaves the shards without delaying their writes, for under 2 s, and runs {@code onLeft}. */
   public void leaveShards(Runnable onLeft) {
-    context.departure().start(context, replicas, onLeft);
+    context.gracefulShutdown().start(context, replicas, onLeft);
   }
 
   /** Ends all roles. The storage is not changed afterwards. */
@@ -232,7 +232,8 @@ public final class Replicator {
     context
         .peers()
         .getSilenceMonitor()
-        .setAvailable(!context.detector().isQuarantined() && !context.departure().hasStarted());
+        .setAvailable(
+            !context.detector().isQuarantined() && !context.gracefulShutdown().hasStarted());
     nanosSinceTick += elapsedNanos;
     if (nanosSinceTick >= ReplicationSettings.TICK_NANOS) {
       nanosSinceTick -= ReplicationSettings.TICK_NANOS;
@@ -261,7 +262,7 @@ public final class Replicator {
     if (context.sharingServers().hasRemovedServer()) {
       watchPeers();
     }
-    rehearseRemovals();
+    warmUpRemovalPaths();
     drills.onTick(replicas, nowNanos);
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
@@ -277,14 +278,14 @@ public final class Replicator {
         context.peers().getProbeSchedule().requireFullRate();
       }
     }
-    context.departure().onTick(context, replicas);
+    context.gracefulShutdown().onTick(context, replicas);
   }
 
-  private void rehearseRemovals() {
+  private void warmUpRemovalPaths() {
     for (int index = 0;
-        index < replicas.size() && remainingRehearsals > 0;
-        index++, remainingRehearsals--) {
-      replicas.get(index).rehearseRemoval();
+        index < replicas.size() && remainingWarmUpCount > 0;
+        index++, remainingWarmUpCount--) {
+      replicas.get(index).warmUpRemovalPath();
     }
   }
 
@@ -342,7 +343,7 @@ public final class Replicator {
       case FetchRecords fetch -> transferSource.respondToFetch(sender, fetch);
       case RecordsResult result -> context.transfers().onReply(result.requestId(), result);
       default -> {
-        if (replica != null && !replica.getWitnessDuty().tryHandleMessage(sender, message)) {
+        if (replica != null && !replica.getWitnessReceiver().tryHandleMessage(sender, message)) {
           replica.getRole().onMessage(sender, message);
         }
       }
@@ -368,7 +369,7 @@ public final class Replicator {
       context.transfers().onConnected(peer);
       for (Replica replica : replicas) {
         replica.getRole().onConnected(peer);
-        replica.getWitnessDuty().onConnected(peer);
+        replica.getWitnessReceiver().onConnected(peer);
       }
     }
 
@@ -388,7 +389,7 @@ public final class Replicator {
       Replica replica = replicasByShard.get(Segment.getShardOfKey(key));
       if (replica != null) {
         replica.getRole().onDurable();
-        replica.getWitnessDuty().onDurable();
+        replica.getWitnessReceiver().onDurable();
       }
     }
 

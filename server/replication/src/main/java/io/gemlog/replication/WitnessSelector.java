@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the witnesses of the configuration that follows {@code configuration}, among the watched
- * peers. A spare server's readmission backoff only lowers its rank. Like {@link Survivors}, it runs
- * while appends wait, and avoids streams and lambdas.
+ * peers. A spare server's readmission backoff only lowers its rank. Like {@link RemovalSelector},
+ * it runs while appends wait, and avoids streams and lambdas.
  */
 record WitnessSelector(ReplicationContext context, ShardConfiguration configuration) {
 

@@ -53,8 +53,8 @@ final class SnapshotRules {
 
   Decision decidePut(PutSnapshot put, long timestampMillis) {
     SnapshotInfo info = put.describeSnapshot(timestampMillis);
-    List<Row> rivals = listRivals(put);
-    for (Row rival : rivals) {
+    List<Row> competingRows = listCompetingRows(put);
+    for (Row rival : competingRows) {
       SnapshotInfo stored = rival.info();
       if (put.id().isNamed()
           || (stored.entryNumber() >= info.entryNumber()
@@ -80,13 +80,13 @@ final class SnapshotRules {
     }
     long slotEntryNumber = slots.getState(log.getSlotName(slotIndex)).lastEntryNumber() + 1;
     return createDecision(
-        selectReplaced(rivals, info), new Row(info, slotIndex, slotEntryNumber), put.data());
+        selectReplaced(competingRows, info), new Row(info, slotIndex, slotEntryNumber), put.data());
   }
 
   /**
    * Returns the snapshots that {@code put} conflicts with or replaces, by ascending entry number.
    */
-  private List<Row> listRivals(PutSnapshot put) {
+  private List<Row> listCompetingRows(PutSnapshot put) {
     if (!put.id().isNamed() && !put.imported()) {
       return catalog.listUnnamedRows();
     }
@@ -98,8 +98,8 @@ final class SnapshotRules {
    * Without {@code manage}, nobody can replace a confirmed snapshot that readers can continue from,
    * or else the lowest such one of a trimmed log: it may be the only copy of the trimmed entries.
    */
-  private List<Row> selectReplaced(List<Row> rivals, SnapshotInfo added) {
-    List<Row> replaced = new ArrayList<>(rivals);
+  private List<Row> selectReplaced(List<Row> competingRows, SnapshotInfo added) {
+    List<Row> replaced = new ArrayList<>(competingRows);
     replaced.removeIf(row -> row.info().entryNumber() > added.entryNumber());
     if (!added.confirmed()) {
       List<Row> usable =

@@ -43,7 +43,7 @@ class ChunkPacerTest {
   }
 
   @Test
-  void delaysNothingOnAPunctualLoopEvenAfterOnePause() {
+  void delaysNothingOnALoopWithoutLagEvenAfterOnePause() {
     runTicks(100, MANY_CHUNKS, PUNCTUAL_NANOS);
     runTicks(1, MANY_CHUNKS, MILLISECONDS.toNanos(100));
     assertThat(delaysChunkAfterFlush()).isFalse();

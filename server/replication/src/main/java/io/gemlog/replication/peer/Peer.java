@@ -157,8 +157,8 @@ public final class Peer {
     return latency.getLateness() == Lateness.LASTING;
   }
 
-  /** Returns whether this peer is healthy and punctual, and its reports are current. */
-  public boolean isPunctual() {
+  /** Returns whether this peer is healthy and not late, and its reports are current. */
+  public boolean isWithinLatencyLimit() {
     return status == PeerStatus.HEALTHY && !latency.isLate() && probing.lastReceived != null;
   }
 

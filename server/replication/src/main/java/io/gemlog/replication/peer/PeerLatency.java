@@ -19,7 +19,10 @@ final class PeerLatency {
   /** This fraction of {@code slow-peer-timeout} makes the lateness {@link Lateness#REPEATED}. */
   private static final int REPEATED_DIVISOR = 8;
 
-  /** The time constant of {@link #overdueFraction}, and the punctual time that clears any level. */
+  /**
+   * The time constant of {@link #overdueFraction}, and the time without delays that clears any
+   * level.
+   */
   private static final long HISTORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ReplicationSettings settings;
@@ -39,7 +42,7 @@ final class PeerLatency {
   /** What the unanswered probe has added to {@link #overdueNanos}. */
   private long probeOverdueNanos;
 
-  private long punctualNanos;
+  private long withinLimitNanos;
   private double overdueFraction;
   private Lateness lateness = Lateness.NONE;
   private Cause cause = Cause.SILENCE;
@@ -154,12 +157,12 @@ final class PeerLatency {
         (Math.min(delayNanos, settings.failureTimeoutNanos()) - meanNanos) / MEAN_SAMPLE_COUNT;
     boolean overdue = delayNanos >= limitNanos;
     overdueFraction += ((overdue ? 1 : 0) - overdueFraction) * elapsedNanos / HISTORY_NANOS;
-    punctualNanos = overdue ? 0 : punctualNanos + elapsedNanos;
+    withinLimitNanos = overdue ? 0 : withinLimitNanos + elapsedNanos;
     if (overdue) {
       long addedNanos = Math.min(elapsedNanos, settings.slowPeerTimeoutNanos() - overdueNanos);
       overdueNanos += addedNanos;
       probeOverdueNanos += awaitingReply ? addedNanos : 0;
-    } else if (punctualNanos < HISTORY_NANOS) {
+    } else if (withinLimitNanos < HISTORY_NANOS) {
       overdueNanos = Math.max(0, overdueNanos - elapsedNanos / OVERDUE_DECAY_DIVISOR);
     } else {
       overdueNanos = 0;

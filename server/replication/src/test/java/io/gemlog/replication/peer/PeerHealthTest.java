@@ -25,12 +25,12 @@ class PeerHealthTest {
   }
 
   @Test
-  void punctualPeerHasTheConfiguredTimeout() {
+  void peerWithoutDelaysHasTheConfiguredTimeout() {
     assertSuspectedAfter(400);
   }
 
   @Test
-  void latePeerGetsALongerTimeoutUntilItIsPunctualAgain() {
+  void latePeerGetsALongerTimeoutUntilItsDelaysEnd() {
     receiveHeartbeats(1, 350);
     assertSuspectedAfter(850);
     receiveHeartbeats(200, 100);

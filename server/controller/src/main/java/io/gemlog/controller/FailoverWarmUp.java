@@ -19,10 +19,10 @@ import java.util.List;
  * Creates proposals whose decisions the leader discards. Writes wait for the first real ones, which
  * would otherwise run code that is not yet linked or compiled.
  */
-final class FailoverRehearsal {
+final class FailoverWarmUp {
   private static final int MAX_SHARD_COUNT = 32;
 
-  private FailoverRehearsal() {}
+  private FailoverWarmUp() {}
 
   /** Returns commands that turn the last backup of some shards into a witness. */
   static List<Command> createCommands(ClusterView view) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * failover. It hands off its primaries, a few at first, and then asks its peers to remove it.
  * Whatever remains after a fixed time is left to the failover. Owned by the loop.
  */
-final class Departure {
+final class GracefulShutdown {
   private static final int HANDOFF_TICKS = 12;
 
   /** Lets the last handoffs finish, since peers would take those shards over. */

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * This server's work as a witness of one shard. It is independent of the {@link ReplicaRole}, since
  * a learner may be a witness too. Owned by the loop. See journal/witnesses.md.
  */
-final class WitnessDuty {
-  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessDuty.class);
+final class WitnessStreamReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessStreamReceiver.class);
 
   private final ReplicationContext context;
   private final Replica replica;
@@ -27,7 +27,7 @@ final class WitnessDuty {
   private long streamId;
   private @Nullable Follower follower;
 
-  WitnessDuty(ReplicationContext context, Replica replica) {
+  WitnessStreamReceiver(ReplicationContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
   }

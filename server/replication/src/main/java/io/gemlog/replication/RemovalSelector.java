@@ -13,8 +13,8 @@ import java.util.StringJoiner;
  * Decides which members a running member should continue with. Saves wait while this runs, usually
  * for the first time in the process, so it avoids the cost of linking streams and lambdas.
  */
-final class Survivors {
-  private Survivors() {}
+final class RemovalSelector {
+  private RemovalSelector() {}
 
   /**
    * Returns the other members and witnesses that this server would remove.
