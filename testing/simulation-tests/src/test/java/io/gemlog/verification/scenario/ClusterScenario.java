@@ -50,10 +50,10 @@ public abstract class ClusterScenario {
   public static final Settings SERVER_SETTINGS =
       Settings.DEFAULTS.with(ReplicationSettings.HANDOFF_DELAY, "1h");
 
-  protected final Simulation simulation = new Simulation(Long.getLong("scenario.seed", 1));
-  protected final SimulatedNetwork network = simulation.getNetwork();
-  protected final MessageScript messages = new MessageScript(network);
-  protected final SimulatedCluster cluster;
+  public final Simulation simulation = new Simulation(Long.getLong("scenario.seed", 1));
+  public final SimulatedNetwork network = simulation.getNetwork();
+  public final MessageScript messages = new MessageScript(network);
+  public final SimulatedCluster cluster;
 
   private final Trace trace =
       new Trace(simulation, Boolean.getBoolean("scenario.trace") ? System.out::println : null);
@@ -63,7 +63,7 @@ public abstract class ClusterScenario {
   /** A production client on a machine of its own. */
   public record Caller(SimulatedMachine machine, GemlogClient client) {}
 
-  protected ClusterScenario(
+  public ClusterScenario(
       int serverCount, int shardCount, Settings serverSettings, Settings controllerSettings) {
     cluster =
         new SimulatedCluster(
@@ -83,10 +83,10 @@ public abstract class ClusterScenario {
   }
 
   /** Runs before the nodes start, and before the fields of a subclass are initialized. */
-  protected void prepareMachines() {}
+  public void prepareMachines() {}
 
   /** Creates a client whose requests time out after 30 s. */
-  protected final Caller createCaller(List<Address> bootstrapAddresses) {
+  public final Caller createCaller(List<Address> bootstrapAddresses) {
     SimulatedMachine machine = simulation.addMachine("client-" + simulation.getMachines().size());
     SimulatedProcess process = machine.startProcess();
     return new Caller(
@@ -96,11 +96,11 @@ public abstract class ClusterScenario {
             .build(process, process.getNetwork()));
   }
 
-  protected final void runFor(Duration duration) {
+  public final void runFor(Duration duration) {
     trace.capture(() -> simulation.runFor(duration));
   }
 
-  protected final void waitUntil(BooleanSupplier condition) {
+  public final void waitUntil(BooleanSupplier condition) {
     long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       if (simulation.getNowNanos() > deadlineNanos) {
@@ -112,29 +112,29 @@ public abstract class ClusterScenario {
   }
 
   /** Returns at the instant of the completion, so that a fault can follow it at once. */
-  protected final <T> T awaitResult(CompletableFuture<T> future) {
+  public final <T> T awaitResult(CompletableFuture<T> future) {
     trace.capture(() -> simulation.runUntil(future::isDone, TIMEOUT));
     return future.join();
   }
 
   /** Runs for a second, in which none of {@code futures} may complete. */
-  protected final void assertPending(CompletableFuture<?>... futures) {
+  public final void assertPending(CompletableFuture<?>... futures) {
     runFor(ofSeconds(1));
     assertThat(futures).noneMatch(CompletableFuture::isDone);
   }
 
-  protected final void assertFails(
+  public final void assertFails(
       CompletableFuture<?> future, Class<? extends GemlogException> type) {
     assertThatThrownBy(() -> awaitResult(future)).hasCauseInstanceOf(type);
   }
 
   /** Returns whether a node has logged a statement whose template contains {@code text}. */
-  protected final boolean wasLogged(String text) {
+  public final boolean wasLogged(String text) {
     return trace.getStatementCounts().keySet().stream().anyMatch(key -> key.contains(text));
   }
 
   /** Cuts the power of {@code nodes} at one instant. They stay down until {@link #restart}. */
-  protected final void powerOff(ClusterNode... nodes) {
+  public final void powerOff(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
       ServerInfo registered = cluster.getMonitor().getView().findServer(node.getId());
       if (registered != null && cluster.getServers().contains(node)) {
@@ -146,7 +146,7 @@ public abstract class ClusterScenario {
   }
 
   /** Kills the processes of {@code nodes} at one instant. They stay down until {@link #restart}. */
-  protected final void crash(ClusterNode... nodes) {
+  public final void crash(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
       node.setDowntime(Duration.ofDays(1));
       node.getMachine().crash();
@@ -154,14 +154,14 @@ public abstract class ClusterScenario {
   }
 
   /** From their next start, the nodes trust two rebooted disks after 2 s. */
-  protected final void limitColdRecoveryWait() {
+  public final void limitColdRecoveryWait() {
     for (ClusterNode node : cluster.getNodes()) {
       node.setSettings(node.getSettings().with(NodeSettings.COLD_RECOVERY_WAIT, "2s"));
     }
   }
 
   /** Starts those of {@code nodes} that are down. */
-  protected final void restart(ClusterNode... nodes) {
+  public final void restart(ClusterNode... nodes) {
     for (ClusterNode node : nodes) {
       node.setDowntime(Duration.ZERO);
     }
@@ -169,39 +169,39 @@ public abstract class ClusterScenario {
   }
 
   /** Cuts the power of {@code nodes}, and empties their disks. */
-  protected final void wipe(ClusterNode... nodes) {
+  public final void wipe(ClusterNode... nodes) {
     powerOff(nodes);
     Stream.of(nodes).forEach(node -> node.getDisk().wipe());
   }
 
   /** Cuts both directions between {@code node} and each of {@code others}. */
-  protected final void cutLinks(ClusterNode node, List<ClusterNode> others) {
+  public final void cutLinks(ClusterNode node, List<ClusterNode> others) {
     for (ClusterNode other : others) {
       network.cutLink(node.getMachine(), other.getMachine());
       network.cutLink(other.getMachine(), node.getMachine());
     }
   }
 
-  protected final void resetControllerConnections(ClusterNode server) {
+  public final void resetControllerConnections(ClusterNode server) {
     for (ClusterNode controller : cluster.getControllers()) {
       network.resetConnections(server.getMachine(), controller.getMachine());
     }
   }
 
   /** Hides silence from the leader, for a test of the members' proposals or of slowness. */
-  protected final void disableSuspensions() {
+  public final void disableSuspensions() {
     messages.select(PeerObservation.class).where(sent -> !sent.silentPeers().isEmpty()).drop();
   }
 
   /** Selects the proposals of {@code server}, including those that a peer relays. */
-  protected final MessageScript.Selection<Propose> selectProposals(ClusterNode server) {
+  public final MessageScript.Selection<Propose> selectProposals(ClusterNode server) {
     return messages
         .select(Propose.class)
         .where(propose -> propose.proposer().serverId() == server.getId());
   }
 
   /** Hides every later decision of the controllers, until the returned action runs. */
-  protected final Runnable freezeViews() {
+  public final Runnable freezeViews() {
     long index = cluster.getMonitor().getView().getIndex();
     var updates =
         messages.select(ViewUpdate.class).where(update -> update.delta().index() > index).drop();
@@ -211,7 +211,7 @@ public abstract class ClusterScenario {
     };
   }
 
-  protected final List<String> selectLogsWithBackup(ClusterNode backup, int count) {
+  public final List<String> selectLogsWithBackup(ClusterNode backup, int count) {
     return IntStream.range(0, 100 * count)
         .mapToObj(index -> "log/" + index)
         .filter(
@@ -222,7 +222,7 @@ public abstract class ClusterScenario {
         .toList();
   }
 
-  protected final ClusterNode findController(ControllerRole role) {
+  public final ClusterNode findController(ControllerRole role) {
     return awaitResult(cluster.getAdmin().getStatus()).controllers().stream()
         .filter(controller -> controller.role() == role)
         .map(controller -> cluster.getControllers().get(controller.id() - 1))
@@ -231,7 +231,7 @@ public abstract class ClusterScenario {
   }
 
   /** Ends every fault, and waits until each shard has three running members. */
-  protected final void recoverCluster() {
+  public final void recoverCluster() {
     messages.stopDropping();
     network.healAllLinks();
     restart(cluster.getNodes().toArray(ClusterNode[]::new));

@@ -8,18 +8,18 @@ import java.util.List;
 
 /** Steps that replace the disks of stopped nodes. */
 public abstract class DiskExchangeScenario extends ShardScenario {
-  protected DiskExchangeScenario() {}
+  public DiskExchangeScenario() {}
 
-  protected DiskExchangeScenario(int serverCount) {
+  public DiskExchangeScenario(int serverCount) {
     super(serverCount, SERVER_SETTINGS);
   }
 
-  protected DiskExchangeScenario(int serverCount, Settings serverSettings) {
+  public DiskExchangeScenario(int serverCount, Settings serverSettings) {
     super(serverCount, serverSettings);
   }
 
   /** Stops {@code nodes} cleanly, and returns a copy of each disk. */
-  protected final List<Snapshot> stopAndCopyDisks(List<ClusterNode> nodes) {
+  public final List<Snapshot> stopAndCopyDisks(List<ClusterNode> nodes) {
     for (ClusterNode node : nodes) {
       node.setDowntime(Duration.ofDays(1));
       node.getMachine().stopNode();
@@ -30,7 +30,7 @@ public abstract class DiskExchangeScenario extends ShardScenario {
   }
 
   /** Restarts {@code nodes} with empty disks, and returns those that they had. */
-  protected final List<Snapshot> restartOnEmptyDisks(List<ClusterNode> nodes) {
+  public final List<Snapshot> restartOnEmptyDisks(List<ClusterNode> nodes) {
     List<Snapshot> removed = stopAndCopyDisks(nodes);
     nodes.forEach(node -> node.getDisk().wipe());
     startNodes(nodes);
@@ -38,7 +38,7 @@ public abstract class DiskExchangeScenario extends ShardScenario {
   }
 
   /** Reboots {@code nodes} with {@code disks}, and returns those that they had. */
-  protected final List<Snapshot> restartOnDisks(List<ClusterNode> nodes, List<Snapshot> disks) {
+  public final List<Snapshot> restartOnDisks(List<ClusterNode> nodes, List<Snapshot> disks) {
     List<Snapshot> removed = stopAndCopyDisks(nodes);
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getMachine().losePower();
@@ -48,7 +48,7 @@ public abstract class DiskExchangeScenario extends ShardScenario {
     return removed;
   }
 
-  protected final void startNodes(List<ClusterNode> nodes) {
+  public final void startNodes(List<ClusterNode> nodes) {
     restart(nodes.toArray(ClusterNode[]::new));
     runFor(Duration.ofSeconds(10));
   }

@@ -25,24 +25,24 @@ public abstract class LoadedScenario extends ClusterScenario {
   private final List<AcknowledgedAppend> appends = new ArrayList<>();
   private boolean loadStopped;
 
-  protected LoadedScenario(Settings serverSettings) {
+  public LoadedScenario(Settings serverSettings) {
     super(/* serverCount= */ 6, /* shardCount= */ 24, serverSettings, Settings.DEFAULTS);
     appendRepeatedly(0);
     runFor(ofSeconds(1));
   }
 
   /** Cuts the power of every server and controller, and ends the load. */
-  protected final void powerOffCluster() {
+  public final void powerOffCluster() {
     loadStopped = true;
     cluster.getNodes().forEach(this::powerOff);
   }
 
-  protected final List<Integer> listCopyCounts() {
+  public final List<Integer> listCopyCounts() {
     return appends.stream().map(append -> append.result().copyCount()).toList();
   }
 
   /** Asserts that every log accepts an append, and has each acknowledged entry at its number. */
-  protected final void assertEveryLogIsWhole() {
+  public final void assertEveryLogIsWhole() {
     loadStopped = true;
     for (String log : LOGS) {
       awaitResult(appendEntry(log, "last"));

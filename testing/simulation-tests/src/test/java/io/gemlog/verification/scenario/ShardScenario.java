@@ -31,29 +31,29 @@ import java.util.stream.Stream;
  */
 public abstract class ShardScenario extends SingleShardScenario {
 
-  protected final ClusterNode primary = getMembers().get(0);
-  protected final ClusterNode backup1 = getMembers().get(1);
-  protected final ClusterNode backup2 = getMembers().get(2);
+  public final ClusterNode primary = getMembers().get(0);
+  public final ClusterNode backup1 = getMembers().get(1);
+  public final ClusterNode backup2 = getMembers().get(2);
 
   /** An append whose record the primary has sent. */
   public record PendingAppend(CompletableFuture<Acknowledgment> future, long sequence) {}
 
-  protected ShardScenario() {
+  public ShardScenario() {
     this(3, SERVER_SETTINGS);
   }
 
-  protected ShardScenario(int serverCount, Settings serverSettings) {
+  public ShardScenario(int serverCount, Settings serverSettings) {
     super(serverCount, serverSettings);
     assertThat(append("a").copyCount()).isEqualTo(3);
     runFor(ofSeconds(1));
   }
 
-  protected final List<ClusterNode> listSpareServers() {
+  public final List<ClusterNode> listSpareServers() {
     return cluster.getServers().stream().filter(server -> !getMembers().contains(server)).toList();
   }
 
   /** Appends {@code data}, powers all members off, and rolls {@code servers} back undetectably. */
-  protected final void appendAndRollBack(String data, ClusterNode... servers) {
+  public final void appendAndRollBack(String data, ClusterNode... servers) {
     var reports = messages.select(Report.class).drop();
     var oldDisks = Stream.of(servers).map(server -> server.getDisk().takeSnapshot()).toList();
     append(data);
@@ -65,13 +65,13 @@ public abstract class ShardScenario extends SingleShardScenario {
     reports.stopDropping();
   }
 
-  protected final void removeBackup2() {
+  public final void removeBackup2() {
     powerOff(backup2);
     waitForMembers(primary, backup1);
   }
 
   /** Powers the primary off, and lets only {@code successor} propose itself. */
-  protected final void failOver(ClusterNode successor) {
+  public final void failOver(ClusterNode successor) {
     ClusterNode failed = getMembers().getFirst();
     var rivals =
         messages
@@ -84,32 +84,32 @@ public abstract class ShardScenario extends SingleShardScenario {
   }
 
   /** Keeps the boundaries of new epochs from the controllers. */
-  protected final MessageScript.Selection<RaiseFloors> dropBoundaries() {
+  public final MessageScript.Selection<RaiseFloors> dropBoundaries() {
     return messages.select(RaiseFloors.class).where(batch -> !batch.boundaries().isEmpty()).drop();
   }
 
   /** Creates a client that is connected to the current primary. */
-  protected final Caller connectToPrimary() {
+  public final Caller connectToPrimary() {
     List<Address> addresses = getMembers().stream().map(ClusterNode::getAddress).toList();
     Caller connected = createCaller(addresses);
     awaitResult(connected.client().getLastEntryNumber(LOG));
     return connected;
   }
 
-  protected final CompletableFuture<?> submitProperty(String key, String value) {
+  public final CompletableFuture<?> submitProperty(String key, String value) {
     return client.appendBatchIf(
         LOG, WriteCondition.NONE, List.of(), LogProperties.of(Map.of(key, value)));
   }
 
-  protected final void updateProperty(String key, String value) {
+  public final void updateProperty(String key, String value) {
     awaitResult(submitProperty(key, value));
   }
 
-  protected final Acknowledgment append(String data) {
+  public final Acknowledgment append(String data) {
     return awaitResult(client.append(LOG, encode(data)));
   }
 
-  protected final PendingAppend beginAppend(Caller writer, String data) {
+  public final PendingAppend beginAppend(Caller writer, String data) {
     var records = messages.select(Replicate.class).where(sent -> sent.record().receipt() != null);
     CompletableFuture<Acknowledgment> future = writer.client().append(LOG, encode(data));
     waitUntil(records::wasSent);
@@ -119,7 +119,7 @@ public abstract class ShardScenario extends SingleShardScenario {
   /**
    * Starts an append whose record {@code excluded} never receives, and every other member syncs.
    */
-  protected final PendingAppend beginAppendWithout(ClusterNode excluded, String data) {
+  public final PendingAppend beginAppendWithout(ClusterNode excluded, String data) {
     messages.select(Replicate.class).from(getMembers().getFirst()).to(excluded).drop();
     var acknowledgments = messages.select(Acknowledge.class);
     PendingAppend append = beginAppend(caller, data);
@@ -128,7 +128,7 @@ public abstract class ShardScenario extends SingleShardScenario {
   }
 
   /** Leaves uncommitted entries on all members but {@code excluded}. Their writer never retries. */
-  protected final void storeUncommitted(List<String> entries, ClusterNode... excluded) {
+  public final void storeUncommitted(List<String> entries, ClusterNode... excluded) {
     Caller writer = connectToPrimary();
     for (ClusterNode backup : excluded) {
       messages.select(Replicate.class).from(getMembers().getFirst()).to(backup).drop();
@@ -150,7 +150,7 @@ public abstract class ShardScenario extends SingleShardScenario {
   }
 
   /** Starts {@code learner}, and powers it off again once it has synced some of a transfer. */
-  protected final void transferPages(ClusterNode learner, int pageCount) {
+  public final void transferPages(ClusterNode learner, int pageCount) {
     var pages = messages.select(ChangesResult.class).to(learner);
     restart(learner);
     for (int millis = 0; millis < 3_000 && pages.getSent().size() < pageCount; millis++) {
@@ -162,29 +162,29 @@ public abstract class ShardScenario extends SingleShardScenario {
     pages.stopDropping();
   }
 
-  protected final void assertEntryNumber(
+  public final void assertEntryNumber(
       CompletableFuture<Acknowledgment> append, long expectedNumber) {
     assertThat(awaitResult(append).lastEntryNumber()).isEqualTo(expectedNumber);
   }
 
-  protected final void assertUnavailable() {
+  public final void assertUnavailable() {
     GemlogClient prober = createCaller(cluster.getServerAddresses()).client();
     var read = prober.read(LOG, 1, 1);
     assertFails(prober.append(LOG, encode("refused")), GemlogException.class);
     assertFails(read, RejectedException.class);
   }
 
-  protected final void assertEntries(String... expected) {
+  public final void assertEntries(String... expected) {
     List<Entry> entries = awaitResult(client.read(LOG, 1, Integer.MAX_VALUE)).entries();
     assertThat(decode(entries)).containsExactly(expected);
     assertThat(entries.getLast().number()).isEqualTo(expected.length);
   }
 
-  protected final void assertEveryReplicaHolds(String... expected) {
+  public final void assertEveryReplicaHolds(String... expected) {
     forEachSoleMember(() -> assertEntries(expected));
   }
 
-  protected final void assertEveryReplicaIsSealedWith(String... expected) {
+  public final void assertEveryReplicaIsSealedWith(String... expected) {
     forEachSoleMember(
         () -> assertThat(decode(readSurvivingEntries(LOG))).containsExactly(expected));
   }

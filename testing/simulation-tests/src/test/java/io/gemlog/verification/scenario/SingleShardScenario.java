@@ -28,44 +28,44 @@ public abstract class SingleShardScenario extends ClusterScenario {
   private static final int MEMBER_COUNT = 3;
   private static final int MAX_OPERATOR_COMMANDS = 8;
 
-  protected Caller caller = createCaller(cluster.getServerAddresses());
-  protected GemlogClient client = caller.client();
+  public Caller caller = createCaller(cluster.getServerAddresses());
+  public GemlogClient client = caller.client();
 
-  protected SingleShardScenario(int serverCount, Settings serverSettings) {
+  public SingleShardScenario(int serverCount, Settings serverSettings) {
     super(serverCount, /* shardCount= */ 1, serverSettings, Settings.DEFAULTS);
   }
 
   /**
    * Checks that {@link #client}, which has seen lost entries, is refused, and creates a new one.
    */
-  protected final void replaceRefusedClient() {
+  public final void replaceRefusedClient() {
     assertThatThrownBy(() -> awaitResult(client.getLastEntryNumber(LOG)))
         .hasMessageContaining("the cluster was rolled back");
     caller = createCaller(cluster.getServerAddresses());
     client = caller.client();
   }
 
-  protected final ShardConfiguration getConfiguration() {
+  public final ShardConfiguration getConfiguration() {
     return cluster.getMonitor().getShardOf(LOG);
   }
 
   /** Returns the members of the latest committed configuration, primary first. */
-  protected final List<ClusterNode> getMembers() {
+  public final List<ClusterNode> getMembers() {
     return getConfiguration().members().stream()
         .map(member -> cluster.getServer(member.serverId()))
         .toList();
   }
 
-  protected final List<ClusterNode> listOtherServers(ClusterNode excluded) {
+  public final List<ClusterNode> listOtherServers(ClusterNode excluded) {
     return cluster.getServers().stream().filter(server -> !server.equals(excluded)).toList();
   }
 
-  protected final void waitForMembers(ClusterNode... members) {
+  public final void waitForMembers(ClusterNode... members) {
     waitUntil(() -> getMembers().equals(List.of(members)));
   }
 
   /** Ends every fault, and runs {@code check} once for each member, with all other servers down. */
-  protected final void forEachSoleMember(Runnable check) {
+  public final void forEachSoleMember(Runnable check) {
     List<ClusterNode> checked = new ArrayList<>();
     while (checked.size() < MEMBER_COUNT) {
       recoverCluster();
@@ -82,31 +82,31 @@ public abstract class SingleShardScenario extends ClusterScenario {
     }
   }
 
-  protected final BlockedShard waitForBlockedShard() {
+  public final BlockedShard waitForBlockedShard() {
     waitUntil(() -> !getBlockedShards().isEmpty());
     return getBlockedShards().getFirst();
   }
 
-  protected final List<BlockedShard> getBlockedShards() {
+  public final List<BlockedShard> getBlockedShards() {
     runFor(ofMillis(500));
     return awaitResult(cluster.getAdmin().getStatus()).blockedShards();
   }
 
   /** Declares the disk of a stopped {@code server} lost, once the controllers permit that. */
-  protected final void declareLost(ClusterNode server) {
+  public final void declareLost(ClusterNode server) {
     runFor(ofSeconds(5));
     awaitResult(cluster.getAdmin().declareLost(server.getId()));
   }
 
   /** Ends every fault, confirms the last disk, and waits for full strength. */
-  protected final void recoverFromLastDisk() {
+  public final void recoverFromLastDisk() {
     messages.stopDropping();
     restart(cluster.getNodes().toArray(ClusterNode[]::new));
     reopenAsAdvised();
     recoverCluster();
   }
 
-  protected final void reopenAsAdvised() {
+  public final void reopenAsAdvised() {
     waitUntil(
         () ->
             getBlockedShards().stream()
@@ -114,19 +114,19 @@ public abstract class SingleShardScenario extends ClusterScenario {
     awaitResult(cluster.getAdmin().reopen(0));
   }
 
-  protected final void salvageAsAdvised() {
+  public final void salvageAsAdvised() {
     runFor(ofSeconds(1));
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin salvage 0");
     awaitResult(cluster.getAdmin().salvage(0));
   }
 
   /** Accepts the loss, ends every fault, and waits for full strength. */
-  protected final void acceptLoss() {
+  public final void acceptLoss() {
     awaitResult(cluster.getAdmin().acceptLoss(0));
     recoverCluster();
   }
 
-  protected final void assertSealed(CompletableFuture<?> request) {
+  public final void assertSealed(CompletableFuture<?> request) {
     assertThatThrownBy(() -> awaitResult(request))
         .cause()
         .isInstanceOfSatisfying(
@@ -134,13 +134,13 @@ public abstract class SingleShardScenario extends ClusterScenario {
             rejected -> assertThat(rejected.getReason()).isEqualTo(Reason.SEALED));
   }
 
-  protected final LogSlice awaitSurvivingSlice(CompletableFuture<LogSlice> read) {
+  public final LogSlice awaitSurvivingSlice(CompletableFuture<LogSlice> read) {
     assertFails(read, IncompleteLogException.class);
     return ((IncompleteLogException) read.exceptionNow()).getSurvivingSlice();
   }
 
   /** Returns every entry that has survived of {@code log}, which must be sealed. */
-  protected final List<Entry> readSurvivingEntries(String log) {
+  public final List<Entry> readSurvivingEntries(String log) {
     List<Entry> entries = new ArrayList<>();
     long fromEntryNumber = 1;
     while (entries.addAll(
@@ -151,14 +151,14 @@ public abstract class SingleShardScenario extends ClusterScenario {
   }
 
   /** Returns the names in the error of the sealed {@code log}. */
-  protected final List<String> listUnconfirmedLogs(String log) {
+  public final List<String> listUnconfirmedLogs(String log) {
     var read = client.read(log, 1, 1);
     assertFails(read, IncompleteLogException.class);
     return SalvageAudit.parseUnconfirmedLogs(read.exceptionNow());
   }
 
   /** Returns each entry of the unconfirmed logs of {@code log} as NUMBER=DATA. */
-  protected final List<String> readUnconfirmedEntries(String log) {
+  public final List<String> readUnconfirmedEntries(String log) {
     return listUnconfirmedLogs(log).stream()
         .flatMap(name -> readSurvivingEntries(name).stream())
         .map(entry -> entry.number() + "=" + decode(List.of(entry)).getFirst())
@@ -169,7 +169,7 @@ public abstract class SingleShardScenario extends ClusterScenario {
    * Starts every server, and runs the commands that the status names until the shard is at full
    * strength.
    */
-  protected final void recoverAsAdvised() {
+  public final void recoverAsAdvised() {
     restart(cluster.getServers().toArray(ClusterNode[]::new));
     runFor(ofSeconds(8));
     for (int count = 0; count < MAX_OPERATOR_COMMANDS; count++) {

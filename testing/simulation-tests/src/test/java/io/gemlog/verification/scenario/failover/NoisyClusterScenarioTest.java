@@ -255,7 +255,7 @@ class NoisyClusterScenarioTest {
   private static TimedLoadScenario createScenarioWithThreeZones(int serverCount) {
     return new TimedLoadScenario(serverCount, 24, Settings.DEFAULTS) {
       @Override
-      protected void prepareMachines() {
+      public void prepareMachines() {
         cluster
             .getServers()
             .forEach(
@@ -319,7 +319,7 @@ class NoisyClusterScenarioTest {
     TimedLoadScenario scenario =
         new TimedLoadScenario(4, 8, Settings.DEFAULTS) {
           @Override
-          protected void prepareMachines() {
+          public void prepareMachines() {
             for (ClusterNode server : cluster.getServers()) {
               server.setSettings(
                   server.getSettings().with(ReplicationSettings.ZONE, "rack-" + server.getId()));

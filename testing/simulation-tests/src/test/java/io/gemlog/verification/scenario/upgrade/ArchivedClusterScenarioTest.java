@@ -101,7 +101,7 @@ final class ArchivedClusterScenarioTest {
     }
 
     @Override
-    protected void prepareMachines() {
+    public void prepareMachines() {
       simulation.addMachine("127.0.0.1"); // The archived addresses refuse connections.
       cluster.getNodes().forEach(archive::extractDisk);
       beforeStart.accept(this);

@@ -61,7 +61,7 @@ final class ArchivedSealScenarioTest {
     }
 
     @Override
-    protected void prepareMachines() {
+    public void prepareMachines() {
       cluster.getNodes().forEach(new DiskArchive("/format-1/" + archive + ".zip")::extractDisk);
     }
 
