@@ -23,11 +23,11 @@ With `-XX:TieredStopAtLevel=1`, which never deoptimizes, a drain cost 131, 265 a
 | `Throttle`, pushing only changes of primary to clients, holding redirects, and 100 ms between refused dials. They were measured together. | `drain`: 383, 504, 1,679 | 214, 160, 224 |
 | Pre-touching the generator's heap. Its threads had waited 200 ms for ZGC on an idle machine, so this corrected the measurement. Other commits came in between. | `add-servers`: 733 to 803 | 164 to 216, and 655 |
 | C2 at nice 10 (same six VMs) | `add-servers`: 164, 176, 197, 204, 216, 655 | 211, 143, 139, 131, 146, 268 |
-| `Departure`: hand off, and leave before stopping | `rolling-restart`: 196, 226, 97 | 71, 219 |
+| `GracefulShutdown`: hand off, and leave before stopping | `rolling-restart`: 196, 226, 97 | 71, 219 |
 | Half as many planned steps, charged at the primary too, and clients connect to a server when it joins | `add-servers`: 139, 173, 215 | 93, 133, 140, 165, 230 |
 | The same | `rolling-restart`: 71, 219 | 84, 101, 105 |
 
-Before `Departure`, the first stop of a rolling restart cost 195 ms and the later ones 66 to 98 ms: it was a failover in code that had never run. The 219 ms was one handoff to a server that had just restarted, probably while it accepted all 64 clients at once.
+Before `GracefulShutdown`, the first stop of a rolling restart cost 195 ms and the later ones 66 to 98 ms: it was a failover in code that had never run. The 219 ms was one handoff to a server that had just restarted, probably while it accepted all 64 clients at once.
 
 The throttle has one signal, the mean commit latency per 100 ms, because a commit waits for every resource that a copy can exhaust. It also replaced a planned probation for learners: a server whose code is cold slows its first shards, and gets further ones slowly. At 100,000 appends/s, the return of a crashed server delayed saves by 449 ms with the throttle alone, and by 131 ms with the pre-touched generator and the lower compiler priority too.
 

@@ -54,8 +54,8 @@ final class SnapshotRules {
   Decision decidePut(PutSnapshot put, long timestampMillis) {
     SnapshotInfo info = put.describeSnapshot(timestampMillis);
     List<Row> competingRows = listCompetingRows(put);
-    for (Row rival : competingRows) {
-      SnapshotInfo stored = rival.info();
+    for (Row competingRow : competingRows) {
+      SnapshotInfo stored = competingRow.info();
       if (put.id().isNamed()
           || (stored.entryNumber() >= info.entryNumber()
               && (stored.confirmed() || !info.confirmed()))) {
