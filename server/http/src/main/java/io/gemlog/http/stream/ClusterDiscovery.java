@@ -11,13 +11,13 @@ import java.util.function.Consumer;
 /**
  * Delays requests until {@code client} knows its cluster, which offsets and WebSockets identify.
  */
-record ClusterDiscovery(GemlogClient client, EventLoop loop) {
+public record ClusterDiscovery(GemlogClient client, EventLoop loop) {
   private static final String DISCOVERY_LOG = "discovery";
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Runs {@code action}, or fails {@code exchange} at the end of an attempt after the timeout. */
-  void runOnceKnown(Exchange exchange, long timeoutNanos, Runnable action) {
+  public void runOnceKnown(Exchange exchange, long timeoutNanos, Runnable action) {
     if (tryRun(exchange, action)) {
       return;
     }

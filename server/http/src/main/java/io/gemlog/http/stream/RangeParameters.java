@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * The query parameters with which a client may mean to restrict or reorder a request. The protocol
  * ignores unknown parameters, but ignoring one of these would return or remove more than was asked.
  */
-final class RangeParameters {
+public final class RangeParameters {
   private static final Set<String> WORDS =
       Set.of(
           "after",
@@ -70,7 +70,7 @@ final class RangeParameters {
   private RangeParameters() {}
 
   /** Refuses a request that has such a parameter, other than {@code supportedNames}. */
-  static void checkSupported(Exchange exchange, String... supportedNames) {
+  public static void checkSupported(Exchange exchange, String... supportedNames) {
     for (String name : exchange.getParameterNames()) {
       if (!OTHER_NAMES.contains(name)
           && !List.of(supportedNames).contains(name)

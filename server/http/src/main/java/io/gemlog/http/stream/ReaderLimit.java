@@ -19,7 +19,7 @@ public final class ReaderLimit {
   }
 
   /** Counts one more until {@link #releaseReader}, or throws {@link HttpError}. */
-  void admitReader() {
+  public void admitReader() {
     if (!permits.tryAcquire()) {
       throw new HttpError(
               TOO_MANY_REQUESTS,
@@ -29,7 +29,7 @@ public final class ReaderLimit {
     }
   }
 
-  void releaseReader() {
+  public void releaseReader() {
     permits.release();
   }
 }

@@ -7,6 +7,22 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.http.presence.PresenceApi;
 import io.gemlog.http.presence.PresenceMemory;
+import io.gemlog.http.stream.feed.FeedApi;
+import io.gemlog.http.stream.format.BodySplitter;
+import io.gemlog.http.stream.format.ContentType;
+import io.gemlog.http.stream.read.CompleteRead;
+import io.gemlog.http.stream.read.EventStream;
+import io.gemlog.http.stream.read.LiveReaders;
+import io.gemlog.http.stream.read.LongPoll;
+import io.gemlog.http.stream.read.ReadCursor;
+import io.gemlog.http.stream.read.ReadPacer;
+import io.gemlog.http.stream.write.AppendRequest;
+import io.gemlog.http.stream.write.CreateRequest;
+import io.gemlog.http.stream.write.ForkSource;
+import io.gemlog.http.stream.write.RemoveRequest;
+import io.gemlog.http.stream.write.RetentionHeaders;
+import io.gemlog.http.stream.write.RetentionRequest;
+import io.gemlog.http.stream.write.YjsAppendRequest;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.HttpSettings;
@@ -35,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes of the Durable Streams protocol and of Gemlog's extensions. Owned by the loop. */
 public final class StreamApi {
-  static final String STREAM_PREFIX = "/v1/stream/";
+  public static final String STREAM_PREFIX = "/v1/stream/";
   private static final String TRIM_PREFIX = "/v1/trim/";
   private static final String PRESENCE_PREFIX = "/v1/presence/";
   private static final String RETENTION_PREFIX = "/v1/retention/";

@@ -9,19 +9,20 @@ import io.gemlog.client.ConflictException;
 import io.gemlog.client.DeletedException;
 import io.gemlog.client.FencedException;
 import io.gemlog.client.TrimmedException;
+import io.gemlog.http.stream.write.ForkLinks;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
 import java.util.concurrent.CompletionException;
 
 /** The errors that depend on the state of a log. */
-final class StreamErrors {
+public final class StreamErrors {
   /** Bounds the writes of one request whose conditions other writers keep invalidating. */
   private static final int MAX_WRITE_ATTEMPTS = 32;
 
   private StreamErrors() {}
 
-  static void checkExists(String log, LogState state) {
+  public static void checkExists(String log, LogState state) {
     if (ForkLinks.isReserved(state)) {
       throw new HttpError(GONE, "deleted", "log=" + log + " was deleted, and has forks");
     }
@@ -33,7 +34,7 @@ final class StreamErrors {
   /**
    * Refuses a request for the log with {@code identity}, if that was deleted before {@code state}.
    */
-  static void checkNotDeleted(String log, LogState state, LogIdentity identity) {
+  public static void checkNotDeleted(String log, LogState state, LogIdentity identity) {
     if (identity.isDeletedIn(state)) {
       throw new HttpError(
               GONE,
@@ -46,30 +47,30 @@ final class StreamErrors {
   }
 
   /** Returns the failure of the future from which that of {@code failure} was derived. */
-  static Throwable unwrapFailure(Throwable failure) {
+  public static Throwable unwrapFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
   /** Returns whether only the state of the log tells how to respond to {@code failure}. */
-  static boolean isUnexplainedConflict(Throwable failure) {
+  public static boolean isUnexplainedConflict(Throwable failure) {
     return failure instanceof ConflictException && !(failure instanceof FencedException);
   }
 
   /** Returns the error for a fenced write, or else {@code failure}. */
-  static Throwable translateFence(Throwable failure) {
+  public static Throwable translateFence(Throwable failure) {
     return failure instanceof FencedException
         ? new HttpError(PRECONDITION_FAILED, "fenced", String.valueOf(failure.getMessage()))
         : failure;
   }
 
-  static HttpError createRemoved(TrimmedException removal) {
+  public static HttpError createRemoved(TrimmedException removal) {
     String code = removal instanceof DeletedException ? "deleted" : "trimmed";
     return new HttpError(GONE, code, String.valueOf(removal.getMessage()))
         .withHeader(StreamHeaders.FIRST_ENTRY, removal.getFirstEntryNumber());
   }
 
-  static void checkAttemptCount(String log, int attemptCount) {
+  public static void checkAttemptCount(String log, int attemptCount) {
     if (attemptCount > MAX_WRITE_ATTEMPTS) {
       throw HttpError.ofOverloaded(
           "other writers changed log="
@@ -80,7 +81,7 @@ final class StreamErrors {
     }
   }
 
-  static HttpError createUnsupported(String feature) {
+  public static HttpError createUnsupported(String feature) {
     // 501 would be more exact, but the protocol's clients retry every 5xx status.
     return new HttpError(BAD_REQUEST, "unsupported", "Gemlog does not support " + feature);
   }

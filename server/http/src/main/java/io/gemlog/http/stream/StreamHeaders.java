@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import io.gemlog.http.stream.format.SplitText;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
@@ -13,31 +14,34 @@ import java.util.regex.Pattern;
 /**
  * The header names of the Durable Streams protocol and of Gemlog's extensions, with their parsers.
  */
-final class StreamHeaders {
-  static final AsciiString NEXT_OFFSET = AsciiString.cached("stream-next-offset");
-  static final AsciiString UP_TO_DATE = AsciiString.cached("stream-up-to-date");
-  static final AsciiString CLOSED = AsciiString.cached("stream-closed");
-  static final AsciiString CURSOR = AsciiString.cached("stream-cursor");
-  static final AsciiString SEQUENCE = AsciiString.cached("stream-seq");
-  static final AsciiString TTL = AsciiString.cached("stream-ttl");
-  static final AsciiString EXPIRES_AT = AsciiString.cached("stream-expires-at");
-  static final AsciiString FORKED_FROM = AsciiString.cached("stream-forked-from");
-  static final AsciiString FORK_OFFSET = AsciiString.cached("stream-fork-offset");
-  static final AsciiString FORK_SUB_OFFSET = AsciiString.cached("stream-fork-sub-offset");
-  static final AsciiString SSE_DATA_ENCODING = AsciiString.cached("stream-sse-data-encoding");
-  static final AsciiString PRODUCER_ID = AsciiString.cached("producer-id");
-  static final AsciiString PRODUCER_EPOCH = AsciiString.cached("producer-epoch");
-  static final AsciiString PRODUCER_SEQUENCE = AsciiString.cached("producer-seq");
-  static final AsciiString PRODUCER_EXPECTED_SEQUENCE = AsciiString.cached("producer-expected-seq");
-  static final AsciiString PRODUCER_RECEIVED_SEQUENCE = AsciiString.cached("producer-received-seq");
-  static final AsciiString PREVIOUS_OFFSET = AsciiString.cached("gemlog-previous-offset");
-  static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
+public final class StreamHeaders {
+  public static final AsciiString NEXT_OFFSET = AsciiString.cached("stream-next-offset");
+  public static final AsciiString UP_TO_DATE = AsciiString.cached("stream-up-to-date");
+  public static final AsciiString CLOSED = AsciiString.cached("stream-closed");
+  public static final AsciiString CURSOR = AsciiString.cached("stream-cursor");
+  public static final AsciiString SEQUENCE = AsciiString.cached("stream-seq");
+  public static final AsciiString TTL = AsciiString.cached("stream-ttl");
+  public static final AsciiString EXPIRES_AT = AsciiString.cached("stream-expires-at");
+  public static final AsciiString FORKED_FROM = AsciiString.cached("stream-forked-from");
+  public static final AsciiString FORK_OFFSET = AsciiString.cached("stream-fork-offset");
+  public static final AsciiString FORK_SUB_OFFSET = AsciiString.cached("stream-fork-sub-offset");
+  public static final AsciiString SSE_DATA_ENCODING =
+      AsciiString.cached("stream-sse-data-encoding");
+  public static final AsciiString PRODUCER_ID = AsciiString.cached("producer-id");
+  public static final AsciiString PRODUCER_EPOCH = AsciiString.cached("producer-epoch");
+  public static final AsciiString PRODUCER_SEQUENCE = AsciiString.cached("producer-seq");
+  public static final AsciiString PRODUCER_EXPECTED_SEQUENCE =
+      AsciiString.cached("producer-expected-seq");
+  public static final AsciiString PRODUCER_RECEIVED_SEQUENCE =
+      AsciiString.cached("producer-received-seq");
+  public static final AsciiString PREVIOUS_OFFSET = AsciiString.cached("gemlog-previous-offset");
+  public static final AsciiString FIRST_ENTRY = AsciiString.cached("gemlog-first-entry");
   static final AsciiString LAST_ENTRY = AsciiString.cached("gemlog-last-entry");
   static final AsciiString FIRST_RETAINED = AsciiString.cached("gemlog-first-retained");
-  static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");
+  public static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");
   static final AsciiString WRITER_EPOCH = AsciiString.cached("gemlog-writer-epoch");
-  static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
-  static final AsciiString TRUE = AsciiString.cached("true");
+  public static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
+  public static final AsciiString TRUE = AsciiString.cached("true");
 
   /** The largest integer that JavaScript represents exactly. */
   private static final long MAX_NUMBER = (1L << 53) - 1;
@@ -50,11 +54,11 @@ final class StreamHeaders {
 
   private StreamHeaders() {}
 
-  static boolean isNumber(String text) {
+  public static boolean isNumber(String text) {
     return NUMBER.matcher(text).matches() && Long.parseLong(text) <= MAX_NUMBER;
   }
 
-  static long parseNumber(CharSequence parameter, String text) {
+  public static long parseNumber(CharSequence parameter, String text) {
     if (!isNumber(text)) {
       throw HttpError.ofInvalid(
           parameter + "=\"" + text + "\" is not a decimal integer from 0 to " + MAX_NUMBER);
@@ -62,17 +66,17 @@ final class StreamHeaders {
     return Long.parseLong(text);
   }
 
-  static long parseWriterEpoch(Exchange exchange) {
+  public static long parseWriterEpoch(Exchange exchange) {
     String text = exchange.findHeader(WRITER_EPOCH);
     return text == null ? WriterFence.NO_EPOCH : parseNumber("Gemlog-Writer-Epoch", text);
   }
 
-  static boolean requestsClose(Exchange exchange) {
+  public static boolean requestsClose(Exchange exchange) {
     return "true".equalsIgnoreCase(exchange.findHeader(CLOSED));
   }
 
   /** Returns {@code identity}, restricted to the log that Gemlog-Created-After names, if any. */
-  static LogIdentity restrictIdentity(Exchange exchange, LogIdentity identity) {
+  public static LogIdentity restrictIdentity(Exchange exchange, LogIdentity identity) {
     String text = exchange.findHeader(CREATED_AFTER);
     return text == null
         ? identity
@@ -81,31 +85,31 @@ final class StreamHeaders {
             identity.branchId());
   }
 
-  static void addFirstRetained(ResponseHeaders headers, long entryNumber) {
+  public static void addFirstRetained(ResponseHeaders headers, long entryNumber) {
     if (entryNumber > 1) {
       headers.add(FIRST_RETAINED, entryNumber);
     }
   }
 
-  static void addCreatedAfter(ResponseHeaders headers, long createdAfter) {
+  public static void addCreatedAfter(ResponseHeaders headers, long createdAfter) {
     if (createdAfter > 0) {
       headers.add(CREATED_AFTER, createdAfter);
     }
   }
 
   /** Returns the offset in the ETag of any response, or else {@code tag} itself. */
-  static String extractOffset(String tag) {
+  public static String extractOffset(String tag) {
     Matcher matcher = ENTITY_TAG.matcher(tag);
     return matcher.matches() ? matcher.group(1) : tag;
   }
 
   /** Adds the position of {@code cursor}, and whether the log ends there for good. */
-  static void addPosition(
+  public static void addPosition(
       Exchange exchange, ResponseHeaders headers, LogCursor cursor, boolean closed) {
     addPosition(exchange, headers, cursor, SplitText.NO_CARRY, closed);
   }
 
-  static void addPosition(
+  public static void addPosition(
       Exchange exchange, ResponseHeaders headers, LogCursor cursor, byte[] carry, boolean closed) {
     headers.add(NEXT_OFFSET, exchange.getOffsets().formatOffset(cursor, carry));
     if (closed) {
@@ -113,7 +117,8 @@ final class StreamHeaders {
     }
   }
 
-  static void addEntryRange(ResponseHeaders headers, long firstEntryNumber, long lastEntryNumber) {
+  public static void addEntryRange(
+      ResponseHeaders headers, long firstEntryNumber, long lastEntryNumber) {
     if (firstEntryNumber <= lastEntryNumber) {
       headers.add(FIRST_ENTRY, firstEntryNumber).add(LAST_ENTRY, lastEntryNumber);
     }

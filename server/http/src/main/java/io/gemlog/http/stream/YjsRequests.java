@@ -7,6 +7,11 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.presence.PresenceApi;
+import io.gemlog.http.stream.format.ContentType;
+import io.gemlog.http.stream.read.ReadCursor;
+import io.gemlog.http.stream.write.CreateRequest;
+import io.gemlog.http.stream.write.ForkLinks;
+import io.gemlog.http.stream.write.RetentionHeaders;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
@@ -24,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the stock Yjs provider expects beyond the protocol. */
-final class YjsRequests {
+public final class YjsRequests {
   private static final LogProperties AWARENESS_PROPERTIES =
       LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "3600"));
 
@@ -94,7 +99,7 @@ final class YjsRequests {
   }
 
   /** An awareness log reads as empty while it is absent, so that no reader has to create it. */
-  static boolean addressesAwareness(Exchange exchange) {
+  public static boolean addressesAwareness(Exchange exchange) {
     return exchange.findParameter("awareness") != null;
   }
 

@@ -1,0 +1,257 @@
+package io.gemlog.http.stream.write;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
+
+import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
+import io.gemlog.client.FencedException;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.TrimmedException;
+import io.gemlog.http.stream.StreamErrors;
+import io.gemlog.http.stream.StreamHeaders;
+import io.gemlog.http.stream.format.BodySplitter;
+import io.gemlog.http.stream.format.ContentType;
+import io.gemlog.http.transport.Exchange;
+import io.gemlog.http.transport.HttpError;
+import io.gemlog.http.transport.ResponseHeaders;
+import io.gemlog.protocol.ForkProperties;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.WriteCondition;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** PUT: creates a log or a fork, or confirms that it exists with the same configuration. */
+public final class CreateRequest extends WriteRequest {
+  /** The properties that must be equal for a repeated PUT to succeed. */
+  private static final List<String> CONFIGURATION_KEYS =
+      List.of(
+          ContentType.MEDIA_TYPE_PROPERTY,
+          LifecycleProperties.TTL_SECONDS,
+          LifecycleProperties.EXPIRES_AT_MILLIS,
+          LifecycleProperties.CLOSED);
+
+  private static final WriteCondition IF_ABSENT =
+      new WriteCondition(
+          WriteCondition.ANY_ENTRY_NUMBER, WriteCondition.Existence.ABSENT, LogProperties.EMPTY);
+
+  private final ContentType contentType;
+  private final boolean closing;
+  private final LogProperties retention;
+  private final LogProperties properties;
+  private final List<byte[]> entries;
+  private final @Nullable ForkSource source;
+  private @Nullable FencedException fence;
+  private @Nullable ConflictException forkConflict;
+
+  /** {@code mark} is the update that declares the log snapshotted, or empty. */
+  public CreateRequest(
+      GemlogClient client,
+      Exchange exchange,
+      String log,
+      BodySplitter splitter,
+      LogProperties mark,
+      @Nullable ForkSource source) {
+    super(client, exchange, log);
+    this.source = source;
+    if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null
+        || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
+      throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on PUT");
+    }
+    if ("length-prefixed".equals(exchange.findParameter("format"))) {
+      throw StreamErrors.createUnsupported("format=length-prefixed on PUT");
+    }
+    this.contentType = selectContentType(exchange, source);
+    this.closing = StreamHeaders.requestsClose(exchange);
+    Map<String, String> values = new TreeMap<>();
+    addExpiry(exchange, values);
+    LogProperties inherited =
+        source == null
+            ? LogProperties.EMPTY
+            : source.getOrigin().merge(values.isEmpty() ? source.getExpiry() : LogProperties.EMPTY);
+    if (closing) {
+      values.put(LifecycleProperties.CLOSED, "true");
+    }
+    this.retention = RetentionHeaders.parseLimits(exchange);
+    if (!values.isEmpty() || !retention.isEmpty()) {
+      exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    }
+    contentType.addProperties(values);
+    values.values().removeIf(String::isEmpty);
+    this.properties = LogProperties.of(values).merge(retention).merge(mark).merge(inherited);
+    this.entries = replaceBody(splitter.splitBody(contentType, getUnencodedBody(exchange)));
+  }
+
+  private static ContentType selectContentType(Exchange exchange, @Nullable ForkSource source) {
+    String header = exchange.findHeader(HttpHeaderNames.CONTENT_TYPE);
+    ContentType inherited = source == null ? ContentType.DEFAULT : source.getContentType();
+    ContentType type = header == null || header.isEmpty() ? inherited : ContentType.parse(header);
+    if (!type.isValid()) {
+      throw HttpError.ofInvalid(
+          "Content-Type=\"" + header + "\" is not TYPE/SUBTYPE, or is too long");
+    }
+    if (source != null && !type.mediaType().equals(inherited.mediaType())) {
+      throw new HttpError(
+          CONFLICT,
+          "configuration-mismatch",
+          "Content-Type=\"%s\" is not the source's \"%s\"".formatted(header, inherited));
+    }
+    return source == null ? type : inherited;
+  }
+
+  /** Creates an empty log with {@code properties}, or fails with a conflict if it exists. */
+  public static CompletableFuture<Acknowledgment> createEmptyLog(
+      GemlogClient client, String log, LogProperties properties) {
+    return client.appendBatchIf(log, IF_ABSENT, List.of(), properties);
+  }
+
+  private static void addExpiry(Exchange exchange, Map<String, String> values) {
+    String ttl = exchange.findHeader(StreamHeaders.TTL);
+    String expiresAt = exchange.findHeader(StreamHeaders.EXPIRES_AT);
+    if (ttl != null && expiresAt != null) {
+      throw HttpError.ofInvalid("Stream-TTL and Stream-Expires-At exclude each other");
+    }
+    if (ttl != null) {
+      values.put(
+          LifecycleProperties.TTL_SECONDS,
+          Long.toString(StreamHeaders.parseNumber("Stream-TTL", ttl)));
+    }
+    if (expiresAt != null) {
+      try {
+        long millis = OffsetDateTime.parse(expiresAt).toInstant().toEpochMilli();
+        values.put(LifecycleProperties.EXPIRES_AT_MILLIS, Long.toString(Math.max(0, millis)));
+      } catch (DateTimeException | ArithmeticException e) {
+        throw HttpError.ofInvalid(
+            "Stream-Expires-At=\"" + expiresAt + "\" is not an RFC 3339 timestamp");
+      }
+    }
+  }
+
+  @Override
+  void start() {
+    // The repetition of a fork would read the source only to conflict.
+    if (source == null && exchange.getAuthorization().permitsLog(Operation.APPEND, log)) {
+      createLog();
+    } else {
+      readState();
+    }
+  }
+
+  private void createLog() {
+    exchange.getAuthorization().checkLog(Operation.APPEND, log);
+    WriteCondition condition =
+        IF_ABSENT
+            .withExpectedProperties(ForkLinks.UNLINKED)
+            .withWriterEpoch(precondition.writerEpoch);
+    awaitAttempt(
+        source == null
+            ? client.appendBatchIf(log, condition, entries, properties)
+            : source.createFork(log, precondition.writerEpoch, entries, properties));
+  }
+
+  @Override
+  List<String> getStateKeys() {
+    return source == null
+        ? super.getStateKeys()
+        : Stream.concat(super.getStateKeys().stream(), Stream.of(ForkProperties.ORIGIN)).toList();
+  }
+
+  /** Confirming an existing log is no write, and needs no epoch. */
+  @Override
+  void handleFailure(Throwable failure) {
+    if (failure instanceof FencedException fenced) {
+      fence = fenced;
+      readState();
+    } else if (failure instanceof TrimmedException removal) {
+      exchange.fail(StreamErrors.createRemoved(removal));
+    } else if (source != null && failure instanceof ConflictException conflict) {
+      forkConflict = conflict;
+      readState();
+    } else {
+      super.handleFailure(failure);
+    }
+  }
+
+  @Override
+  void handleState(LogState state) {
+    if (!state.exists() && fence != null) {
+      super.handleFailure(fence);
+      return;
+    }
+    if (!state.exists()) {
+      handleAbsence(state);
+      return;
+    }
+    if ("*".equals(exchange.findHeader(HttpHeaderNames.IF_NONE_MATCH))) {
+      throw new HttpError(PRECONDITION_FAILED, "precondition-failed", "log=" + log + " exists");
+    }
+    // A request without a limit or a source, such as that of a stock client, accepts any.
+    List<String> keys = new ArrayList<>(CONFIGURATION_KEYS);
+    keys.addAll(retention.values().keySet());
+    keys.addAll(source == null ? List.of() : List.of(ForkProperties.ORIGIN));
+    for (String key : keys) {
+      String stored = state.properties().getValue(key);
+      if (!stored.equals(properties.getValue(key))) {
+        String message =
+            "log=%s exists with %s=\"%s\" instead of \"%s\""
+                .formatted(log, key, stored, properties.getValue(key));
+        throw new HttpError(CONFLICT, "configuration-mismatch", message);
+      }
+    }
+    respondWithoutWrite(
+        state,
+        () ->
+            exchange.respond(
+                OK,
+                createHeaders(
+                    ContentType.of(state), precondition.getCursor(state.lastEntryNumber()))));
+  }
+
+  private void handleAbsence(LogState state) {
+    if (forkConflict != null) {
+      throw new HttpError(CONFLICT, "name-used", String.valueOf(forkConflict.getMessage()));
+    }
+    if (!ForkLinks.isReserved(state)) {
+      createLog();
+      return;
+    }
+    exchange.await(
+        new ForkLinks(client).confirmReservation(log),
+        reserved -> {
+          if (reserved) {
+            throw new HttpError(
+                CONFLICT, "name-reserved", "log=" + log + " was deleted, and still has forks");
+          }
+          createLog();
+        });
+  }
+
+  @Override
+  void handleAcknowledgment(Acknowledgment acknowledgment) {
+    long last = acknowledgment.lastEntryNumber();
+    ResponseHeaders headers = createHeaders(contentType, acknowledgment.cursor());
+    StreamHeaders.addEntryRange(headers, acknowledgment.firstEntryNumber(), last);
+    exchange.respond(CREATED, headers.add(HttpHeaderNames.LOCATION, exchange.getLocation()));
+  }
+
+  private ResponseHeaders createHeaders(ContentType storedType, LogCursor end) {
+    ResponseHeaders headers =
+        exchange.createHeaders().add(HttpHeaderNames.CONTENT_TYPE, storedType.toString());
+    StreamHeaders.addPosition(exchange, headers, end, closing);
+    return headers;
+  }
+}
