@@ -1,5 +1,9 @@
 package io.gemlog.cli;
 
+import io.gemlog.cli.console.Json;
+import io.gemlog.cli.console.ProgressPrinter;
+import io.gemlog.cli.console.StandardStreams;
+import io.gemlog.cli.console.Table;
 import io.gemlog.cluster.ClusterLayout;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
@@ -74,7 +78,7 @@ final class ClusterCommand {
     private boolean secure;
 
     @Override
-    void run(StandardStreams streams) throws IOException {
+    protected void run(StandardStreams streams) throws IOException {
       LaunchOptions options = new LaunchOptions().detachProcesses();
       if (secure) {
         options.enableSecurity();
@@ -190,7 +194,7 @@ final class ClusterCommand {
     private boolean json;
 
     @Override
-    void run(StandardStreams streams) throws IOException {
+    protected void run(StandardStreams streams) throws IOException {
       List<NodeStatus> nodes =
           LocalCluster.open(directory).getNodes().stream().map(StatusCommand::getStatus).toList();
       if (json) {
@@ -219,7 +223,7 @@ final class ClusterCommand {
   @Command(name = "stop", description = "Shut every node down cleanly, and keep the data.")
   static final class StopCommand extends DirectoryCommand {
     @Override
-    void run(StandardStreams streams) throws IOException {
+    protected void run(StandardStreams streams) throws IOException {
       LocalCluster.open(directory).stop();
     }
   }

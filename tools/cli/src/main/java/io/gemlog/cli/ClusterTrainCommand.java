@@ -1,6 +1,7 @@
 package io.gemlog.cli;
 
 import io.gemlog.bench.training.TrainingRun;
+import io.gemlog.cli.console.StandardStreams;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ final class ClusterTrainCommand extends Subcommand {
   Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Override
-  void run(StandardStreams streams) throws IOException, InterruptedException {
+  protected void run(StandardStreams streams) throws IOException, InterruptedException {
     TrainingRun.createCaches(temporaryDirectory, streams::printDiagnostic);
   }
 }

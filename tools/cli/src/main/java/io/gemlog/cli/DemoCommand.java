@@ -6,6 +6,8 @@ import io.gemlog.bench.result.Latency;
 import io.gemlog.bench.result.RunResult;
 import io.gemlog.bench.trace.EditingTrace;
 import io.gemlog.bench.trace.TraceReplay;
+import io.gemlog.cli.admin.AdminDescribeCommand;
+import io.gemlog.cli.console.StandardStreams;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.LocalCluster;
@@ -31,7 +33,7 @@ final class DemoCommand extends Subcommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @Override
-  void run(StandardStreams streams) throws IOException, InterruptedException {
+  protected void run(StandardStreams streams) throws IOException, InterruptedException {
     printStep(streams, "Starting %d data servers and %d controllers...", NODE_COUNT, NODE_COUNT);
     try (TemporaryCluster temporary = TemporaryCluster.start(NODE_COUNT, NODE_COUNT);
         AdminClient admin =

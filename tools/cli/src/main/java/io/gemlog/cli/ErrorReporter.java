@@ -1,5 +1,8 @@
 package io.gemlog.cli;
 
+import io.gemlog.cli.admin.AdminCommand;
+import io.gemlog.cli.admin.StatusPoller;
+import io.gemlog.cli.console.StandardStreams;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.admin.AdminException;
@@ -22,8 +25,8 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns an exception into one message on standard error and an exit status. */
-final class ErrorReporter implements IParameterExceptionHandler, IExecutionExceptionHandler {
-  static final int EXIT_FAILURE = 1;
+public final class ErrorReporter implements IParameterExceptionHandler, IExecutionExceptionHandler {
+  public static final int EXIT_FAILURE = 1;
   static final int EXIT_CONFLICT = 3;
   static final int EXIT_OUTCOME_UNKNOWN = 4;
 

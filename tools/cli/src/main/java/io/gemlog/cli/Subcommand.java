@@ -1,5 +1,7 @@
 package io.gemlog.cli;
 
+import io.gemlog.cli.admin.StatusPoller;
+import io.gemlog.cli.console.StandardStreams;
 import io.gemlog.cluster.ClientOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,12 +12,12 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A command that either succeeds or throws; {@link ErrorReporter} chooses the exit status. */
-abstract class Subcommand implements Callable<Integer> {
+public abstract class Subcommand implements Callable<Integer> {
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
 
-  abstract void run(StandardStreams streams) throws IOException, InterruptedException;
+  protected abstract void run(StandardStreams streams) throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
@@ -28,23 +30,23 @@ abstract class Subcommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  final CommandSpec getSpec() {
+  public final CommandSpec getSpec() {
     return spec;
   }
 
-  final ParameterException createUsageError(String message) {
+  public final ParameterException createUsageError(String message) {
     return new ParameterException(spec.commandLine(), message);
   }
 
   /** Throws a usage error if {@code value} is below {@code minimum}. */
-  final void checkMinimum(String parameter, long value, long minimum) {
+  public final void checkMinimum(String parameter, long value, long minimum) {
     if (value < minimum) {
       throw createUsageError("%s=%d is less than %d".formatted(parameter, value, minimum));
     }
   }
 
   /** Returns the limit of a long wait: {@code --timeout} if it is given, or else an hour. */
-  final Duration getWaitLimit(ClientOptions clientOptions) {
+  public final Duration getWaitLimit(ClientOptions clientOptions) {
     return getSpec().commandLine().getParseResult().hasMatchedOption("--timeout")
         ? clientOptions.getTimeout()
         : Duration.ofSeconds(StatusPoller.DEFAULT_LIMIT_SECONDS);

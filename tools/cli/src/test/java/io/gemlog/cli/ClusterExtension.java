@@ -1,5 +1,6 @@
 package io.gemlog.cli;
 
+import io.gemlog.cli.admin.AdminDescribeCommand;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.extension.TestWatcher;
  */
 public final class ClusterExtension
     implements BeforeAllCallback, BeforeEachCallback, TestWatcher, AfterAllCallback {
-  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final int PRINTED_LOG_LINES = 30;
 
@@ -38,11 +39,11 @@ public final class ClusterExtension
   private final LaunchOptions options;
   private TemporaryCluster temporary;
 
-  ClusterExtension(int serverCount, int controllerCount) {
+  public ClusterExtension(int serverCount, int controllerCount) {
     this(serverCount, controllerCount, new LaunchOptions());
   }
 
-  ClusterExtension(int serverCount, int controllerCount, LaunchOptions options) {
+  public ClusterExtension(int serverCount, int controllerCount, LaunchOptions options) {
     this.options = options;
     this.serverCount = serverCount;
     this.controllerCount = controllerCount;
@@ -52,7 +53,7 @@ public final class ClusterExtension
    * Returns options under which no stall of a busy machine removes a member, for tests that assert
    * a copy count. A killed server is still removed at once.
    */
-  static LaunchOptions createStallTolerantOptions() {
+  public static LaunchOptions createStallTolerantOptions() {
     LaunchOptions options = new LaunchOptions();
     for (String name :
         List.of(
@@ -66,16 +67,16 @@ public final class ClusterExtension
     return options;
   }
 
-  LocalCluster getCluster() {
+  public LocalCluster getCluster() {
     return temporary.getCluster();
   }
 
-  ClientBuilder createClientBuilder() {
+  public ClientBuilder createClientBuilder() {
     return GemlogClient.builder(getCluster().getBootstrapAddresses()).timeout(TIMEOUT);
   }
 
   /** Returns the members of the log's shard, primary first. */
-  List<LocalNode> getMembers(String log) throws IOException {
+  public List<LocalNode> getMembers(String log) throws IOException {
     try (AdminClient admin = getCluster().connectAdmin(TIMEOUT)) {
       return AdminDescribeCommand.getConfiguration(admin, LogName.of(log)).members().stream()
           .map(member -> getCluster().getServer(Partitions.getServerId(member.serverId())))
@@ -84,22 +85,22 @@ public final class ClusterExtension
   }
 
   /** Returns {@code arguments} with the option that selects this cluster. */
-  String[] addDirectoryOption(String... arguments) {
+  public String[] addDirectoryOption(String... arguments) {
     return Stream.concat(
             Stream.of(arguments), Stream.of("--directory=" + getCluster().getDirectory()))
         .toArray(String[]::new);
   }
 
-  CommandResult runCommand(String... arguments) {
+  public CommandResult runCommand(String... arguments) {
     return runCommand(new byte[0], arguments);
   }
 
-  CommandResult runCommand(byte[] input, String... arguments) {
+  public CommandResult runCommand(byte[] input, String... arguments) {
     return CommandResult.runCommand(input, addDirectoryOption(arguments));
   }
 
   /** Polls {@code admin status} until its output contains a match of {@code regex}. */
-  void waitForStatus(String regex) throws InterruptedException {
+  public void waitForStatus(String regex) throws InterruptedException {
     Pattern pattern = Pattern.compile(regex);
     while (!pattern.matcher(runCommand("admin", "status").assertSuccess()).find()) {
       Thread.sleep(Duration.ofMillis(200));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gemlog.cli.console.StandardStreams;
 import io.gemlog.cluster.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,11 +30,11 @@ public record CommandResult(int exitStatus, byte[] output, String error) {
     return runCommand(new byte[0], arguments);
   }
 
-  static CommandResult runCommand(byte[] input, String... arguments) {
+  public static CommandResult runCommand(byte[] input, String... arguments) {
     return runCommand(new ByteArrayInputStream(input), arguments);
   }
 
-  static CommandResult runCommand(InputStream input, String... arguments) {
+  public static CommandResult runCommand(InputStream input, String... arguments) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     ByteArrayOutputStream error = new ByteArrayOutputStream();
     StandardStreams streams =
@@ -43,7 +44,7 @@ public record CommandResult(int exitStatus, byte[] output, String error) {
   }
 
   /** Returns a builder that runs the command as a process of its own. */
-  static ProcessBuilder createProcess(String... arguments) {
+  public static ProcessBuilder createProcess(String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
@@ -55,7 +56,7 @@ public record CommandResult(int exitStatus, byte[] output, String error) {
   }
 
   /** Lays out a distribution of this JVM's classes in {@code directory}; returns its launcher. */
-  static Path installLauncher(Path directory) throws IOException {
+  public static Path installLauncher(Path directory) throws IOException {
     Path libraries = Files.createDirectory(directory.resolve("lib"));
     Manifest manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
@@ -75,7 +76,8 @@ public record CommandResult(int exitStatus, byte[] output, String error) {
   }
 
   /** Runs a process whose standard error fits in a pipe's buffer. */
-  static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+  public static CommandResult runProcess(ProcessBuilder builder)
+      throws IOException, InterruptedException {
     Process process = builder.start();
     process.getOutputStream().close();
     byte[] output = process.getInputStream().readAllBytes();
@@ -89,11 +91,11 @@ public record CommandResult(int exitStatus, byte[] output, String error) {
     return new String(output, UTF_8);
   }
 
-  JsonNode parseJson() throws IOException {
+  public JsonNode parseJson() throws IOException {
     return new ObjectMapper().readTree(assertSuccess());
   }
 
-  void assertFailure(int expectedStatus, String... expectedFragments) {
+  public void assertFailure(int expectedStatus, String... expectedFragments) {
     assertThat(exitStatus).as("exit status; standard error: %s", error).isEqualTo(expectedStatus);
     assertThat(error).contains(expectedFragments).doesNotContain("\tat ");
     assertThat(output).isEmpty();

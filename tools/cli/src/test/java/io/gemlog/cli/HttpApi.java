@@ -22,13 +22,13 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Sends requests to one server. {@code headers} alternate between names and values. */
-record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
-  HttpApi(HttpClient client, String baseUrl) {
+public record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
+  public HttpApi(HttpClient client, String baseUrl) {
     this(client, baseUrl, HttpClient.Version.HTTP_1_1);
   }
 
   /** Returns the API of the first server of a cluster with credentials. */
-  static HttpApi connectSecurely(LocalCluster cluster, HttpClient.Version version) {
+  public static HttpApi connectSecurely(LocalCluster cluster, HttpClient.Version version) {
     try (InputStream file = Files.newInputStream(cluster.getCredentials().getCaFile())) {
       KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
       authorities.load(null, null);
@@ -46,17 +46,17 @@ record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
     }
   }
 
-  HttpResponse<String> send(String method, String path, String body, String... headers) {
+  public HttpResponse<String> send(String method, String path, String body, String... headers) {
     return sendAsync(method, path, body, headers).join();
   }
 
-  CompletableFuture<HttpResponse<String>> sendAsync(
+  public CompletableFuture<HttpResponse<String>> sendAsync(
       String method, String path, String body, String... headers) {
     return client.sendAsync(createRequest(method, path, body, headers), BodyHandlers.ofString());
   }
 
   /** Appends plain text, and returns the status. */
-  int appendAsProducer(
+  public int appendAsProducer(
       String path, String text, String producerId, int epoch, int sequence, String... headers) {
     List<String> allHeaders = new ArrayList<>(List.of(headers));
     allHeaders.addAll(List.of("Content-Type", "text/plain", "Producer-Id", producerId));
@@ -65,7 +65,7 @@ record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
   }
 
   /** Returns once the response has started, with its lines as they arrive. */
-  HttpResponse<Stream<String>> openStream(String path, String... headers) {
+  public HttpResponse<Stream<String>> openStream(String path, String... headers) {
     return client.sendAsync(createRequest("GET", path, "", headers), BodyHandlers.ofLines()).join();
   }
 
@@ -78,11 +78,12 @@ record HttpApi(HttpClient client, String baseUrl, HttpClient.Version version) {
     return (headers.length == 0 ? request : request.headers(headers)).build();
   }
 
-  static String getHeader(HttpResponse<?> response, String name) {
+  public static String getHeader(HttpResponse<?> response, String name) {
     return response.headers().firstValue(name).orElse("");
   }
 
-  static void assertError(HttpResponse<String> response, int status, String... messageParts) {
+  public static void assertError(
+      HttpResponse<String> response, int status, String... messageParts) {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
     assertThat(getHeader(response, "Gemlog-Outcome")).isEqualTo("rejected");
     assertThat(response.body()).contains(messageParts);

@@ -29,11 +29,11 @@ public final class RawConnection implements AutoCloseable {
     socket.setSoTimeout((int) ClusterExtension.TIMEOUT.toMillis());
   }
 
-  static RawConnection open(Address address) throws IOException {
+  public static RawConnection open(Address address) throws IOException {
     return new RawConnection(new Socket(InetAddress.ofLiteral(address.host()), address.port()));
   }
 
-  static RawConnection open(Address address, SslContextBuilder tls) throws IOException {
+  public static RawConnection open(Address address, SslContextBuilder tls) throws IOException {
     JdkSslContext context = (JdkSslContext) tls.sslProvider(SslProvider.JDK).build();
     return new RawConnection(
         context.context().getSocketFactory().createSocket(address.host(), address.port()));
@@ -64,7 +64,7 @@ public final class RawConnection implements AutoCloseable {
   }
 
   /** Sends a frame's header and only {@code sentBytes} of its payload. */
-  RawConnection sendPartialFrame(int payloadBytes, int sentBytes) throws IOException {
+  public RawConnection sendPartialFrame(int payloadBytes, int sentBytes) throws IOException {
     socket.getOutputStream().write(new ByteWriter(8).writeLong(payloadBytes).getArray(), 0, 8);
     socket.getOutputStream().write(new byte[sentBytes]);
     return this;

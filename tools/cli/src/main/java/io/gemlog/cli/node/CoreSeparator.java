@@ -1,0 +1,127 @@
+package io.gemlog.cli.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.gemlog.storage.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the workers, the compilers and the concurrent collector off the core of a busy event loop.
+ * Linux often wakes a worker on the core of its waker, where it takes a quarter of the loop's time
+ * and evicts its cache. The loop itself is not pinned, since other processes may share the cores.
+ * See journal/tail-latency.md.
+ */
+final class CoreSeparator {
+  static final int NO_CORE = -1;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoreSeparator.class);
+  private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
+  private static final Path CURRENT_THREAD_LINK = Path.of("/proc/thread-self");
+  private static final Duration LOAD_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CORE_INTERVAL = Duration.ofMillis(20);
+
+  /** Below this share of a core, the loop leaves enough of it for the workers to use. */
+  private static final double MIN_BUSY_SHARE = 0.6;
+
+  private static final List<String> THREAD_NAME_PREFIXES =
+      Stream.concat(
+              Storage.BACKGROUND_WORKER_NAMES.stream(),
+              Stream.of(Storage.LOG_WORKER_NAME, "prefault", "C1 Compiler", "C2 Compiler", "G1 "))
+          .toList();
+
+  // The fields of a thread's stat file, counted after its name, and the unit of its times.
+  private static final int USER_TIME_INDEX = 11;
+  private static final int SYSTEM_TIME_INDEX = 12;
+  private static final int CORE_INDEX = 36;
+  private static final long TICK_NANOS = 10_000_000;
+
+  private record LoopSample(long timeNanos, long cpuNanos, int core) {}
+
+  private final int loopThreadId;
+  private int reservedCore = NO_CORE;
+
+  CoreSeparator(int loopThreadId) {
+    this.loopThreadId = loopThreadId;
+  }
+
+  /** Follows the calling thread, on Linux. */
+  static void start() {
+    if (Files.isDirectory(CURRENT_THREAD_LINK) && Runtime.getRuntime().availableProcessors() > 1) {
+      try {
+        CoreSeparator separator = new CoreSeparator(getCurrentThreadId());
+        Thread.ofPlatform().name("core-separator").daemon().start(separator::followLoop);
+      } catch (IOException cause) {
+        LOGGER.warn("Cannot identify the thread of the event loop", cause);
+      }
+    }
+  }
+
+  static int getCurrentThreadId() throws IOException {
+    return parseThreadId(Files.readSymbolicLink(CURRENT_THREAD_LINK));
+  }
+
+  private static int parseThreadId(Path threadDirectory) {
+    return Integer.parseInt(threadDirectory.getFileName().toString());
+  }
+
+  private void followLoop() {
+    try {
+      for (LoopSample start = readSample(); ; ) {
+        Thread.sleep(reservedCore == NO_CORE ? LOAD_INTERVAL : CORE_INTERVAL);
+        LoopSample sample = readSample();
+        long elapsedNanos = sample.timeNanos - start.timeNanos;
+        if (elapsedNanos >= LOAD_INTERVAL.toNanos()) {
+          boolean busy = sample.cpuNanos - start.cpuNanos >= MIN_BUSY_SHARE * elapsedNanos;
+          start = sample;
+          if (busy || reservedCore != NO_CORE) {
+            reserveCore(busy ? sample.core : NO_CORE); // Also for the threads that are new.
+          }
+        } else if (reservedCore != NO_CORE && sample.core != reservedCore) {
+          reserveCore(sample.core);
+        }
+      }
+    } catch (Throwable cause) {
+      LOGGER.warn("Cannot keep the workers off the core of the event loop", cause);
+    }
+  }
+
+  private LoopSample readSample() throws IOException {
+    String stat = Files.readString(THREADS_DIRECTORY.resolve(loopThreadId + "/stat"), ISO_8859_1);
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    long ticks =
+        Long.parseLong(fields[USER_TIME_INDEX]) + Long.parseLong(fields[SYSTEM_TIME_INDEX]);
+    return new LoopSample(
+        System.nanoTime(), ticks * TICK_NANOS, Integer.parseInt(fields[CORE_INDEX]));
+  }
+
+  /** Gives the workers the cores of the loop, except for {@code core} if there is another. */
+  void reserveCore(int core) throws Throwable {
+    reservedCore = core;
+    BitSet cores = ThreadAffinity.getCores(loopThreadId);
+    if (core != NO_CORE && cores.cardinality() > 1) {
+      cores.clear(core);
+    }
+    try (Stream<Path> threadDirectories = Files.list(THREADS_DIRECTORY)) {
+      for (Path directory : threadDirectories.filter(CoreSeparator::isWorker).toList()) {
+        ThreadAffinity.setCores(parseThreadId(directory), cores);
+      }
+    }
+  }
+
+  private static boolean isWorker(Path threadDirectory) {
+    try {
+      String name = Files.readString(threadDirectory.resolve("comm"), ISO_8859_1);
+      return THREAD_NAME_PREFIXES.stream().anyMatch(name::startsWith);
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+}

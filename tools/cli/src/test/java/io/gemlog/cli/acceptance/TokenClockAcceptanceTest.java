@@ -1,0 +1,95 @@
+package io.gemlog.cli.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.check.fault.ShiftedClock;
+import io.gemlog.cli.ClusterExtension;
+import io.gemlog.cli.HttpApi;
+import io.gemlog.client.GemlogClient;
+import io.gemlog.cluster.LaunchOptions;
+import io.gemlog.cluster.LocalCredentials;
+import io.gemlog.cluster.LocalNode;
+import io.gemlog.runtime.security.AccessToken;
+import io.gemlog.runtime.security.ClientTls;
+import io.gemlog.runtime.security.Operation;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Tokens expire by the cluster's clock, and not by that of the server's machine. */
+@Timeout(120)
+final class TokenClockAcceptanceTest {
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(
+          1, 1, new LaunchOptions().enableSecurity().setServerCommand(ShiftedClock.SERVER_COMMAND));
+
+  private final LocalCredentials credentials = CLUSTER.getCluster().getCredentials();
+  private final LocalNode server = CLUSTER.getCluster().getServer(1);
+
+  @Test
+  void machineClockAheadRefusesNoValidToken() throws Exception {
+    // Of two clocks, the earlier one is the cluster's. The machine's is now 2 hours ahead of it.
+    ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(-2));
+    String validToken = issueToken(Duration.ofHours(-1));
+    JdkSslContext tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .trustManager(credentials.getCaFile().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    try (HttpClient http = HttpClient.newBuilder().sslContext(tls.context()).build();
+        GemlogClient client = createClient(validToken)) {
+      HttpApi api = new HttpApi(http, server.getHttpUrl());
+      while (getReadStatus(api, validToken) != 404) {
+        Thread.sleep(100);
+      }
+
+      assertThat(client.getLastEntryNumber("log").join()).isZero();
+      assertThat(getReadStatus(api, issueToken(Duration.ofHours(-3)))).isEqualTo(401);
+
+      CLUSTER.getCluster().kill();
+      ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(2));
+      CLUSTER.getCluster().startNode(server.getId());
+
+      assertRefusalsAreTemporary(api, issueToken(Duration.ofHours(1)));
+    }
+  }
+
+  private void assertRefusalsAreTemporary(HttpApi api, String token) throws Exception {
+    assertThat(getReadStatus(api, token)).isEqualTo(503);
+    assertThat(getReadStatus(api, "malformed")).isEqualTo(401);
+    try (GemlogClient client = createClient(token)) {
+      var read = client.withTimeout(Duration.ofMinutes(1)).getLastEntryNumber("log");
+      CLUSTER.getCluster().start();
+
+      assertThat(read.join()).isZero();
+    }
+  }
+
+  private GemlogClient createClient(String token) throws IOException {
+    return CLUSTER
+        .createClientBuilder()
+        .tls(ClientTls.readFrom(credentials.getCaFile()))
+        .token(token)
+        .build();
+  }
+
+  private static int getReadStatus(HttpApi api, String token) {
+    return api.send("GET", "/v1/stream/log", "", "Authorization", "Bearer " + token).statusCode();
+  }
+
+  private String issueToken(Duration lifetime) {
+    return credentials.issueToken(
+        new AccessToken(
+            "editor", List.of(Operation.READ), List.of(""), Instant.now().plus(lifetime)));
+  }
+}

@@ -1,0 +1,44 @@
+package io.gemlog.cli.benchmark;
+
+import static io.gemlog.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class TabsBenchmarkTest {
+  private static final String SMALL_WORKLOAD =
+      " --json --rate 60 --warmup 2 --set tabs.count=30 --set cursors.periodSeconds=2"
+          + " --set generator.eventLoops=2 --set cluster.servers=3 --set cluster.controllers=1"
+          + " --set cluster.coresPerServer=0 --set cluster.shards=6";
+
+  @Test
+  void tabsOpenEditAndCloseOverTls() throws IOException {
+    String arguments =
+        "bench tabs --secure --duration 6 --set tabs.meanSeconds=5 --set appends.largeShare=0.1"
+            + " --set tabs.largeRoom.count=5 --set tabs.largeRoom.editors=3"
+            + SMALL_WORKLOAD;
+
+    JsonNode result = runCommand(arguments.split(" ")).parseJson();
+
+    assertThat(result.required("violations")).isEmpty();
+    assertThat(result.required("errors")).isEmpty();
+    assertThat(result.required("readBackLogCount").asLong()).isPositive();
+    for (String latency : new String[] {"append", "delivery", "open", "presence", "editDelivery"}) {
+      assertThat(result.required(latency + "MaxMillis").asDouble()).as(latency).isPositive();
+    }
+  }
+
+  @Test
+  void tabsOfCrashedServerContinueOnOthers() throws IOException {
+    String arguments = "bench failure crash tabs --duration 1" + SMALL_WORKLOAD;
+
+    JsonNode worst = runCommand(arguments.split(" ")).parseJson().required("worst");
+
+    assertThat(worst.required("reconnectionCount").asLong()).isPositive();
+    assertThat(worst.required("longestSaveMillis").asDouble()).isPositive();
+    assertThat(worst.required("failedSaveCount").asLong()).isZero();
+    assertThat(worst.required("violationCount").asLong()).isZero();
+  }
+}
