@@ -2,6 +2,7 @@ package io.gemlog.backup;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.protocol.codec.MalformedDataException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,7 +34,7 @@ final class FrameReader implements Closeable {
       throw createDamageError("invalid frame length=" + length);
     }
     byte[] payload = readBytes(offset + FrameWriter.HEADER_BYTES, length);
-    if (header.readInt() != FrameWriter.computeChecksum(payload, 0, length)) {
+    if (header.readInt() != Checksums.computeCrc32c(payload, 0, length)) {
       throw createDamageError("checksum mismatch");
     }
     try {

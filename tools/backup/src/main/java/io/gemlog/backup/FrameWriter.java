@@ -1,6 +1,7 @@
 package io.gemlog.backup;
 
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.runtime.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /** Appends checksummed frames to a file. They are durable after {@link #sync}. Not thread-safe. */
 final class FrameWriter implements Closeable {
@@ -33,12 +33,6 @@ final class FrameWriter implements Closeable {
     }
   }
 
-  static int computeChecksum(byte[] array, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(array, offset, length);
-    return (int) checksum.getValue();
-  }
-
   /** Returns the offset of the next frame. */
   long getOffset() {
     return writtenBytes + buffer.getSize();
@@ -50,7 +44,8 @@ final class FrameWriter implements Closeable {
     int length = buffer.getSize() - start - HEADER_BYTES;
     buffer.setInt(start, length);
     buffer.setInt(
-        start + Integer.BYTES, computeChecksum(buffer.getArray(), start + HEADER_BYTES, length));
+        start + Integer.BYTES,
+        Checksums.computeCrc32c(buffer.getArray(), start + HEADER_BYTES, length));
     if (buffer.getSize() >= BUFFER_BYTES) {
       flushBuffer();
     }

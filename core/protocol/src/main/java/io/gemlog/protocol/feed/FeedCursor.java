@@ -7,6 +7,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -81,11 +81,9 @@ public final class FeedCursor {
   }
 
   private static int computeChecksum(FeedRequest request) {
-    CRC32C checksum = new CRC32C();
     String selection =
         request.partitionIndex() + "/" + request.partitionCount() + "/" + request.prefix();
-    checksum.update(selection.getBytes(UTF_8));
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(selection.getBytes(UTF_8));
   }
 
   /**

@@ -1,6 +1,6 @@
 package io.gemlog.protocol.snapshot;
 
-import java.util.zip.CRC32C;
+import io.gemlog.protocol.codec.Checksums;
 
 /**
  * Everything about a snapshot except its bytes.
@@ -28,8 +28,6 @@ public record SnapshotInfo(
   }
 
   public static int computeChecksum(byte[] array, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(array, offset, length);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(array, offset, length);
   }
 }

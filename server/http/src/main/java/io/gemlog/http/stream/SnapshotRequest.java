@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
@@ -149,7 +150,7 @@ final class SnapshotRequest {
     exchange.await(
         write,
         _ -> exchange.respond(NO_CONTENT, exchange.createHeaders()),
-        failure -> exchange.fail(translateFailure(StreamErrors.unwrapFailure(failure))));
+        failure -> exchange.fail(translateFailure(unwrapFailure(failure))));
   }
 
   private static Throwable translateFailure(Throwable failure) {

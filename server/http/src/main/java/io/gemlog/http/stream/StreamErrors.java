@@ -13,7 +13,6 @@ import io.gemlog.http.stream.write.ForkLinks;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
-import java.util.concurrent.CompletionException;
 
 /** The errors that depend on the state of a log. */
 public final class StreamErrors {
@@ -44,12 +43,6 @@ public final class StreamErrors {
           .withHeader(StreamHeaders.CREATED_AFTER, state.createdAfter())
           .withHeader(StreamHeaders.FIRST_ENTRY, state.firstEntryNumber());
     }
-  }
-
-  /** Returns the failure of the future from which that of {@code failure} was derived. */
-  public static Throwable unwrapFailure(Throwable failure) {
-    Throwable cause = failure.getCause();
-    return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
   /** Returns whether only the state of the log tells how to respond to {@code failure}. */

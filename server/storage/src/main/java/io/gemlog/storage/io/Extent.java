@@ -2,6 +2,7 @@ package io.gemlog.storage.io;
 
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,11 +13,6 @@ import java.util.zip.CRC32C;
  * A range of a file and its CRC32C. The referrer holds the checksum, so misplaced data fails it.
  */
 public record Extent(long offset, int length, int checksum) {
-  public static int computeChecksum(byte[] array, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(array, offset, length);
-    return (int) crc.getValue();
-  }
 
   public long getEndOffset() {
     return offset + length;
@@ -72,7 +68,7 @@ public record Extent(long offset, int length, int checksum) {
 
   /** Verifies the copy of the range that starts at {@code start} of {@code array}. */
   public void verify(String fileName, byte[] array, int start) throws CorruptFileException {
-    if (computeChecksum(array, start, length) != checksum) {
+    if (Checksums.computeCrc32c(array, start, length) != checksum) {
       throw new CorruptFileException(
           "checksum mismatch in file=%s at offset=%d length=%d"
               .formatted(fileName, offset, length));

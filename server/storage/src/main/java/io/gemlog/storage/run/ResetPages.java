@@ -3,6 +3,7 @@ package io.gemlog.storage.run;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.protocol.codec.MalformedDataException;
 import io.gemlog.storage.BinarySearch;
 import io.gemlog.storage.io.CorruptFileException;
@@ -87,7 +88,7 @@ final class ResetPages {
       int length = reader.getOffset();
       checksum.update(buffer, 0, length);
       loadedIndex = pages.size();
-      Extent extent = new Extent(offset, length, Extent.computeChecksum(buffer, 0, length));
+      Extent extent = new Extent(offset, length, Checksums.computeCrc32c(buffer, 0, length));
       pages.add(new Page(extent, rows.getLast().name()));
       offset += length;
     }

@@ -1,7 +1,7 @@
 package io.gemlog.storage.wal;
 
 import io.gemlog.protocol.codec.ByteReader;
-import io.gemlog.storage.io.Extent;
+import io.gemlog.protocol.codec.Checksums;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ public record BatchHeader(long position, int payloadLength, int payloadChecksum)
   void writeTo(byte[] batch, long nonce) {
     ByteBuffer buffer = ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN);
     buffer.putLong(nonce).putLong(position).putInt(payloadLength).putInt(payloadChecksum);
-    buffer.putInt(Extent.computeChecksum(batch, 0, CHECKSUM_OFFSET));
+    buffer.putInt(Checksums.computeCrc32c(batch, 0, CHECKSUM_OFFSET));
   }
 
   /** Returns the header at {@code offset} if it is intact and has {@code nonce}, or null. */
@@ -39,7 +39,7 @@ public record BatchHeader(long position, int payloadLength, int payloadChecksum)
       return null;
     }
     BatchHeader header = new BatchHeader(reader.readLong(), reader.readInt(), reader.readInt());
-    return reader.readInt() == Extent.computeChecksum(array, offset, CHECKSUM_OFFSET)
+    return reader.readInt() == Checksums.computeCrc32c(array, offset, CHECKSUM_OFFSET)
         ? header
         : null;
   }

@@ -1,5 +1,7 @@
 package io.gemlog.check.workload;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
+
 import io.gemlog.check.checker.Promise;
 import io.gemlog.check.history.ModelCheck;
 import io.gemlog.client.GemlogClient;
@@ -198,7 +200,7 @@ public final class FeedUser {
   }
 
   private synchronized @Nullable Void handleFailure(Throwable failure) {
-    Throwable cause = SnapshotUser.unwrapFailure(failure);
+    Throwable cause = unwrapFailure(failure);
     if (!(cause instanceof RejectedException rejection)) {
       reportViolation(request.prefix(), "the feed failed with " + cause);
       return null;

@@ -1,6 +1,6 @@
 package io.gemlog.check.workload;
 
-import static io.gemlog.check.workload.SnapshotUser.unwrapFailure;
+import static io.gemlog.protocol.Failures.unwrapFailure;
 
 import io.gemlog.check.checker.Promise;
 import io.gemlog.check.history.ModelCheck;

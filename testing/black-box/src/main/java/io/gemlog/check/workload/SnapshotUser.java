@@ -1,5 +1,7 @@
 package io.gemlog.check.workload;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
+
 import io.gemlog.check.checker.Promise;
 import io.gemlog.check.history.ModelCheck;
 import io.gemlog.client.Acknowledgment;
@@ -96,12 +98,6 @@ public final class SnapshotUser {
     } else if (!(cause instanceof OutcomeUnknownException)) {
       onChecked.accept(new ModelCheck(Promise.SNAPSHOTS, log, cause.toString()));
     }
-  }
-
-  static Throwable unwrapFailure(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
   }
 
   private CompletableFuture<?> writeLog(LogState state, SnapshotModel model) {

@@ -1,5 +1,6 @@
 package io.gemlog.verification.workload;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.gemlog.verification.history.Invariant.INTEGRITY;
 import static io.gemlog.verification.history.Invariant.P5_BOUNDED_OUTCOME;
 
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -284,8 +284,7 @@ public final class CheckedClient {
                     onResult.accept(result);
                     return;
                   }
-                  Throwable failure =
-                      thrown instanceof CompletionException ? thrown.getCause() : thrown;
+                  Throwable failure = unwrapFailure(thrown);
                   if (!(failure instanceof GemlogException)) {
                     throw new AssertionError("a request failed with " + failure, failure);
                   }

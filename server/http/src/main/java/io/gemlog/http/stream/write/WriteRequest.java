@@ -1,5 +1,7 @@
 package io.gemlog.http.stream.write;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
+
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.stream.StreamErrors;
@@ -77,9 +79,7 @@ public abstract sealed class WriteRequest
 
   final void awaitAttempt(CompletableFuture<Acknowledgment> attempt) {
     exchange.await(
-        attempt,
-        this::handleAcknowledgment,
-        failure -> handleFailure(StreamErrors.unwrapFailure(failure)));
+        attempt, this::handleAcknowledgment, failure -> handleFailure(unwrapFailure(failure)));
   }
 
   final void countAttempt() {
