@@ -185,7 +185,11 @@ final class LoadShedder {
     advancingCount = 0;
   }
 
-  /** A total that does not grow belongs to a caller with a window of its own. */
+  /**
+   * Returns true if {@code totalCount} has grown by {@code MIN_TOTAL_GROWTH} and the estimated
+   * queueing delay exceeds {@code MAX_TIMEOUT_SHARE} of the timeout. A constant count indicates a
+   * caller that limits its own concurrency.
+   */
   private boolean isOverloaded(double resultsPerNano, long nowNanos) {
     double waitNanos = advancingCount / resultsPerNano;
     double maxNanos = MAX_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);

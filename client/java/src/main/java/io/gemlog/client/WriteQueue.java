@@ -231,7 +231,7 @@ final class WriteQueue extends RequestQueue {
    */
   private Refusal resolveRefusal(WriteRequest write, Refusal refusal) {
     return refusal.code() == RefusalCode.OUT_OF_ORDER
-            && refusal.value() == 1
+            && refusal.value() == Refusal.PROPERTIES_LIMIT_EXCEEDED
             && !logsWithRefusedUpdates.contains(write.getName())
         ? new Refusal(refusal.requestId(), RefusalCode.INVALID, 0, refusal.message())
         : refusal;

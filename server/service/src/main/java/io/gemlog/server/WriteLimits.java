@@ -52,7 +52,8 @@ final class WriteLimits {
     }
     String excess = findExcessProperties(write);
     return excess != null
-        ? new Refusal(write.requestId(), RefusalCode.OUT_OF_ORDER, 1, excess)
+        ? new Refusal(
+            write.requestId(), RefusalCode.OUT_OF_ORDER, Refusal.PROPERTIES_LIMIT_EXCEEDED, excess)
         : new Refusal(
             write.requestId(),
             RefusalCode.OUT_OF_ORDER,

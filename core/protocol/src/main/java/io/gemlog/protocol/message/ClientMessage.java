@@ -717,6 +717,12 @@ public sealed interface ClientMessage extends Message {
     /** The request id with which a node refuses the whole connection, just before closing it. */
     public static final long CONNECTION_ID = 0;
 
+    /**
+     * The {@code value} of {@link RefusalCode#OUT_OF_ORDER} for a write that is {@link
+     * RefusalCode#INVALID} unless an earlier one frees properties of its log.
+     */
+    public static final long PROPERTIES_LIMIT_EXCEEDED = 1;
+
     @Override
     public void writeTo(ByteWriter writer) {
 

@@ -20,7 +20,7 @@ public enum RefusalCode {
   UNAVAILABLE,
   /**
    * The primary has not processed the write's {@code previousId}. Resend the writes in order. The
-   * value is 1 if the write is {@link #INVALID} unless an earlier one frees properties of its log.
+   * value is 0 or {@link ClientMessage.Refusal#PROPERTIES_LIMIT_EXCEEDED}.
    */
   OUT_OF_ORDER,
   /**
