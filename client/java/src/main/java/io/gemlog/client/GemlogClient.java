@@ -68,9 +68,9 @@ public interface GemlogClient extends SnapshotClient, FeedClient, ForkClient, Au
    * for a log that was never written.
    *
    * <p>If this append continues incomplete conditional appends of this client, it takes effect only
-   * if they do, even if a rival's entry makes the condition true. So does every other write with an
-   * expected last entry number. That protection ends when the earlier future completes; {@link
-   * #createPipeline} has no such limit. See {@link ClientBuilder#chainConditionalWrites}.
+   * if they do, even if another writer's entry makes the condition true. So does every other write
+   * with an expected last entry number. That protection ends when the earlier future completes;
+   * {@link #createPipeline} has no such limit. See {@link ClientBuilder#chainConditionalWrites}.
    */
   default CompletableFuture<Acknowledgment> appendIf(
       String log, long expectedLastEntryNumber, byte[] data) {

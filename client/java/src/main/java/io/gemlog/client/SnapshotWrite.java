@@ -77,12 +77,12 @@ final class SnapshotWrite {
     }
     SnapshotCatalog.Row row =
         new SnapshotCatalog(state.properties()).findRow(SnapshotId.ofName(id.name()));
-    SnapshotInfo rival = row == null ? null : row.info();
-    return rival == null || (!id.isNamed() && rival.entryNumber() < id.entryNumber())
+    SnapshotInfo existing = row == null ? null : row.info();
+    return existing == null || (!id.isNamed() && existing.entryNumber() < id.entryNumber())
         ? null
         : new SnapshotConflictException(
             id.isNamed() ? Reason.NAME_TAKEN : Reason.SUPERSEDED,
-            "log=%s already has another %s".formatted(log, rival.getId()),
+            "log=%s already has another %s".formatted(log, existing.getId()),
             last);
   }
 }

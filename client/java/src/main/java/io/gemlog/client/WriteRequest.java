@@ -268,7 +268,7 @@ final class WriteRequest extends Request {
         "the write continues %s with expectedLastEntryNumber=%d, at%s"
             .formatted(
                 hasAmbiguousPredecessor
-                    ? "rival appends of this client, one"
+                    ? "competing appends of this client, one"
                     : "a failed append of this client",
                 predecessorExpected,
                 suffix),

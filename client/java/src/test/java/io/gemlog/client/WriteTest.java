@@ -339,7 +339,7 @@ class WriteTest {
   }
 
   @Test
-  void failsASuccessorWhoseConditionARivalMadeTrue() {
+  void failsASuccessorWhoseConditionAnotherWriterMadeTrue() {
     cluster.appendEntries("log", List.of("rival"));
     AppendPipeline pipeline = client.createPipeline("log", 0);
     pipeline.append(DATA);

@@ -32,9 +32,9 @@ final class FailurePolicy {
   private static final long PROBE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A failover is the noisiest moment of a cluster, so the thresholds rise for this long. */
-  private static final long CAUTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RAISED_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int CAUTION_FACTOR = 3;
+  private static final int RAISED_THRESHOLD_FACTOR = 3;
 
   /** The servers of one machine fail together, and are reported within this time. */
   private static final long COMMON_FAULT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -94,7 +94,7 @@ final class FailurePolicy {
   private final Map<Member, Long> probeNanosByServer = new HashMap<>();
 
   private final Map<Member, Suspension> suspensions = new HashMap<>();
-  private long lastSuspensionNanos = -CAUTION_NANOS;
+  private long lastSuspensionNanos = -RAISED_THRESHOLD_NANOS;
   private @Nullable Member lastSuspendedServer;
   private long floorNanos;
   private long floorTimeNanos;
@@ -153,7 +153,7 @@ final class FailurePolicy {
 
   /** Returns whether a server other than {@code server} was suspended a moment ago. */
   boolean isAfterFailover(Member server, long nowNanos) {
-    return nowNanos - lastSuspensionNanos < CAUTION_NANOS
+    return nowNanos - lastSuspensionNanos < RAISED_THRESHOLD_NANOS
         && !(lastSuspendedServer != null
             && Partitions.isSameServer(server.serverId(), lastSuspendedServer.serverId()));
   }
@@ -222,8 +222,8 @@ final class FailurePolicy {
   private Map<Member, Evidence> collectEvidence(long nowNanos) {
     reports.values().removeIf(report -> nowNanos - report.receivedNanos() > SILENCE_LIFETIME_NANOS);
     long sinceSuspensionNanos = nowNanos - lastSuspensionNanos;
-    boolean isCautious =
-        sinceSuspensionNanos > COMMON_FAULT_NANOS && sinceSuspensionNanos < CAUTION_NANOS;
+    boolean isThresholdRaised =
+        sinceSuspensionNanos > COMMON_FAULT_NANOS && sinceSuspensionNanos < RAISED_THRESHOLD_NANOS;
     Map<Member, Evidence> evidenceByServer = new LinkedHashMap<>();
     for (Received report : reports.values()) {
       PeerObservation observation = report.observation();
@@ -237,7 +237,7 @@ final class FailurePolicy {
             isSuspended(silent.server(), nowNanos)
                 ? silent.thresholdNanos()
                 : Math.max(
-                    silent.thresholdNanos() * (isCautious ? CAUTION_FACTOR : 1),
+                    silent.thresholdNanos() * (isThresholdRaised ? RAISED_THRESHOLD_FACTOR : 1),
                     getFloorNanos(nowNanos));
         if (silent.silenceNanos() >= thresholdNanos) {
           evidenceByServer.putIfAbsent(silent.server(), new Evidence());

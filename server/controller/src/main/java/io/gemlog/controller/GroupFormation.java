@@ -59,7 +59,7 @@ final class GroupFormation {
   private boolean fencing;
 
   /** Why the latest attempt at a forced recovery formed no group, or null. */
-  private @Nullable String obstacle;
+  private @Nullable String blockingReason;
 
   GroupFormation(EventLoop loop, RaftGroup group, Consumer<Message> serverBroadcast) {
     this.loop = loop;
@@ -116,7 +116,7 @@ final class GroupFormation {
     }
     return AdminResult.ofRetry(
         responsible
-            ? requireNonNullElse(obstacle, "collecting the servers' views")
+            ? requireNonNullElse(blockingReason, "collecting the servers' views")
             : group.describeRole());
   }
 
@@ -148,11 +148,11 @@ final class GroupFormation {
     ViewCollection views = requireNonNull(collection);
     collection = null;
     ClusterView adopted = views.selectLatestView();
-    obstacle =
+    blockingReason =
         Math.max(adopted.getShardCount(), replayLog().getState().getInitialShardCount()) == 0
             ? "no controller and no connected server has a view: start the servers"
-            : views.findObstacle();
-    if (!isRecoveryNeeded(rolledBack) || obstacle != null) {
+            : views.findBlockingReason();
+    if (!isRecoveryNeeded(rolledBack) || blockingReason != null) {
       return;
     }
     long highestUsed = Math.max(adopted.getIndex(), group.getArbiterDirectory().getHighestTerm());
@@ -189,7 +189,7 @@ final class GroupFormation {
     } else if (pendingServerIds.isEmpty()) {
       onFenced.run();
     } else {
-      obstacle =
+      blockingReason =
           "%s did not store the new generation: check their processes and disks"
               .formatted(ViewCollection.formatIds(pendingServerIds.stream()));
     }

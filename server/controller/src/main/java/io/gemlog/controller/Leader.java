@@ -191,7 +191,7 @@ final class Leader {
             propose.proposals().stream()
                 .filter(
                     proposal ->
-                        canDecide(proposal) && !isNeedlessFence(propose.proposer(), proposal))
+                        canDecide(proposal) && !isRedundantFence(propose.proposer(), proposal))
                 .flatMap(proposal -> liveness.filterProposal(propose.proposer(), proposal).stream())
                 .flatMap(
                     proposal -> suspensions.filterProposal(propose.proposer(), proposal).stream())
@@ -324,7 +324,7 @@ final class Leader {
   }
 
   /** Only a server for which commits wait may fence a shard whose member still reports. */
-  private boolean isNeedlessFence(Member proposer, Proposal proposal) {
+  private boolean isRedundantFence(Member proposer, Proposal proposal) {
     if (proposal.kind() != Proposal.Kind.FENCE) {
       return false;
     }

@@ -107,7 +107,7 @@ final class ViewCollection {
    * Returns why the latest view may not be adopted, or null. Each later configuration of a shard
    * was installed by a server of the previous one, so all of those must have responded.
    */
-  @Nullable String findObstacle() {
+  @Nullable String findBlockingReason() {
     if (!foreignServerIds.isEmpty()) {
       return "the disks of %s are from another bootstrap than those of the other nodes: stop the nodes that do not belong to this cluster"
           .formatted(formatIds(foreignServerIds.stream()));

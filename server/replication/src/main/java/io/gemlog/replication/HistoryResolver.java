@@ -52,9 +52,9 @@ final class HistoryResolver {
     }
     ShardStorage.Transfer transfer = storage.getTransfer();
     Position copied = transfer == null ? Position.ZERO : transfer.snapshot().position();
-    return recoveries.mayMisjudge(storage.getCommitPosition(), storage.getLastPosition())
-        || recoveries.mayMisjudge(copied, copied)
+    return recoveries.mayClassifyDifferently(storage.getCommitPosition(), storage.getLastPosition())
+        || recoveries.mayClassifyDifferently(copied, copied)
         || context.segments().getRanges(configuration.shard()).stream()
-            .anyMatch(range -> recoveries.mayMisjudge(range.commit(), range.tail()));
+            .anyMatch(range -> recoveries.mayClassifyDifferently(range.commit(), range.tail()));
   }
 }

@@ -22,7 +22,7 @@ final class RemovalSelector {
    * <p>A suspected one is removed only in favor of a healthy server, and only if this server does
    * not seem to be the problem. Everything else waits for the longer timeouts, so that the larger
    * side of a partition wins the compare-and-set. A slow one, or one that is quarantined for a slow
-   * disk, must also be dispensable.
+   * disk, must also be removable.
    */
   static List<Member> selectFailed(ReplicationContext context, ShardConfiguration configuration) {
     Peers peers = context.peers();
@@ -47,7 +47,7 @@ final class RemovalSelector {
       }
     }
     int removableCount =
-        confident ? new WitnessSelector(context, configuration).countDispensableCopies() : 0;
+        confident ? new WitnessSelector(context, configuration).countRemovableCopies() : 0;
     for (Member member : others) {
       if (hasOnlySlowDisk(context, member) && failed.size() < removableCount) {
         failed.add(member);

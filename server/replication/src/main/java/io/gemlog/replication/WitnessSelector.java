@@ -28,7 +28,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
    * each of them, unless the cluster has no spare server; then two copies and {@code min-replicas}
    * must remain.
    */
-  int countDispensableCopies() {
+  int countRemovableCopies() {
     List<Member> available = new ArrayList<>(configuration.getCopySet());
     for (Peer peer : context.peers().getWatchedPeers()) {
       if (!configuration.hasCopyOn(peer.getMember().serverId())

@@ -41,7 +41,7 @@ final class TabSocket {
   private static final int SUSPICION = 9;
 
   private static final int SUSPICION_TIMEOUT_MILLIS = 15;
-  private static final int MAX_PUNCTUAL_BYTES = 4 << 10;
+  private static final int MAX_IN_TRANSIT_BYTES = 4 << 10;
 
   /** A request or a response. Its head has the pseudo-headers. */
   record Message(Map<String, String> head, byte[] body) {
@@ -173,7 +173,7 @@ final class TabSocket {
   }
 
   boolean isBusy() {
-    return lossReason != null || monitor.getBytesInTransit() > MAX_PUNCTUAL_BYTES;
+    return lossReason != null || monitor.getBytesInTransit() > MAX_IN_TRANSIT_BYTES;
   }
 
   boolean isActive() {

@@ -153,7 +153,7 @@ public record RecoveryHistory(
    * otherwise than this abridged one. A merged point excludes too much, and a forgotten branch too
    * little.
    */
-  public boolean mayMisjudge(Position commit, Position tail) {
+  public boolean mayClassifyDifferently(Position commit, Position tail) {
     return omitPointsBefore(tail).excludesPosition(commit)
         || mayRevealLoss(tail)
         || (commit.epoch() > 0 && lineage.hasForgottenEpoch(commit.epoch()));

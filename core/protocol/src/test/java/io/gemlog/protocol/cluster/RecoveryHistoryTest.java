@@ -95,7 +95,7 @@ class RecoveryHistoryTest {
     }
 
     Position commit = new Position(5, 20);
-    assertThat(latest.mayMisjudge(commit, commit)).isTrue();
+    assertThat(latest.mayClassifyDifferently(commit, commit)).isTrue();
     assertThat(whole.omitPointsBefore(commit).admitsPosition(commit)).isTrue();
     assertThat(whole.lineage().containsMark(new HistoryMark(0, 5, 20))).isTrue();
     assertThat(List.of(new Position(3, 11), new Position(5, 71)))

@@ -242,9 +242,9 @@ final class PeerDirectory {
 
     @Override
     public void onMessage(Message message) {
-      if (message instanceof Hello greeting) {
-        remoteHello = greeting;
-        String mismatch = greeting.findVersionMismatch();
+      if (message instanceof Hello receivedHello) {
+        remoteHello = receivedHello;
+        String mismatch = receivedHello.findVersionMismatch();
         if (mismatch != null) {
           logRefusal(mismatch);
           disconnect();

@@ -31,9 +31,9 @@ public final class SplitRules {
             "shard=%d has 1/%d of the names, which is the minimum"
                 .formatted(shard, map.getMaxShardCount()));
       }
-      String obstacle = findObstacle(state, shard);
-      if (obstacle != null) {
-        return AdminResult.ofRetry(obstacle);
+      String blockingReason = findBlockingReason(state, shard);
+      if (blockingReason != null) {
+        return AdminResult.ofRetry(blockingReason);
       }
       publishSplit(state, shard, "an operator asked for it");
     }
@@ -44,13 +44,13 @@ public final class SplitRules {
   static void applyPlan(ClusterState state, List<Command.Split> splits) {
     for (Command.Split split : splits) {
       if (state.getView().getShard(split.shard()).version() == split.expectedVersion()
-          && findObstacle(state, split.shard()) == null) {
+          && findBlockingReason(state, split.shard()) == null) {
         publishSplit(state, split.shard(), split.reason());
       }
     }
   }
 
-  private static @Nullable String findObstacle(ClusterState state, int shard) {
+  private static @Nullable String findBlockingReason(ClusterState state, int shard) {
     ShardConfiguration current = state.getView().getShard(shard);
     if (current.isSealed()) {
       return "shard=%d is sealed: run `gemlog admin accept-loss %d` first".formatted(shard, shard);

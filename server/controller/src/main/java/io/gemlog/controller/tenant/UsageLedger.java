@@ -56,7 +56,8 @@ final class UsageLedger {
   void recordUsage(HashRange range, ShardUsage report) {
     RangeUsage usage = rangesByStart.get(range.start());
     if (report.replacesAll()) {
-      RangeUsage sibling = usage == null || usage.end != range.end() ? carveRange(range) : null;
+      RangeUsage sibling =
+          usage == null || usage.end != range.end() ? splitAncestorRange(range) : null;
       usage = replaceRange(range);
       if (sibling != null) {
         report.quotas().forEach(quota -> subtractUsage(sibling, quota));
@@ -75,7 +76,7 @@ final class UsageLedger {
    * Removes {@code range} from that of the ancestor which contains it. Returns the remainder that
    * keeps the ancestor's usage, or null if no ancestor has reported.
    */
-  private @Nullable RangeUsage carveRange(HashRange range) {
+  private @Nullable RangeUsage splitAncestorRange(HashRange range) {
     Map.Entry<Long, RangeUsage> entry = rangesByStart.floorEntry(range.start());
     if (entry == null || entry.getValue().end <= range.start()) {
       return null;

@@ -19,8 +19,8 @@ final class TimeLimit {
   /** The limit less the monotonic time. */
   private long offsetMillis;
 
-  /** The monotonic time by which the steps so far are paid for. */
-  private long stepsPaidMillis = Long.MIN_VALUE;
+  /** The monotonic time through which the steps so far have used the budget of steps. */
+  private long stepBudgetUsedUntilMillis = Long.MIN_VALUE;
 
   /** Notes that {@code storedMillis}, which is 0 if nothing is stored, is not in the future. */
   void raiseLimit(long storedMillis, long monotonicMillis) {
@@ -37,11 +37,11 @@ final class TimeLimit {
     }
     long stepMillis = wallMillis - monotonicMillis - offsetMillis;
     if (stepMillis > 0 && stepMillis <= MAX_STEP_MILLIS) {
-      long paidMillis =
-          Math.max(stepsPaidMillis, monotonicMillis - MAX_STEP_MILLIS * STEP_RATE_DIVISOR)
+      long usedUntilMillis =
+          Math.max(stepBudgetUsedUntilMillis, monotonicMillis - MAX_STEP_MILLIS * STEP_RATE_DIVISOR)
               + stepMillis * STEP_RATE_DIVISOR;
-      if (paidMillis <= monotonicMillis) {
-        stepsPaidMillis = paidMillis;
+      if (usedUntilMillis <= monotonicMillis) {
+        stepBudgetUsedUntilMillis = usedUntilMillis;
         offsetMillis += stepMillis;
       }
     }

@@ -95,11 +95,11 @@ public final class TransferSource {
       refuseFetch(sender, request);
     } else {
       throttle.submitContinuation(
-          onFinished -> readPage(sender, request, onFinished), () -> isOutrun(request));
+          onFinished -> readPage(sender, request, onFinished), () -> isSlowerThanWrites(request));
     }
   }
 
-  private boolean isOutrun(FetchChanges request) {
+  private boolean isSlowerThanWrites(FetchChanges request) {
     ShardStorage storage = sources.findSource(request.shard(), request.range().throughSequence());
     return storage != null
         && computeLag(request.range(), storage.getCommitSequence()) >= MAX_PACED_LAG;

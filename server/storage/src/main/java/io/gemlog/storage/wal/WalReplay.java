@@ -77,7 +77,7 @@ public final class WalReplay {
       } catch (IOException e) {
         if (!(e instanceof CorruptFileException)
             && !(skipUnreadablePages && unreadableSegments.contains(batch.segment))) {
-          throw addRemedy(e);
+          throw addOperatorHint(e);
         }
         LOG.info("The write-ahead log ends at position={}: {}", position, e.getMessage());
         break;
@@ -95,7 +95,7 @@ public final class WalReplay {
     for (UnreadablePage page : unreadablePages) {
       if (mayContinueLog(page, position, batches)) {
         if (!skipUnreadablePages) {
-          throw addRemedy(
+          throw addOperatorHint(
               new IOException(
                   "cannot read file=%s at offset=%d".formatted(page.segment.name(), page.offset)));
         }
@@ -118,7 +118,7 @@ public final class WalReplay {
         || page.mayStartBatchAfter(last.getValue());
   }
 
-  private static IOException addRemedy(IOException readError) {
+  private static IOException addOperatorHint(IOException readError) {
     return new IOException(
         "%s. If the error lasts, replace the disk, or create the file %s in the data directory to start without the writes from that page on"
             .formatted(readError.getMessage(), DataDirectory.SKIP_UNREADABLE_PAGES),

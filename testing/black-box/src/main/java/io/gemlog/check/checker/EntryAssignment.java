@@ -110,10 +110,14 @@ final class EntryAssignment {
     for (long number = applied.firstEntryNumber();
         number <= applied.getLastEntryNumber();
         number++) {
-      AppliedAppend rival = appendsByEntryNumber.putIfAbsent(number, applied);
-      if (rival != null) {
+      AppliedAppend existing = appendsByEntryNumber.putIfAbsent(number, applied);
+      if (existing != null) {
         log.addViolation(
-            Promise.AGREEMENT, "entryNumber=%d belongs to both %s and %s", number, rival, applied);
+            Promise.AGREEMENT,
+            "entryNumber=%d belongs to both %s and %s",
+            number,
+            existing,
+            applied);
       }
     }
   }

@@ -169,7 +169,9 @@ final class LogUser {
     calls.forEach(this::awaitOutcome);
   }
 
-  /** Most batches have one entry, so that a rival's entry often makes a later condition true. */
+  /**
+   * Most batches have one entry, so that another writer's entry often makes a later condition true.
+   */
   private Request.Append createAppend(long expectedLastEntryNumber, boolean chained) {
     int entryCount = random.nextInt(4) == 0 ? 1 + random.nextInt(MAX_BATCH_SIZE) : 1;
     sentEntryCount += entryCount;

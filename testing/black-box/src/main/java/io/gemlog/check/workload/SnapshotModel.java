@@ -24,10 +24,10 @@ record SnapshotModel(boolean exists, List<SnapshotInfo> snapshots) {
   /** Returns the model after a put of new bytes, or null if that must conflict. */
   @Nullable SnapshotModel putSnapshot(SnapshotInfo added) {
     boolean named = !added.name().isEmpty();
-    Predicate<SnapshotInfo> isRival =
+    Predicate<SnapshotInfo> isCompeting =
         stored -> stored.name().equals(added.name()) && (stored.confirmed() || !added.confirmed());
     if (snapshots.stream()
-        .filter(isRival)
+        .filter(isCompeting)
         .anyMatch(stored -> named || stored.entryNumber() >= added.entryNumber())) {
       return null;
     }

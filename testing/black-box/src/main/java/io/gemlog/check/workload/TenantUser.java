@@ -50,7 +50,7 @@ public final class TenantUser {
   private final Set<String> expectedLogs = new TreeSet<>();
 
   /** The names with a write of unknown outcome. They are neither written nor compared again. */
-  private final Set<String> doubtfulLogs = new TreeSet<>();
+  private final Set<String> logsWithUnknownOutcome = new TreeSet<>();
 
   private int nameCount;
   private boolean deletionInDoubt;
@@ -128,7 +128,7 @@ public final class TenantUser {
           } else if (failure == null) {
             expectedLogs.remove(log);
           } else if (unwrapFailure(failure) instanceof OutcomeUnknownException) {
-            doubtfulLogs.add(log);
+            logsWithUnknownOutcome.add(log);
             names.replaceAll(name -> name.equals(log) ? createName() : name);
           }
         });
@@ -169,8 +169,8 @@ public final class TenantUser {
               Set<String> actual = new TreeSet<>(logs);
               Set<String> expected = new TreeSet<>(expectedLogs);
               actual.removeIf(log -> log.equals(neighbor) && !expected.contains(neighbor));
-              actual.removeAll(doubtfulLogs);
-              expected.removeAll(doubtfulLogs);
+              actual.removeAll(logsWithUnknownOutcome);
+              expected.removeAll(logsWithUnknownOutcome);
               if (!actual.equals(expected)) {
                 throw new AssertionError("found logs=" + actual + ", expected " + expected);
               }

@@ -169,7 +169,7 @@ final class HistoryCheckerTest {
   }
 
   @Test
-  void detectsPipelineThatContinuesARival() {
+  void detectsPipelineThatContinuesAnotherWriter() {
     history.addAppend(1, 1).switchClient();
     history.addOperation(new Append(2, 1, 0, false), new Conflict(1));
     history.addOperation(new Append(3, 1, 1, true), new Acknowledged(2, 2));

@@ -105,7 +105,7 @@ public final class FaultInjector {
       addFault("packet loss", 2, network::losePackets);
       addFault("a bandwidth limit", 1, network::limitBandwidth);
       addFault("connection resets", 4, network::resetConnections);
-      addFault("datagram loss", 1, _ -> network.disturbDatagrams());
+      addFault("datagram loss", 1, _ -> network.injectDatagramFaults());
       addFault("disk stall", 2, disks::stallDisk);
       addFault("slow disk", 2, disks::slowDown);
       addFault("failed sync", 2, disks::failSync);

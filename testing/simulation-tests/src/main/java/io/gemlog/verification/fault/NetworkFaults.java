@@ -100,7 +100,7 @@ record NetworkFaults(FaultContext context, SimulatedNetwork network) {
     }
   }
 
-  void disturbDatagrams() {
+  void injectDatagramFaults() {
     network.setDatagramFaults(context.choices.random().nextDouble(), 0.3);
     context.scheduleRepair(() -> network.setDatagramFaults(0, 0));
   }

@@ -146,10 +146,11 @@ final class EntryHistory {
     }
     append.firstEntryNumber = firstEntryNumber;
     for (long number = firstEntryNumber; number < firstEntryNumber + append.entryCount; number++) {
-      Append rival = appendsByEntryNumber.put(number, append);
-      if (rival != null) {
-        throw (rival.acknowledged ? P1_DURABILITY : P2_AGREEMENT)
-            .createViolation("log=%s entry=%d was %s, and is now %s", name, number, rival, append);
+      Append existing = appendsByEntryNumber.put(number, append);
+      if (existing != null) {
+        throw (existing.acknowledged ? P1_DURABILITY : P2_AGREEMENT)
+            .createViolation(
+                "log=%s entry=%d was %s, and is now %s", name, number, existing, append);
       }
     }
     checkOutcome(append);

@@ -30,10 +30,11 @@ class LogHistoryTest {
 
   @Test
   void detectsOverwrittenAcknowledgedEntry() {
-    Append rival = beginAppend(2, ANY_ENTRY_NUMBER);
+    Append competingAppend = beginAppend(2, ANY_ENTRY_NUMBER);
     acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 1);
 
-    assertViolates(Invariant.P1_DURABILITY, () -> log.observeEntry(createEntry(1, rival)));
+    assertViolates(
+        Invariant.P1_DURABILITY, () -> log.observeEntry(createEntry(1, competingAppend)));
   }
 
   @Test
@@ -46,10 +47,10 @@ class LogHistoryTest {
 
   @Test
   void detectsReadersThatDisagree() {
-    Append rival = beginAppend(2, ANY_ENTRY_NUMBER);
+    Append competingAppend = beginAppend(2, ANY_ENTRY_NUMBER);
     log.observeEntry(createEntry(1, beginAppend(1, ANY_ENTRY_NUMBER)));
 
-    assertViolates(Invariant.P2_AGREEMENT, () -> log.observeEntry(createEntry(1, rival)));
+    assertViolates(Invariant.P2_AGREEMENT, () -> log.observeEntry(createEntry(1, competingAppend)));
   }
 
   @Test
@@ -64,11 +65,11 @@ class LogHistoryTest {
 
   @Test
   void detectsSalvageThatReplacesAnEntry() {
-    Append rival = beginAppend(2, ANY_ENTRY_NUMBER);
+    Append competingAppend = beginAppend(2, ANY_ENTRY_NUMBER);
     acknowledge(beginAppend(1, ANY_ENTRY_NUMBER), 1);
     log.markSalvaged();
 
-    assertViolates(Invariant.P2_AGREEMENT, () -> log.observeEntry(createEntry(1, rival)));
+    assertViolates(Invariant.P2_AGREEMENT, () -> log.observeEntry(createEntry(1, competingAppend)));
   }
 
   @Test
@@ -87,7 +88,7 @@ class LogHistoryTest {
   }
 
   @Test
-  void detectsPipelineThatContinuesAfterRival() {
+  void detectsPipelineThatContinuesAfterAnotherWriter() {
     Append successor = log.beginAppend(1, 1, 8, 1, beginAppend(1, 0));
     acknowledge(beginAppend(2, 0), 1);
 

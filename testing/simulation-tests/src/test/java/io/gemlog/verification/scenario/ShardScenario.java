@@ -73,14 +73,14 @@ public abstract class ShardScenario extends SingleShardScenario {
   /** Powers the primary off, and lets only {@code successor} propose itself. */
   public final void failOver(ClusterNode successor) {
     ClusterNode failed = getMembers().getFirst();
-    var rivals =
+    var competingProposals =
         messages
             .select(Propose.class)
             .where(propose -> propose.proposer().serverId() != successor.getId())
             .drop();
     powerOff(failed);
     waitUntil(() -> getMembers().getFirst().equals(successor));
-    rivals.stopDropping();
+    competingProposals.stopDropping();
   }
 
   /** Keeps the boundaries of new epochs from the controllers. */

@@ -42,10 +42,10 @@ final class PartitionLayout {
     int count = settings.get(NodeSettings.PARTITIONS);
     // A higher count moves replicas and cannot be undone, so an existing server needs the setting.
     if (settings.isAutomatic(NodeSettings.PARTITIONS) && !DiskStorage.isFormatted(directory)) {
-      long affordableCount =
+      long supportedCount =
           Math.min(
               (long) (coreCount / CORES_PER_PARTITION), heapBytes / MIN_HEAP_BYTES_PER_PARTITION);
-      count = Math.clamp(affordableCount, 1, Math.min(maxCount, MAX_AUTOMATIC_COUNT));
+      count = Math.clamp(supportedCount, 1, Math.min(maxCount, MAX_AUTOMATIC_COUNT));
     }
     checkArgument(
         count <= maxCount,

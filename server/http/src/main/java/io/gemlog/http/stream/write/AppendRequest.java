@@ -128,7 +128,8 @@ public sealed class AppendRequest extends WriteRequest permits YjsAppendRequest 
       precondition.checkSlice(
           client, conflict.getSlice(), _ -> handleVerdict(conflict.getVerdict()), this::start);
     } else if (StreamErrors.isUnexplainedConflict(failure) && !order.isEmpty()) {
-      // A later read could show the effect of this append through another server, as a rival's.
+      // A later read could show the effect of this append through another server, as another
+      // writer's.
       countAttempt();
       start();
     } else {

@@ -17,7 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class OneWayCutsScenarioTest extends ShardScenario {
   private final List<ClusterNode> spares = listSpareServers();
   private final List<Integer> copyCounts = new ArrayList<>();
-  private final MessageScript.Selection<Propose> rivalProposals =
+  private final MessageScript.Selection<Propose> competingProposals =
       messages
           .select(Propose.class)
           .where(propose -> propose.proposer().serverId() != primary.getId())
@@ -89,7 +89,7 @@ final class OneWayCutsScenarioTest extends ShardScenario {
   private void assertAllCopiesAreKept() {
     var append = client.append(LOG, encode("b"));
     runFor(ofSeconds(1));
-    rivalProposals.stopDropping();
+    competingProposals.stopDropping();
     runFor(ofSeconds(8));
 
     assertThat(awaitResult(append).copyCount()).isEqualTo(3);

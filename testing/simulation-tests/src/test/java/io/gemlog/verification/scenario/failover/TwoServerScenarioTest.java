@@ -10,7 +10,7 @@ import io.gemlog.verification.scenario.SingleShardScenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Of two servers, the survivor has no rivals that could keep more copies. */
+/** Of two servers, the survivor has no competing proposers that could keep more copies. */
 final class TwoServerScenarioTest extends SingleShardScenario {
   TwoServerScenarioTest() {
     super(/* serverCount= */ 2, SERVER_SETTINGS);

@@ -87,13 +87,13 @@ final class ReadAndRetryScenarioTest extends ShardScenario {
     writer.machine().crash();
 
     var read = reader.client().read(LOG, 2, 1);
-    var rival = reader.client().appendIf(LOG, 1, encode("r"));
-    assertPending(read, rival);
+    var competingAppend = reader.client().appendIf(LOG, 1, encode("r"));
+    assertPending(read, competingAppend);
     append("y");
     network.healAllLinks();
 
     assertThat(decode(awaitResult(read).entries())).containsExactly("y");
-    assertFails(rival, ConflictException.class);
+    assertFails(competingAppend, ConflictException.class);
     waitUntil(() -> delivered.size() == 2);
     assertThat(decode(delivered)).containsExactly("a", "y");
   }
