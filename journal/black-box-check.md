@@ -30,7 +30,7 @@ Each promise has a violating history in `HistoryCheckerTest`. For the power loss
 
 ## Runs
 
-Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines were 5 servers with 2 cores, three of which also ran a controller, and a client with 6. [The manual](../docs/verification.md) has the latest runs.
+Local runs used 5 servers and 3 controllers on 14 cores that other work kept busy. The separate machines were 5 servers with 2 cores, three of which also ran a controller, and a client with 6.
 
 | Commit | Where | Faults | Operations | Writes hit per fault | Result |
 |---|---|---|---|---|---|

@@ -59,3 +59,7 @@ On two 8-vCPU VMs, the long document took 59 and 60 ms, against 82 ms at 837d207
 | Blocks of 8 KiB | 23 instead of 32 KB per read. Open p99 of 19 against 53 ms on one VM, and 12.5 against 9.5 on the other. Directories double. |
 | Direct I/O for small reads | 42 to 49 µs of CPU per open instead of 51 to 61, but every repeated read would reach the disk |
 | Waiting for flushes again, unless a merge is urgent | No gain for [the tail of appends](storage-cost.md#the-tail-of-appends), in runs that removals disturbed |
+
+## The benchmark
+
+Two programs among the module's test classes measure one storage on a real disk. `StorageBenchmark DIRECTORY RECORDS` times appends, a restart and a long read. `ColdOpenBenchmark DIRECTORY SESSIONS SECONDS` reads random documents of 10 KiB, each written in that many sessions across 2 GiB. With a 512 MiB heap on two cores of an AMD EPYC VM, and once the reads have caused a merge, it opens 23,000 to 30,000 a second, with 1.0 file reads and 51 to 69 µs of CPU each.

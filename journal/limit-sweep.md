@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [memory budget](../docs/memory.md) was tested with the loads that had motivated it. `LimitSweepTest` instead sends every request type at its largest size, count and rate: 76 probes, each against three new servers and a controller with `-XX:MaxRAM=512m`, followed by a crash and a restart. A baseline client meanwhile appends to, reads and follows other logs. Its latency below is the longest round of those steps.
+The [memory budget](../docs/capacity.md) was tested with the loads that had motivated it. `LimitSweepTest` instead sends every request type at its largest size, count and rate: 76 probes, each against three new servers and a controller with `-XX:MaxRAM=512m`, followed by a crash and a restart. A baseline client meanwhile appends to, reads and follows other logs. Its latency below is the longest round of those steps.
 
 Every figure is from one run unless it says otherwise, on a 32-vCPU VM with a load average of 30 to 65 and a shared disk. The first runs also had up to twelve clusters on eight cores, so compare outcomes, not latencies.
 

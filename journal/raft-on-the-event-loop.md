@@ -19,3 +19,16 @@ Failover after a silent death, in simulated time over 30 seeds: 26 took 360 or 3
 ## A wrong guess
 
 The first placement was meant to run on the loop like every other planning round. It took 151 to 243 ms for 16,384 shards on 400 to 1,000 servers, too close to the election timeout, so it runs on a worker.
+
+## Measurements of the controllers
+
+| Figure | Value | Conditions |
+|---|---|---|
+| Silent leader death until the next decision | 342 ms median, 443 ms worst | Simulated time, 3 controllers, 30 seeds |
+| One decision with three controllers; with two | 1.5 ms; 2.3 ms | Medians of the same, with syncs of 0.1 to 1 ms |
+| Deciding and publishing 15,000 proposals | 76 to 146 ms | Wall time of a simulation: 2 controllers and 3 followers of the view on one thread, no real disk or network |
+| Peers of a server in a new cluster | 16 to 19 with one zone, 10 with three equal ones | 50 to 1,000 simulated servers; 48 processes |
+| Copies when 4 servers join 400, with 16,384 shards | 440 to 540 | The bounds that the test checks |
+| One planning round at that size | 21 to 23 ms | Wall time. While nothing changes, it runs every 8 s. |
+
+The scenarios are those of `ControllerTest` and `PlannerTest` (`./mvnw -pl server/controller -am test`). Wall times are from a shared 32-core machine.

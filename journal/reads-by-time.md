@@ -22,7 +22,7 @@ Runs are searched oldest first. A log that was idle between the time and its nex
 
 Old runs have no bounds. Rewriting all of them at the upgrade would tax clusters that never search, so a search that scans 256 KiB of one has it rewritten. In a million entries of 256 bytes from 0.2.0, the first 60 searches took up to 2.0 s, and those 40 s later 1.05 ms at the median.
 
-**The wrong guess** was that the search would be the slow part. The first measurement gave 26 ms by time, but also 22 ms by entry number: a read walked the log's whole chain of changes in memory, twice. A log with over a 128th of a buffer's rows now bisects them by hash. The medians fell to 0.7 and 0.5 ms, in one run each on a busy machine. [The manual](../docs/reads.md#cost) has all figures.
+**The wrong guess** was that the search would be the slow part. The first measurement gave 26 ms by time, but also 22 ms by entry number: a read walked the log's whole chain of changes in memory, twice. A log with over a 128th of a buffer's rows now bisects them by hash. The medians fell to 0.7 and 0.5 ms, in one run each on a busy machine.
 
 Left as it is: a backward page above 64 KiB starts a read-ahead that nobody uses.
 
@@ -38,3 +38,14 @@ Left as it is: a backward page above 64 KiB starts a read-ahead that nobody uses
 The shard's bound travels with its client sessions, so checkpoints and transfers carry it.
 
 `gemlog verify` used to prove that its clock faults worked by finding entries stamped 600 s ahead. They are now stamped right, and its test asserts that instead.
+
+## Measurements
+
+Milliseconds for 50 entries at a random position among a million, each appended alone, one read at a time. Three servers with heaps of 1.5 GiB, their controllers and the client shared 8 of a VM's 32 vCPUs, at a load average of 45 from other work. Each cell has the p50 and p99 of 2,000 reads.
+
+| Entries | Java, by number | Java, `since` | HTTP, `last` and `before` | HTTP, `since` |
+|---|---|---|---|---|
+| 27 bytes, just written | 0.5, 5.4 | 0.7, 8.2 | 1.0, 6.5 | 1.3, 8.9 |
+| 27 bytes, after a restart | 0.3, 5.3 | 0.8, 7.7 | 1.0, 7.5 | 1.4, 7.0 |
+| 256 bytes, just written | 0.4, 3.3 | 0.6, 4.1 | 1.1, 8.2 | 1.2, 5.6 |
+| 256 bytes, after a restart | 0.3, 0.9 | 0.4, 1.2 | 0.9, 1.8 | 1.1, 2.7 |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A slow server delayed saves for 3 s or more, and a primary or a controllers' leader with a wrong MTU stayed in office. Each server guessed from its own links who was at fault, gossiped the guess, and sampled packet loss with extra heartbeats. Four known issues were wrong guesses or their cost. [The manual](../docs/failure-detection.md#slowness) has the new rules.
+A slow server delayed saves for 3 s or more, and a primary or a controllers' leader with a wrong MTU stayed in office. Each server guessed from its own links who was at fault, gossiped the guess, and sampled packet loss with extra heartbeats. Four known issues were wrong guesses or their cost. The new [rules](#the-rules) are at the end.
 
 ## Options
 
@@ -46,3 +46,16 @@ With packets dropped by the kernel, on five servers on a busy machine, one run e
 - With a spare server, one that loses 1% of its packets can be exchanged. It used to stay.
 - An idle cluster of three notices a loss of 5% some seconds later, since only probes show it.
 - A delay below 40 ms is still tolerated.
+
+## The rules
+
+Overdue time accumulates, other time subtracts at a tenth of that rate, and 10 punctual seconds clear it. A server that pauses for 150 ms every 2 s thus accumulates nothing.
+
+The leader finds a server *slow* if all of these hold:
+
+- Most of its peers have accumulated an eighth of `slow-peer-timeout` (3 s). If the other links are never late, two such peers suffice while most have some overdue time.
+- One peer has accumulated all of the timeout. With a spare server that is not needed, for one server in eight, and not within 2 s of another's suspension.
+- Its links were recently overdue for four times as long as those between the other servers, and for a second more if over a fifth of those are late too.
+- Fewer than half of the servers are late. Overload and loss on all links therefore make nobody slow, though a long stall can still be [silence](suspension-on-silence.md).
+
+The verdict ends when most peers have no overdue time left, or the other links are half as late. A slow member stays if the shard already lacks a slow member, or if no healthy server can replace it. Only in a cluster of three is it removed anyway, and writes have two copies until it returns. In a larger cluster, a slow server becomes a witness when no other can, unless its disk stalls.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A paused server cost a save the whole failure timeout: 573 ms. [The reversible swap](reversible-swap.md) had a model, and [its timeline](measured-failover.md) had shown that silence is a better signal than a late acknowledgment. [The manual](../docs/failure-detection.md#silence) has the rules that were built.
+A paused server cost a save the whole failure timeout: 573 ms. [The reversible swap](reversible-swap.md) had a model, and [its timeline](measured-failover.md) had shown that silence is a better signal than a late acknowledgment. The [rules](#the-rules) that were built are at the end.
 
 ## The decision
 
@@ -30,3 +30,19 @@ The last two rows are `gemline` with 300,000 logs on six servers of two cores, o
 ## The miss
 
 The target of 50 ms is met in the simulator, and not under `gemline`. No threshold below the collector's pauses is safe, and those reach 50 to 99 ms under load. Shorter pauses must come first. A rising load also still outruns the learned threshold, as those warm-ups show.
+
+## The rules
+
+The threshold is the greatest of these:
+
+| Threshold | Decay |
+|---|---|
+| `min-suspension-timeout`, 15 ms | |
+| Half of `failure-timeout`, if the peer has announced that its garbage collector will stop it within 120 ms. Such a silence raises no other threshold. | Ends after 60 ms |
+| Twice the longest silence that this peer, or half of the peers, has survived. A new process starts at 200 ms. | Halves in 3 s |
+| 1.3 times the longest silence that any peer has survived; each silence raises it by at most half | Halves in 10 s |
+| Six times the mean [delay](slowness-at-the-leader.md) of the peers, which rises with the load | Within a second |
+| Three times the greatest of those, after any suspension | Ends after 2 s |
+| 1.5 times the silence of a suspended server that then responded; each such case at most triples it | Halves in 10 s, and sooner with more than 8 servers |
+
+The leader probes the reported server. It *suspends* one that two peers report and that does not answer, or that one peer reports and that leaves the probe unanswered for the threshold. A server that answers is suspended only if most of its peers have missed it for twice the threshold. If over a third of the servers are reported, none is suspended.

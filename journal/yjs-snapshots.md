@@ -36,3 +36,14 @@ Anyone with `append` can store any bytes. A foreign format or an exception makes
 
 - A trim was taken for a gap whenever it passed the entry from which an editor had loaded. The old snapshot entry told every editor that the trim was harmless, and nothing does now. Editors reloaded after each trim, and one with 12 MB to send never finished, because the emptied log looked deleted before each append. An editor now asks for the snapshots before it reloads.
 - A snapshot from an editor with `gc: true` lacks deleted content, which a version viewer with `gc: false` would have got from the log. A flag in the snapshot sends that viewer to the log.
+
+## Against the log alone
+
+Chromium opens the `automerge-paper` [trace](https://github.com/josephg/editing-traces), with one entry for each of its 259,778 edits, in these times. Each run is a new tab, from the client's creation to the text. Three servers and the browser had 12 of a VM's 32 vCPUs, whose others were saturated. The command is `npm run bench:open -- TRACE.json.gz`.
+
+| Opens from | Median of 5, ms | Range |
+|---|--:|--:|
+| The log alone | 5,259 | 4,567 to 5,678 |
+| A snapshot of 160 kB | 121 | 105 to 202 |
+| That and 300 entries | 183 | 176 to 200 |
+| That and 580 entries, the most that a typing editor leaves | 173 | 171 to 195 |

@@ -57,6 +57,21 @@ test("the manual's example saves its edit, and then exits", async () => {
   expect(await readStoredText("notes/docs/plan")).toBe("hello");
 });
 
+test("the cookbook's recipes run in order", async () => {
+  const cookbook = await readFile("docs/cookbook.md", "utf8");
+  const recipes = [...cookbook.matchAll(/```js\n(.*?)```/gs)]
+    .map((block) => block[1])
+    .join("")
+    .replace(/urls: \[.*?\]/s, `urls: ["${url}"]`);
+  const { stdout } = await promisify(execFile)(process.execPath, [
+    "--input-type=module",
+    "--eval",
+    `${recipes} provider.destroy(); client.close();`,
+  ]);
+  expect(stdout).toBe("v1 First draft\nhello\n");
+  expect(await readStoredText("docs/plan-copy")).toBe("First draft");
+});
+
 test("events follow a connection, an edit and a disconnection", async () => {
   const { provider, saveText } = openEditor(openClient(url), "events");
   const events: unknown[] = [];

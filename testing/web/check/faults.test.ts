@@ -1,4 +1,4 @@
-/** Checks the promises of the client and its Yjs provider under faults. See docs/verification.md. */
+/** Checks the promises of the client and its Yjs provider under faults. See docs/testing.md. */
 
 import { mkdtempSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";

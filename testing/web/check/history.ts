@@ -4,7 +4,10 @@ import type * as client from "@gemlog/client";
 
 export type StartPosition = Exclude<client.StartPosition, { cursor: string }>;
 
-/** The promises, as docs/verification.md names them. */
+/**
+ * The promises of `Promise.java`, and two of the Yjs provider. SAVE_STATE: a new document has every
+ * edit that was reported as saved. CONVERGENCE: editors and new documents are equal at the end.
+ */
 export type PromiseName =
   | "AGREEMENT"
   | "AT_MOST_ONCE"

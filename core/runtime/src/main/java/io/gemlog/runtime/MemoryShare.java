@@ -5,7 +5,7 @@ import java.util.function.Function;
 /**
  * The parts of a node's one memory budget. Every cache, queue and buffer that a client or a peer
  * can fill takes its limit from a share. A share's minimum admits a message of the largest legal
- * size. See docs/memory.md.
+ * size. See docs/capacity.md.
  */
 public enum MemoryShare {
   /** Uncommitted records in every role, and committed changes until they are flushed. */
