@@ -85,8 +85,11 @@ final class BlockedShardSearch {
     if (shard.hasFenceState(Fence.State.UNCONFIRMED)) {
       return new BlockedShard(
           shard.shard(),
-          incompleteReasons.get(shard.shard())
-              + ": confirm that it was not restored to an earlier state, or else salvage the shard",
+          (shard.mayBeSuperseded()
+                  ? "a server that the forced recovery declared lost may have continued the shard: confirm that the surviving disks missed no append and were not restored to an earlier state"
+                  : incompleteReasons.get(shard.shard())
+                      + ": confirm that it was not restored to an earlier state")
+              + ", or else salvage the shard",
           "gemlog admin reopen " + shard.shard());
     }
     if (!shard.isFenced() && shard.members().stream().anyMatch(runningMembers::contains)) {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.simulation.Simulation;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.fault.LossBudget;
@@ -18,7 +20,8 @@ import java.util.Set;
 
 /**
  * Checks that a shard asks for {@code admin reopen} only if one of its disks has survived a reboot,
- * and another one or its floor is lost. It runs whenever the view has advanced.
+ * and another one or its floor is lost; or if a forced recovery has declared one of its servers
+ * lost. It runs whenever the view has advanced.
  */
 final class ConfirmationAudit {
   private final Simulation simulation;
@@ -27,6 +30,7 @@ final class ConfirmationAudit {
   private final Map<Member, Long> registrationNanos = new HashMap<>();
   private final Set<Member> rebootedMembers = new HashSet<>();
 
+  private final Set<Integer> namedLostServerIds = new HashSet<>();
   private final Map<Integer, Long> unconfirmedEpochsByShard = new HashMap<>();
 
   ConfirmationAudit(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
@@ -34,6 +38,14 @@ final class ConfirmationAudit {
     this.cluster = cluster;
     this.budget = budget;
     cluster.getMonitor().addListener(this::checkShards);
+    simulation
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof ForceRecovery request) {
+                namedLostServerIds.addAll(request.lostServerIds());
+              }
+            });
   }
 
   private void checkShards() {
@@ -52,9 +64,13 @@ final class ConfirmationAudit {
       if (shard.hasFenceState(Fence.State.UNCONFIRMED)) {
         unconfirmedEpochsByShard.put(shard.shard(), shard.epoch());
         SELF_RECOVERY.check(
-            copies.stream().anyMatch(rebootedMembers::contains)
-                && (copies.stream().anyMatch(budget::isLost)
-                    || !requireNonNull(shard.fence()).floorExact()),
+            shard.mayBeSuperseded()
+                ? shard.getServerIds().stream()
+                    .map(Partitions::getServerId)
+                    .anyMatch(namedLostServerIds::contains)
+                : copies.stream().anyMatch(rebootedMembers::contains)
+                    && (copies.stream().anyMatch(budget::isLost)
+                        || !requireNonNull(shard.fence()).floorExact()),
             "%s needs no confirmation",
             shard);
       }

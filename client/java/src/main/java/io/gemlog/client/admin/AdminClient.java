@@ -250,8 +250,9 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Confirms that the last disk of a shard, whose machine has rebooted, was not restored to an
-   * earlier state. It is refused unless the status advises it.
+   * Confirms that the surviving disks of a shard were not restored to an earlier state, and missed
+   * no append to a server that a forced recovery declared lost. It is refused unless the status
+   * advises it.
    */
   public CompletableFuture<String> reopen(int shard) {
     return runShardCommand(shard, (view, current) -> new Reopen(shard, current.version()));
@@ -383,7 +384,10 @@ public final class AdminClient implements AutoCloseable {
     return forceRecovery(List.of());
   }
 
-  /** Does the same without the stopped {@code lostServerIds}, and declares their disks lost. */
+  /**
+   * Does the same without the stopped {@code lostServerIds}, and declares their disks lost. Their
+   * shards then wait for {@link #reopen} or {@link #salvage}.
+   */
   public CompletableFuture<String> forceRecovery(List<Integer> lostServerIds) {
     lostServerIds.forEach(id -> checkArgument(id >= 0, "serverId=%d must not be negative", id));
     return runCommand(new ForceRecovery(List.copyOf(lostServerIds)));

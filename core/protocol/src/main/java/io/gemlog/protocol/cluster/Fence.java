@@ -13,6 +13,8 @@ import java.util.List;
  * @param floorExact false if a recovery of the controllers may have lost a higher floor
  * @param floorOutdated true if a reboot of the controllers may have, so that a recovery must hear
  *     the sole member
+ * @param mayBeSuperseded true if a forced recovery has declared a server of the shard lost, which
+ *     may have committed records in a configuration that no other node knows
  * @param boundaries while salvaging, those since the shard last had only members as holders
  */
 public record Fence(
@@ -21,6 +23,7 @@ public record Fence(
     Position raisedFloor,
     boolean floorExact,
     boolean floorOutdated,
+    boolean mayBeSuperseded,
     List<EpochBoundary> boundaries) {
   /** How far the recovery has come. The order is part of the wire format. */
   public enum State {
@@ -30,9 +33,12 @@ public record Fence(
     INCOMPLETE,
     /** An operator has decided that the shard reopens with its logs sealed. This is final. */
     SALVAGING,
-    /** Like {@code INCOMPLETE}, but a replica is complete unless one disk was rolled back. */
+    /**
+     * Like {@code INCOMPLETE}, but a replica is complete unless one disk was rolled back, or the
+     * configuration was superseded.
+     */
     UNCONFIRMED,
-    /** An operator has confirmed that no disk was rolled back. */
+    /** An operator has ruled out both. */
     CONFIRMED;
 
     /** Returns whether a recovering server may move the fence from this state to {@code next}. */
@@ -47,7 +53,8 @@ public record Fence(
     raisedFloor.writeTo(writer);
     writer.writeBoolean(floorExact);
     if (writer.getVersion() >= 3) {
-      writer.writeBoolean(floorOutdated).writeList(boundaries, EpochBoundary::writeTo);
+      writer.writeBoolean(floorOutdated).writeBoolean(mayBeSuperseded);
+      writer.writeList(boundaries, EpochBoundary::writeTo);
     }
   }
 
@@ -57,6 +64,7 @@ public record Fence(
         Position.readFrom(reader),
         Position.readFrom(reader),
         reader.readBoolean(),
+        reader.getVersion() >= 3 && reader.readBoolean(),
         reader.getVersion() >= 3 && reader.readBoolean(),
         EpochBoundary.readList(reader));
   }

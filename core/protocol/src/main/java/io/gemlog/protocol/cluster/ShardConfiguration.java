@@ -147,6 +147,11 @@ public record ShardConfiguration(
     return fence != null && fence.state() == state;
   }
 
+  /** Returns whether the shard is fenced, and {@link Fence#mayBeSuperseded}. */
+  public boolean mayBeSuperseded() {
+    return fence != null && fence.mayBeSuperseded();
+  }
+
   public Member getPrimary() {
     return members.get(0);
   }

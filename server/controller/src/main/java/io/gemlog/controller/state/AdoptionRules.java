@@ -2,9 +2,11 @@ package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The rules for the shards of a view that a forced recovery has adopted. */
 public final class AdoptionRules {
@@ -13,11 +15,18 @@ public final class AdoptionRules {
 
   /**
    * Declares {@code lostServerIds} lost, and fences each shard that has a server outside {@code
-   * runningServerIds}. Such a server may have acted on a configuration that it did not store.
+   * runningServerIds}. Such a server may have acted on a configuration that it did not store. A
+   * lost one has not even shown those that it stored, so its shards also wait for an operator.
    */
   public static void fenceUncertainShards(
       ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
     ClusterView view = state.getView();
+    Set<Integer> newlyLostIds =
+        lostServerIds.stream()
+            .map(view::getServer)
+            .filter(server -> server.hasDiskOf(server.toMember()))
+            .map(ServerInfo::id)
+            .collect(Collectors.toSet());
     lostServerIds.forEach(id -> OperatorRules.declarePartitionLost(state, view.getServer(id)));
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardConfiguration adopted = view.getShard(shard);
@@ -28,16 +37,22 @@ public final class AdoptionRules {
         details.floor = fence.floor();
       }
       if (runningServerIds.containsAll(adopted.getServerIds())) {
-        details.floorExact = adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
+        details.floorExact =
+            !adopted.mayBeSuperseded()
+                && adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
         // A confirmation may date from before a lost recovery.
         Fence.State fenceState =
             fence == null || fence.state() == Fence.State.CONFIRMED
                 ? Fence.State.RECOVERING
                 : fence.state();
+        boolean mayBeSuperseded =
+            adopted.mayBeSuperseded()
+                || adopted.getServerIds().stream().anyMatch(newlyLostIds::contains);
         state.publishChange(
             adopted.withFenceAfter(
-                ShardConfiguration.LOST_VERSION_LIMIT, details.createFence(fenceState)),
+                ShardConfiguration.LOST_VERSION_LIMIT,
+                details.createFence(fenceState, mayBeSuperseded)),
             "fenced by a forced recovery");
       }
     }

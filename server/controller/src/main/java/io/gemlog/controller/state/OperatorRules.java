@@ -109,6 +109,12 @@ public final class OperatorRules {
 
   static AdminResult salvageShard(ClusterState state, Salvage request, boolean damaged) {
     ShardConfiguration current = state.findShard(request.shard());
+    AdminResult reopening =
+        AdminResult.ofDone("shard=" + request.shard() + " reopens with its logs sealed");
+    // A command may be repeated after a timeout or a lost reply, although it took effect.
+    if (current != null && current.hasFenceState(Fence.State.SALVAGING)) {
+      return reopening;
+    }
     if (current == null || current.version() != request.expectedVersion()) {
       return refuseOutdatedRequest(request.shard(), request.expectedVersion());
     }
@@ -117,17 +123,19 @@ public final class OperatorRules {
         && !current.hasFenceState(Fence.State.UNCONFIRMED)
         && findSalvageReason(state.getView(), current, state.getIncompleteReason(current.shard()))
             == null) {
+      if (current.isSealed() && !current.isFenced()) {
+        return AdminResult.ofDone(
+            "shard=" + current.shard() + " is already salvaged, and its logs are sealed");
+      }
       return AdminResult.ofRefusal(
           "shard=%d needs no salvage while %s may recover it: start them, or declare their disks lost"
               .formatted(
                   current.shard(),
                   current.getHolders().stream().map(ServerInfo::formatId).distinct().toList()));
     }
-    state.publishChange(
-        current.withFence(
-            state.getShardDetails(current.shard()).createFence(Fence.State.SALVAGING)),
-        "an operator asked for a salvage");
-    return AdminResult.ofDone("shard=" + current.shard() + " reopens with its logs sealed");
+    ShardRules.publishFence(
+        state, current, Fence.State.SALVAGING, "an operator asked for a salvage");
+    return reopening;
   }
 
   static AdminResult reopenShard(ClusterState state, Reopen request) {
@@ -139,12 +147,13 @@ public final class OperatorRules {
       return AdminResult.ofRefusal(
           "shard="
               + current.shard()
-              + " is not waiting for a confirmation of its last disk: check its status");
+              + " is not waiting for a confirmation of its disks: check its status");
     }
-    state.publishChange(
-        current.withFence(
-            state.getShardDetails(current.shard()).createFence(Fence.State.CONFIRMED)),
-        "an operator confirmed that no disk was rolled back");
+    ShardRules.publishFence(
+        state,
+        current,
+        Fence.State.CONFIRMED,
+        "an operator confirmed that the surviving disks are complete");
     return AdminResult.ofDone("shard=" + current.shard() + " reopens from its surviving disks");
   }
 

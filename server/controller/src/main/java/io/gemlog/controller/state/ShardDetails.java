@@ -34,13 +34,14 @@ final class ShardDetails {
   /** Those since the shard last had only members as holders, oldest first. */
   List<EpochBoundary> boundaries = List.of();
 
-  Fence createFence(Fence.State state) {
+  Fence createFence(Fence.State state, boolean mayBeSuperseded) {
     return new Fence(
         state,
         floor,
         raisedFloor,
         floorExact,
         floorOutdated,
+        mayBeSuperseded,
         state == Fence.State.SALVAGING ? boundaries : List.of());
   }
 

@@ -44,19 +44,23 @@ final class ShardRules {
     ShardDetails details = state.getShardDetails(current.shard());
     switch (proposal.kind()) {
       case FENCE ->
-          state.publishChange(
-              current.withFence(details.createFence(Fence.State.RECOVERING)),
-              "fenced: " + proposal.reason());
+          publishFence(state, current, Fence.State.RECOVERING, "fenced: " + proposal.reason());
       case INCOMPLETE, UNCONFIRMED -> {
         LOG.warn(
             "The recovery of shard={} needs an operator: {}", current.shard(), proposal.reason());
         details.incompleteReason = proposal.reason();
-        state.publishChange(
-            current.withFence(details.createFence(proposal.kind().getReportedState())),
-            proposal.reason());
+        publishFence(state, current, proposal.kind().getReportedState(), proposal.reason());
       }
       default -> decideMembers(state, current, proposer, proposal);
     }
+  }
+
+  /** Fences the shard, or moves its fence to {@code fenceState}. */
+  static void publishFence(
+      ClusterState state, ShardConfiguration current, Fence.State fenceState, String reason) {
+    ShardDetails details = state.getShardDetails(current.shard());
+    state.publishChange(
+        current.withFence(details.createFence(fenceState, current.mayBeSuperseded())), reason);
   }
 
   /**

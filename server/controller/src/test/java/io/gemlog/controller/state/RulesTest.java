@@ -238,6 +238,7 @@ class RulesTest {
                 new Position(1, 20),
                 true,
                 false,
+                false,
                 List.of()));
   }
 

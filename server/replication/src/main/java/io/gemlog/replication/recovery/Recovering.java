@@ -169,11 +169,12 @@ public final class Recovering implements ReplicaRole {
     if (isLatestConfiguration ? !proof.hasAwaitedResponder() : !hasAllResponses(proof)) {
       return;
     }
+    boolean confirmed = configuration.hasFenceState(Fence.State.CONFIRMED);
     boolean proven =
         proof.isCertain()
             || proof.isBestPossible()
             || (proof.hasTwoBounds() && waitedNanos >= context.settings().coldRecoveryWaitNanos())
-            || (proof.isPlausible() && configuration.hasFenceState(Fence.State.CONFIRMED));
+            || (proof.isPlausible() && confirmed);
     if (!isLatestConfiguration && proof.getRequiredTail().equals(Position.ZERO)) {
       reportIfIncomplete(
           proof, "none of its servers has a replica: it may have moved before the forced recovery");
@@ -183,6 +184,9 @@ public final class Recovering implements ReplicaRole {
       if (!tryExtendReplica(proof)) {
         reportIfIncomplete(proof, "no disk has the record after " + storage.getLastPosition());
       }
+    } else if (configuration.mayBeSuperseded() && !confirmed) {
+      reportToOperator(
+          proof, Proposal.Kind.UNCONFIRMED, "the forced recovery may lack a later configuration");
     } else if (proven) {
       boolean leavesNothingOut =
           (isLatestConfiguration && proof.isCertain())

@@ -41,7 +41,8 @@ class CompletenessProofTest {
   private List<Member> members = listMembers(1, 2, 3);
   private List<Member> witnesses = List.of();
   private RecoveryHistory recoveries = RecoveryHistory.EMPTY;
-  private Fence fence = new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true, false, List.of());
+  private Fence fence =
+      new Fence(Fence.State.RECOVERING, FLOOR, FLOOR, true, false, false, List.of());
 
   @Test
   void uncleanRestartNeedsASecondTrustedTail() {
@@ -171,6 +172,7 @@ class CompletenessProofTest {
             new Position(1, raisedSequence),
             floorExact,
             false,
+            false,
             List.of());
     addReplacedDisk(1);
     addInventory(2, CommitBound.NONE, sequence);
@@ -205,6 +207,7 @@ class CompletenessProofTest {
             FLOOR,
             Position.ZERO,
             /* floorExact= */ false,
+            false,
             false,
             List.of());
     addReplacedDisk(1);

@@ -218,8 +218,9 @@ public final class AdminCommand {
       confirmation.confirmConsequence(
           streams,
           "The reachable controllers form a new group from the newest state that they and the"
-              + " servers hold. If the missing controllers still run, or a newer state exists only"
-              + " on servers named in --lost, acknowledged entries can be lost.");
+              + " servers hold. If the missing controllers still run, acknowledged entries can be"
+              + " lost. The shards of servers named in --lost then wait for 'admin reopen' or"
+              + " 'admin salvage'.");
     }
 
     @Override

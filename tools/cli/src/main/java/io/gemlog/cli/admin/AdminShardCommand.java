@@ -124,12 +124,11 @@ abstract class AdminShardCommand extends AdminCommand.ChangeCommand {
 
   @Command(
       name = "reopen",
-      description =
-          "Reopen a shard from its last disk, which was not restored to an earlier state.")
+      description = "Reopen a shard from its surviving disks, which have every acknowledged entry.")
   static final class ReopenCommand extends AdminShardCommand {
     @Override
     String describeConsequence() {
-      return "reopens from its last disk. If that disk was restored from a snapshot or has lost synced writes, acknowledged entries are lost unnoticed and their numbers are reused: run 'admin salvage' instead. This cannot be undone, so first put back every disk that still exists.";
+      return "reopens from its surviving disks. If they were restored from a snapshot, have lost synced writes, or missed appends to a server that 'force-recovery --lost' named, acknowledged entries are lost unnoticed and their numbers are reused: run 'admin salvage' instead. This cannot be undone, so first put back every disk that still exists.";
     }
 
     @Override
@@ -150,7 +149,7 @@ abstract class AdminShardCommand extends AdminCommand.ChangeCommand {
     @Option(
         names = "--restored",
         description =
-            "With --all, also the shards for which the status names 'admin reopen', since their last disk was restored to an earlier state.")
+            "With --all, also the shards for which the status names 'admin reopen', since their surviving disks were restored to an earlier state or may have missed appends.")
     private boolean restored;
 
     @Override

@@ -15,7 +15,7 @@ import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
-import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.DirectoryStream;
@@ -33,6 +33,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Timeout(240)
 final class UnconfirmedEntriesAcceptanceTest {
   private static final int SHARD = LogName.of("doc").getRangeIndex(120);
+  private static final String TIMEOUT_OPTION = "--timeout=" + ClusterExtension.TIMEOUT.toSeconds();
 
   @RegisterExtension
   static final ClusterExtension CLUSTER =
@@ -43,12 +44,13 @@ final class UnconfirmedEntriesAcceptanceTest {
       throws IOException, InterruptedException {
     LocalNode survivor = salvageABackupWithoutACommit();
 
-    CommandResult read = CLUSTER.runCommand("read", "doc");
+    CommandResult read = CLUSTER.runCommand("read", "doc", TIMEOUT_OPTION);
     assertThat(read.output()).asString().isEqualTo("first\n");
     Matcher name = Pattern.compile("are in log=(\\S+)").matcher(read.error());
     assertThat(name.find()).as(read.error()).isTrue();
     String unconfirmed = name.group(1);
-    CommandResult readUnconfirmed = CLUSTER.runCommand("read", unconfirmed, "--json");
+    CommandResult readUnconfirmed =
+        CLUSTER.runCommand("read", unconfirmed, "--json", TIMEOUT_OPTION);
     assertThat(readUnconfirmed.output()).asString().contains("\"number\":2", "second");
     assertThat(readUnconfirmed.error()).contains("could not confirm");
 
@@ -70,25 +72,26 @@ final class UnconfirmedEntriesAcceptanceTest {
 
   /**
    * Returns a backup that stopped before the commit of an append. Its disk is the only one left of
-   * the servers, and the forced recovery of the controllers may have lost a failover.
+   * the servers, and neither it nor the surviving controller knows that the shard continued without
+   * it.
    */
   private static LocalNode salvageABackupWithoutACommit() throws IOException, InterruptedException {
-    CLUSTER.runCommand("append", "doc", "first").assertSuccess();
+    CLUSTER.runCommand("append", "doc", "first", TIMEOUT_OPTION).assertSuccess();
     List<LocalNode> members = CLUSTER.getMembers("doc");
     LocalNode survivor = members.get(1);
+    List<LocalNode> controllers = CLUSTER.getCluster().getNodes(NodeId.Role.CONTROLLER);
     try (GemlogClient writer = CLUSTER.createClientBuilder().build()) {
       writer.getState("doc").join();
       members.get(2).pause();
       var append = writer.append("doc", encode("second"));
       waitUntilStored(survivor, "second");
+      controllers.get(2).pause();
       survivor.kill();
       members.get(2).resume();
       assertThat(append.join().lastEntryNumber()).isEqualTo(2);
     }
-    CLUSTER.runCommand("append", "doc", "lost").assertSuccess();
+    CLUSTER.runCommand("append", "doc", "lost", TIMEOUT_OPTION).assertSuccess();
 
-    // Only the leader is certain to have stored the survivor's removal.
-    List<LocalNode> controllers = listFollowers();
     LocalNode.killAll(CLUSTER.getCluster().getNodes());
     for (LocalNode node :
         List.of(members.get(0), members.get(2), controllers.get(0), controllers.get(1))) {
@@ -98,25 +101,25 @@ final class UnconfirmedEntriesAcceptanceTest {
       CLUSTER.runCommand("cluster", "start", "--node=" + node).assertSuccess();
     }
     String lost = "--lost=" + members.get(0) + "," + members.get(2);
-    CLUSTER.runCommand("admin", "force-recovery", lost, "--yes", "--timeout=60").assertSuccess();
-    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-    while (true) {
-      CommandResult salvage =
-          CLUSTER.runCommand("admin", "salvage", String.valueOf(SHARD), "--yes");
-      if (salvage.exitStatus() == 0) {
-        return survivor;
-      }
-      assertThat(System.nanoTime() - deadlineNanos).as(salvage.error()).isNegative();
-      Thread.sleep(Duration.ofMillis(500));
-    }
+    CLUSTER.runCommand("admin", "force-recovery", lost, "--yes", TIMEOUT_OPTION).assertSuccess();
+    assertThat(waitForBlockedShard().reason()).contains("may have continued the shard");
+    CLUSTER
+        .runCommand("admin", "salvage", String.valueOf(SHARD), "--yes", TIMEOUT_OPTION)
+        .assertSuccess();
+    return survivor;
   }
 
-  private static List<LocalNode> listFollowers() throws IOException {
+  /** Returns the status of the shard once it waits for a decision rather than for a server. */
+  private static BlockedShard waitForBlockedShard() throws IOException, InterruptedException {
     try (AdminClient admin = CLUSTER.getCluster().connectAdmin(ClusterExtension.TIMEOUT)) {
-      return admin.getStatus().join().controllers().stream()
-          .filter(controller -> controller.role() != ControllerRole.LEADER)
-          .map(controller -> CLUSTER.getCluster().getNode(NodeId.ofController(controller.id())))
-          .toList();
+      while (true) {
+        for (BlockedShard blocked : admin.getStatus().join().blockedShards()) {
+          if (blocked.shard() == SHARD && !blocked.command().equals(BlockedShard.WAIT_COMMAND)) {
+            return blocked;
+          }
+        }
+        Thread.sleep(Duration.ofMillis(500));
+      }
     }
   }
 

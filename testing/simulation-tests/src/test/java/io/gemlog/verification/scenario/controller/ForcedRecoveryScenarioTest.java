@@ -204,6 +204,7 @@ final class ForcedRecoveryScenarioTest extends ShardScenario {
         .hasMessageContaining("waiting for " + primary + ",");
 
     awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    reopenAsAdvised();
     assertEveryReplicaHolds("a");
   }
 

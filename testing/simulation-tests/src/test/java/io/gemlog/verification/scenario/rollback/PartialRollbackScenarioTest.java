@@ -63,6 +63,7 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     rollBackWithoutPrimary(cluster.getNodes(), () -> powerOff(primary));
     startPrimary();
     awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    reopenAsAdvised();
     runFor(ofSeconds(10));
 
     startPrimary();
@@ -271,6 +272,7 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
     assertThat(peers).allMatch(peer -> peer.getFailure() == null);
     assertReconnectedPrimaryHalts();
     awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    reopenAsAdvised();
     runFor(ofSeconds(10));
     startPrimary();
     assertPrimaryStaysOut();

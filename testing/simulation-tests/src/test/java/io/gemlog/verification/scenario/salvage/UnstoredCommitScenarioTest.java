@@ -31,6 +31,7 @@ final class UnstoredCommitScenarioTest extends ShardScenario {
     restart(controllers);
     restart(backup1, backup2);
     awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    reopenAsAdvised();
 
     assertKeptUntilAccepted();
   }
@@ -56,6 +57,7 @@ final class UnstoredCommitScenarioTest extends ShardScenario {
     restart(controllers);
     restart(backup1, backup2);
     awaitResult(cluster.getAdmin().forceRecovery(List.of(primary.getId())));
+    reopenAsAdvised();
     runFor(ofSeconds(10));
     assertThat(getBlockedShards()).isEmpty();
 
