@@ -26,6 +26,17 @@ async function fetchPage(query: string, init?: RequestInit) {
   return (await response.json()) as ChangePage;
 }
 
+/** Joins pages until one is up to date. A poll returns its changes so far after 500 ms. */
+async function fetchAllPages(query: string): Promise<ChangePage> {
+  let page = await fetchPage(query);
+  const changes = [...page.changes];
+  while (!page.upToDate) {
+    page = await fetchPage(`${query}&cursor=${page.cursor}`);
+    changes.push(...page.changes);
+  }
+  return { ...page, changes };
+}
+
 async function* readEvents(response: Response) {
   let text = "";
   const chunks = response.body!.pipeThrough(new TextDecoderStream());
@@ -43,7 +54,7 @@ test("a poll continues from a cursor in the URL or in the body", async () => {
   const client = openClient(urls[1]);
   await client.append("poll/a", ["1", "2"]);
   await client.append("other", "1");
-  const first = await fetchPage("prefix=poll/");
+  const first = await fetchAllPages("prefix=poll/");
   expect(first).toEqual({
     changes: [
       {
@@ -100,23 +111,31 @@ test("an event stream ends, and continues from its last event id", async () => {
   const url = `${urls[0]}/v1/changes?prefix=sse/&live=sse`;
   const logs: string[] = [];
   let lastEventId = "";
-  for (const log of ["sse/a", "sse/b"]) {
+  const openStream = async () => {
     const response = await fetch(url, {
       headers: { "last-event-id": lastEventId },
     });
     expect(response.headers.get("content-type")).toBe("text/event-stream");
-    await fetch(`${urls[1]}/v1/stream/${log}`, { method: "PUT", body: "1" });
+    return response;
+  };
+  const readToEnd = async (response: Response) => {
     for await (const { page, id } of readEvents(response)) {
       logs.push(...page.changes.map((change) => change.log));
       lastEventId = id;
     }
+  };
+  for (const log of ["sse/a", "sse/b"]) {
+    const response = await openStream();
+    await fetch(`${urls[1]}/v1/stream/${log}`, { method: "PUT", body: "1" });
+    await readToEnd(response);
+    while (!logs.includes(log)) {
+      await readToEnd(await openStream());
+    }
   }
-  const rest = await fetchPage(`prefix=sse/&cursor=${lastEventId}`);
-  expect([...logs, ...rest.changes.map(({ log }) => log)]).toEqual([
-    "sse/a",
-    "sse/b",
-  ]);
-  expect(logs).toContain("sse/a");
+  expect(logs).toEqual(["sse/a", "sse/b"]);
+  expect(await fetchPage(`prefix=sse/&cursor=${lastEventId}`)).toMatchObject({
+    changes: [],
+  });
 });
 
 test("a slow follower of each partition gets every log", async () => {

@@ -152,6 +152,11 @@ test("a sealed log delivers its surviving entries, never as up to date, and refu
       60_000,
     );
   await repeatCommand("declare-lost", lost.id);
+  // Before that precondition, --all would succeed without selecting the shard.
+  const { shard } = JSON.parse(
+    await cluster.runAdminCommand([survivor], "describe", "salvaged", "--json"),
+  );
+  await repeatCommand("salvage", String(shard));
   await repeatCommand("salvage", "--all");
 
   const sealed = { name: "RejectedError", code: "sealed" };

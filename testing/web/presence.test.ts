@@ -121,6 +121,7 @@ test("readers on different servers see each other with their subjects, and nothi
   expect(
     newcomer.presence.getStates().get(ada.presence.connectionId!),
   ).toMatchObject({ subject: "ada" });
+  await pollValue(() => ada.events).toEqual(["viewer=here"]);
   ada.presence.close();
   await pollValue(() => viewer.events.at(-1)).toBe("-ada");
   expect(ada.events).toEqual(["viewer=here"]);
