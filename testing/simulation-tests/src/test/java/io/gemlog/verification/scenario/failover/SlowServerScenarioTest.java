@@ -82,7 +82,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"disk delay", "disk stall", "quota", "delay", "loss"})
+  @ValueSource(strings = {"disk delay", "disk stall", "quota", "delay", "loss", "bandwidth"})
   void slownessStopsMatteringWithinOneSecond(String fault) {
     switch (fault) {
       case "disk delay" -> faulty.getDisk().setLatency(Delay.ofMillis(80, 81));
@@ -91,19 +91,33 @@ class SlowServerScenarioTest extends TimedLoadScenario {
       case "delay" -> setExtraDelay(faulty, ofMillis(50));
       case "loss" ->
           forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, 0.15));
-      default -> network.limitBandwidth(faulty, /* bytesPerSecond= */ 40_000);
+      default -> network.limitBandwidth(faulty, /* bytesPerSecond= */ 10_000);
     }
-    assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
 
-    assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(2)));
+    assertExcludedAfterOneSecond();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 40_000})
+  void bandwidthThatBarelySufficesCostsNoCopyAndNoOtherServer(int bytesPerSecond) {
+    network.limitBandwidth(faulty, bytesPerSecond);
+
+    assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
+    Measurement later = measureAppends(ofSeconds(2));
+    assertThat(later.getMinCopyCount()).isEqualTo(3);
+    assertThat(later.getLatency(99)).isLessThan(baselineP99.multipliedBy(2));
+    assertThat(removedServerIds).containsExactly(FAULTY_ID);
+  }
+
+  /** The p99 rises by 56% to 70%, depending on the seed, against a limit of 25%. */
   @Test
   @ExpectedToFail(
       value = "the server stays a backup, and its heartbeats and probes delay its acknowledgments",
       withExceptions = AssertionError.class)
   void lowBandwidthStopsMatteringWithinOneSecond() {
-    slownessStopsMatteringWithinOneSecond("bandwidth");
+    network.limitBandwidth(faulty, /* bytesPerSecond= */ 30_000);
+
+    assertExcludedAfterOneSecond();
   }
 
   @Test
@@ -260,6 +274,11 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   private void assertExcluded() {
     assertThat(measureAppends(MAX_REMOVAL_TIME).getMinCopyCount()).isEqualTo(3);
     assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(10)));
+  }
+
+  private void assertExcludedAfterOneSecond() {
+    assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
+    assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(2)));
   }
 
   private void assertOnlyFaultyServerIsExcluded(Measurement later) {
