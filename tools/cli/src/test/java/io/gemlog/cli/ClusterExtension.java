@@ -51,12 +51,13 @@ public final class ClusterExtension
 
   /**
    * Returns options under which no stall of a busy machine removes a member, for tests that assert
-   * a copy count. A killed server is still removed at once.
+   * a copy count or select members. A killed server is still removed at once.
    */
   public static LaunchOptions createStallTolerantOptions() {
     LaunchOptions options = new LaunchOptions();
     for (String name :
         List.of(
+            "min-suspension-timeout",
             "failure-timeout",
             "sole-failure-timeout",
             "stall-timeout",

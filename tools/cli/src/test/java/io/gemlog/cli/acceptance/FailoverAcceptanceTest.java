@@ -8,7 +8,6 @@ import io.gemlog.bench.result.RunResult;
 import io.gemlog.bench.trace.EditingTrace;
 import io.gemlog.bench.trace.TraceReplay;
 import io.gemlog.cli.ClusterExtension;
-import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
@@ -68,36 +67,6 @@ final class FailoverAcceptanceTest {
   }
 
   @Test
-  void appendsContinueWithTwoOfThreeMembersKilled() throws IOException {
-    String log = "two-killed";
-    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
-      assertThat(client.append(log, encodeEntry(log, 1)).join().copyCount()).isEqualTo(3);
-
-      LocalNode.killAll(CLUSTER.getMembers(log).subList(0, 2));
-      for (long number = 2; number <= 20; number++) {
-        Acknowledgment acknowledgment = client.append(log, encodeEntry(log, number)).join();
-        assertThat(acknowledgment.lastEntryNumber()).isEqualTo(number);
-      }
-
-      assertThat(verifyEntries(client, log)).isEqualTo(20);
-    }
-  }
-
-  @Test
-  void appendsFailWithAllMembersKilledAndResumeAfterRestart() throws IOException {
-    String log = "all-killed";
-    assertThat(CLUSTER.runCommand("append", log, "saved").assertSuccess()).isEqualTo("1\n");
-
-    LocalNode.killAll(CLUSTER.getMembers(log));
-    CLUSTER.runCommand("append", log, "refused", "--timeout=3").assertFailure(1, "gemlog: ");
-    CLUSTER.runCommand("read", log, "--timeout=1").assertFailure(1, "gemlog: ");
-
-    CLUSTER.getCluster().start();
-    assertThat(CLUSTER.runCommand("append", log, "resumed").assertSuccess()).isEqualTo("2\n");
-    assertThat(CLUSTER.runCommand("read", log).assertSuccess()).isEqualTo("saved\nresumed\n");
-  }
-
-  @Test
   void acknowledgedEntriesSurviveKillOfEveryProcessUnderLoad() throws Exception {
     AtomicLongArray acknowledgedNumbers = new AtomicLongArray(LOG_COUNT);
     try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
@@ -137,12 +106,12 @@ final class FailoverAcceptanceTest {
             });
   }
 
-  private static byte[] encodeEntry(String log, long number) {
+  static byte[] encodeEntry(String log, long number) {
     return (log + "#" + number).getBytes(UTF_8);
   }
 
   /** Asserts that each entry is at its own number, and returns the number of entries. */
-  private static long verifyEntries(GemlogClient client, String log) {
+  static long verifyEntries(GemlogClient client, String log) {
     long entryCount = 0;
     for (Entry entry : client.read(log, 1, Integer.MAX_VALUE).join().entries()) {
       assertThat(entry.number()).isEqualTo(++entryCount);
