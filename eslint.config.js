@@ -2,7 +2,7 @@ import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(globalIgnores(["**/dist", "**/target"]), {
-  files: ["web-*/src/**/*.ts"],
+  files: ["client/browser/src/**/*.ts"],
   extends: [typescript.configs.recommendedTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },
 });

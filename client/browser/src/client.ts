@@ -45,7 +45,7 @@ import {
 } from "./snapshots.js";
 import { StatusTracker } from "./status-tracker.js";
 import { TenantAdmin } from "./tenants.js";
-import { addAbortListener, sleep } from "./timing.js";
+import { addAbortListener } from "./timing.js";
 import { TokenCache } from "./token-cache.js";
 import type {
   AppendData,

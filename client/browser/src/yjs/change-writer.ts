@@ -15,7 +15,7 @@ export interface StoredChange {
 
 /** Writes the additions and removals of each task in one transaction. Owned by one provider. */
 export class ChangeWriter {
-  readonly writerId = uuidv4() as string;
+  readonly writerId = uuidv4();
   private subject?: string;
   private readonly added = new Set<StoredChange>();
   private removedKeys: ChangeKey[] = [];
