@@ -40,6 +40,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <distribution.skip>false</distribution.skip>
+    <tests.jvmOptions>--enable-native-access=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</tests.jvmOptions>
+    <!-- One JVM for each eight cores, and at least one. The two slowest modules have more. -->
+    <tests.forkCount>0.125C</tests.forkCount>
     <!-- The client depends on no annotation library, byte arrays in records are never compared,
          and an event loop ignores most futures. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:AnnotateFormatMethod:OFF -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -220,9 +223,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
-          <!-- One JVM for each eight cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <argLine>${tests.jvmOptions}</argLine>
+          <forkCount>${tests.forkCount}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -14,6 +14,12 @@
   <artifactId>gemlog-verification</artifactId>
   <description>Whole-cluster simulation and its invariants.</description>
 
+  <properties>
+    <!-- A simulation has one thread, and leaves some time to its JVM's compilers. -->
+    <tests.forkCount>0.75C</tests.forkCount>
+    <simulation.skipTests>${skipTests}</simulation.skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.gemlog</groupId>
@@ -36,4 +42,16 @@
       <artifactId>gemlog-check</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>${tests.jvmOptions} -XX:+UseParallelGC</argLine>
+          <skipTests>${simulation.skipTests}</skipTests>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -14,6 +14,12 @@
   <artifactId>gemlog-cli</artifactId>
   <description>The gemlog command.</description>
 
+  <properties>
+    <!-- The clusters of one JVM keep about two cores busy. -->
+    <acceptance.forkCount>0.375C</acceptance.forkCount>
+    <tests.forkCount>${acceptance.forkCount}</tests.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.gemlog</groupId>

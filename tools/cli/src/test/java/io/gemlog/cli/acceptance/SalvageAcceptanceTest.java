@@ -20,7 +20,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class SalvageAcceptanceTest {
   private static final int SHARD = LogName.of("doc").getRangeIndex(120);
 
-  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
 
   @Test
   void losingTheOnlyCopyOfAnEntrySealsTheShardInsteadOfReusingItsNumber()

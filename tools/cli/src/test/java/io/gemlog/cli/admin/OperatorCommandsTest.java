@@ -24,7 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** The {@code cluster} and {@code admin} commands, against a real cluster. */
 @Timeout(180)
 final class OperatorCommandsTest {
-  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(4, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(4, 1, ClusterExtension.createStallTolerantOptions());
 
   @Test
   void statusFollowsKillAndRestartOfOneNode() throws IOException {

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Exports from a sealed shard, which has lost writes that the backup holds. */
 @Timeout(180)
 final class BackupAfterSalvageTest {
-  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
 
   @TempDir private Path directory;
 
