@@ -48,7 +48,7 @@ Linux closes a killed process's sockets after it has freed the address space. A 
 | Off | 8 | 225 ms | 366 ms | 137 MB |
 | On | 11 | 180 ms | 228 ms | 151 MB |
 
-The rest is code that runs for the first time. A class-loading log of one 195 ms failover showed 35 ms until the sockets closed, 35 ms to build the proposals, 45 ms in the controllers, and about 60 ms for clients and new primaries. `Survivors` lost its streams for that reason; the gain by itself was not measured.
+The rest is code that runs for the first time. A class-loading log of one 195 ms failover showed 35 ms until the sockets closed, 35 ms to build the proposals, 45 ms in the controllers, and about 60 ms for clients and new primaries. `RemovalSelector` lost its streams for that reason; the gain by itself was not measured.
 
 ## Bugs that only repeated runs showed
 
