@@ -53,6 +53,7 @@ The recorded server returns after a crash, and then survives a crash and a pause
 
 - **The gain in latency is not measured.** A comparison of four variants on a quiet machine lost 7 of 12 runs to its own timeout. Healthy servers were suspended every 6 to 11 s, probably for their collections, so the cluster did not settle. The one run with a cache had 1 to 6 traps in a survivor against 10 to 18, a crash of 231 ms and a return of 284 ms. Without it, the one crash with takeovers took 452 ms, and returns took 465, 773 and 4,256 ms, partly on a contended host.
 - Training on two cores of an overloaded machine ended with a timeout. The container image is therefore built without it.
+- **A cache from another processor crashed servers.** Trained on an Intel machine with AVX-512 and copied to AMD machines without it, as a container image would be, it ended 31 server processes of a cluster of 48 with SIGILL in an adapter, most of them after a minute. JDK 25.0.3 stores 672 adapters as machine code, and does not compare the processors. Nodes now run with `-XX:-AOTAdapterCaching`, which also makes them ignore that code in an existing cache.
 
 ## What remains
 
