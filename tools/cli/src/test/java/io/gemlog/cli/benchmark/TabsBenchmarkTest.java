@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TabsBenchmarkTest {
@@ -16,18 +17,21 @@ class TabsBenchmarkTest {
   @Test
   void tabsOpenEditAndCloseOverTls() throws IOException {
     String arguments =
-        "bench tabs --secure --duration 6 --set tabs.meanSeconds=5 --set appends.largeShare=0.1"
+        "bench tabs --secure --set tabs.meanSeconds=5 --set appends.largeShare=0.1"
             + " --set tabs.largeRoom.count=5 --set tabs.largeRoom.editors=3"
             + SMALL_WORKLOAD;
 
-    JsonNode result = runCommand(arguments.split(" ")).parseJson();
+    JsonNode result =
+        SampledBenchmark.runUntilSampled(
+            arguments,
+            /* durationSeconds= */ 6,
+            List.of("append", "delivery", "open", "presence", "editDelivery"),
+            each -> {
+              assertThat(each.required("violations")).isEmpty();
+              assertThat(each.required("errors")).isEmpty();
+            });
 
-    assertThat(result.required("violations")).isEmpty();
-    assertThat(result.required("errors")).isEmpty();
     assertThat(result.required("readBackLogCount").asLong()).isPositive();
-    for (String latency : new String[] {"append", "delivery", "open", "presence", "editDelivery"}) {
-      assertThat(result.required(latency + "MaxMillis").asDouble()).as(latency).isPositive();
-    }
   }
 
   @Test
