@@ -236,3 +236,48 @@ test("a document without gc gets deleted content from the log", async () => {
     "deleted",
   );
 });
+
+test("a binary value from a snapshot has a buffer of its own", async () => {
+  const { doc, provider } = await saveTexts("binary", "text");
+  doc.getMap("files").set("a", new Uint8Array(Float32Array.of(1, 2).buffer));
+  await provider.flush();
+  await provider.compact();
+
+  const viewer = await loadViewer("binary");
+
+  const { buffer } = viewer.doc.getMap<Uint8Array>("files").get("a")!;
+  expect(viewer.entryNumbers).toEqual([]);
+  expect(buffer.byteLength).toBe(8);
+  expect([...new Float32Array(buffer)]).toEqual([1, 2]);
+});
+
+test.each([
+  { source: "snapshot", nested: false },
+  { source: "snapshot", nested: true },
+  { source: "entry", nested: true },
+])(
+  "a write into a binary value reaches no snapshot: source=$source nested=$nested",
+  async ({ source, nested }) => {
+    const log = `overwritten/${source}/${nested}`;
+    const getBytes = (doc: Y.Doc) => {
+      const value = doc.getMap("files").get("a");
+      return (nested ? (value as unknown[])[0] : value) as Uint8Array;
+    };
+    const { doc, provider } = await saveTexts(log);
+    const bytes = Uint8Array.of(1, 2, 3);
+    doc.getMap("files").set("a", nested ? [bytes] : bytes);
+    await provider.flush();
+    if (source === "snapshot") {
+      await provider.compact();
+    }
+    const editor = await loadEditor(openOwner(), log);
+
+    getBytes(editor.doc).fill(9);
+    await editor.saveText(LONG_TEXT);
+
+    await pollValue(() => listEntryNumbers(log)).toContain(2);
+    const viewer = await loadViewer(log);
+    expect(viewer.entryNumbers).toEqual([]);
+    expect([...getBytes(viewer.doc)]).toEqual([1, 2, 3]);
+  },
+);

@@ -37,7 +37,7 @@ export class StoredDocument {
     { entryNumber }: SnapshotInfo,
   ): void {
     this.hasDeletedContent = hasDeletedContent;
-    this.runTransaction(() => Y.applyUpdateV2(this.doc, update));
+    this.runTransaction(() => Y.applyUpdateV2(this.doc, copyUpdate(update)));
     this.nextEntryNumber =
       this.firstEntryNumber =
       this.baseEntryNumber =
@@ -89,7 +89,13 @@ export class StoredDocument {
           decodeEntry(entry.data).map((update) => ({ entry, update })),
         ) ?? [],
     );
-    this.applyInGroups(updates, ({ entry }, step) => runIfValid(entry, step));
+    this.applyInGroups(
+      updates.map(({ entry, update }) => ({
+        entry,
+        update: copyUpdate(update),
+      })),
+      ({ entry }, step) => runIfValid(entry, step),
+    );
     for (const entry of entries.filter(({ data }) => isSnapshotEntry(data))) {
       runIfValid(entry, () => {
         this.baseEntryNumber &&= advanceBase(this.baseEntryNumber, entry.data);
@@ -167,6 +173,14 @@ export class StoredDocument {
   private hasClock(client: number, clock: number): boolean {
     return clock <= this.getClock(client);
   }
+}
+
+/**
+ * Yjs keeps some binary values as views of their update. The application's document applies the same
+ * update, so a write into such a value would otherwise reach the next snapshot.
+ */
+function copyUpdate(update: Uint8Array): Uint8Array {
+  return new Uint8Array(update); // The `slice` of a Node.js `Buffer` is a view.
 }
 
 /** A snapshot does not replace entries that were deleted before its author read the log. */

@@ -70,6 +70,13 @@ function mergePairwise(updates: Uint8Array[]): Uint8Array {
   );
 }
 
+/** Gives each binary value a buffer of its own, as the decoder of version 1 does. */
+class CopyingDecoder extends Y.UpdateDecoderV2 {
+  override readBuf(): Uint8Array {
+    return new Uint8Array(super.readBuf());
+  }
+}
+
 /** Like {@link applyUpdate}, for an update of version 2. */
 export function applyState(doc: Y.Doc, update: Uint8Array): void {
   Y.applyUpdateV2(
@@ -77,6 +84,8 @@ export function applyState(doc: Y.Doc, update: Uint8Array): void {
     doc.store.clients.size === 0
       ? update
       : Y.diffUpdateV2(update, Y.encodeStateVector(doc)),
+    /* transactionOrigin= */ undefined,
+    CopyingDecoder,
   );
 }
 
