@@ -403,7 +403,7 @@ paths:
         schema: { type: string, enum: [sse] }
       - name: Last-Event-ID
         in: header
-        description: With live=sse, it replaces the cursor.
+        description: With live=sse, it replaces the cursor. The id "cursor-too-long" gets 400.
         schema: { type: string }
     get:
       operationId: readChanges

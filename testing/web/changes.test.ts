@@ -107,6 +107,14 @@ test("a bad request is refused with its cause", async () => {
   }
 });
 
+test("an event stream does not restart from its URL after a cursor that was too long for an id", async () => {
+  const response = await fetch(`${urls[0]}/v1/changes?cursor=now&live=sse`, {
+    headers: { "last-event-id": "cursor-too-long" },
+  });
+  expect(response.status).toBe(400);
+  expect(await response.text()).toContain("as the body of a POST");
+});
+
 test("an event stream ends, and continues from its last event id", async () => {
   const url = `${urls[0]}/v1/changes?prefix=sse/&live=sse`;
   const logs: string[] = [];

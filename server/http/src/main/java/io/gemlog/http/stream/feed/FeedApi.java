@@ -113,7 +113,7 @@ public final class FeedApi {
       throw HttpError.ofInvalid("a body is the cursor of a POST without the parameter cursor");
     }
     if (lastEventId != null && !lastEventId.isEmpty()) {
-      return lastEventId;
+      return FeedEventStream.parseEventId(lastEventId);
     }
     return parameter == null ? new String(body, UTF_8).strip() : parameter;
   }

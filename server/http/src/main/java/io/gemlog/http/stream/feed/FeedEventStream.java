@@ -28,6 +28,12 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   /** A longer Last-Event-ID might exceed the limit of the request's headers. */
   private static final int MAX_ID_CHARACTERS = 6000;
 
+  /**
+   * The id of an event with a longer cursor. Without an id, an EventSource would reconnect at the
+   * cursor of its URL, and skip changes if that is {@code now}.
+   */
+  private static final String LONG_CURSOR_ID = "cursor-too-long";
+
   private static final byte[] DATA_FIELD = "data:".getBytes(US_ASCII);
 
   private final GemlogClient client;
@@ -104,7 +110,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   /** An exception ends the subscription through {@link #onError}. */
   @Override
   public void onNext(FeedPage page) {
-    Content event = encodeEvent(page);
+    Content event = Content.ofBytes(encodeEvent(page));
     exchange.checkCapacity(event); // A refusal of the first page still has a status.
     if (!started) {
       started = true;
@@ -115,16 +121,25 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
     exchange.sendChunk(event, () -> continueAfterPage(backlogCursor));
   }
 
-  private static Content encodeEvent(FeedPage page) {
-    String id = page.cursor().length() <= MAX_ID_CHARACTERS ? "\nid:" + page.cursor() : "";
-    byte[] suffix = (id + "\n\n").getBytes(US_ASCII);
+  static byte[] encodeEvent(FeedPage page) {
+    String id = page.cursor().length() <= MAX_ID_CHARACTERS ? page.cursor() : LONG_CURSOR_ID;
+    byte[] suffix = ("\nid:" + id + "\n\n").getBytes(US_ASCII);
     byte[] json = FeedApi.encodePage(page);
-    return Content.ofBytes(
-        ByteBuffer.allocate(DATA_FIELD.length + json.length + suffix.length)
-            .put(DATA_FIELD)
-            .put(json)
-            .put(suffix)
-            .array());
+    return ByteBuffer.allocate(DATA_FIELD.length + json.length + suffix.length)
+        .put(DATA_FIELD)
+        .put(json)
+        .put(suffix)
+        .array();
+  }
+
+  /** Returns the cursor of the event with {@code id}, or throws {@link HttpError}. */
+  static String parseEventId(String id) {
+    if (id.equals(LONG_CURSOR_ID)) {
+      throw HttpError.ofInvalid(
+          "Last-Event-ID=%s stands for a cursor of more than %d characters: omit the header, and send the cursor of the last page as the body of a POST"
+              .formatted(id, MAX_ID_CHARACTERS));
+    }
+    return id;
   }
 
   private void continueAfterPage(@Nullable String backlogCursor) {
