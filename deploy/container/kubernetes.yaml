@@ -42,7 +42,8 @@ spec:
   replicas: 3
   # After an outage, no node becomes ready without the others.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # Longer than the 30 s for which CoreDNS may still return a pod's previous address.
+  minReadySeconds: 45
   selector:
     matchLabels: { app: gemlog-controller }
   template:
@@ -73,7 +74,8 @@ spec:
           ports:
             - { name: native, containerPort: 7500 }
           readinessProbe:
-            httpGet: { path: /health, port: native, scheme: HTTPS }
+            httpGet: { path: /ready, port: native, scheme: HTTPS }
+            periodSeconds: 1
           # A CPU limit would pause the node, and its peers would replace it.
           resources:
             requests: { cpu: "1", memory: 2Gi }
@@ -123,7 +125,8 @@ spec:
   replicas: 4
   # After an outage, no node becomes ready without the others.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # Longer than the 30 s for which CoreDNS may still return a pod's previous address.
+  minReadySeconds: 45
   selector:
     matchLabels: { app: gemlog-server }
   template:

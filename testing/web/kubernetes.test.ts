@@ -32,6 +32,16 @@ test("every resource matches its schema", () => {
   }
 });
 
+test("pods start and resolve each other before any is ready", () => {
+  const services = selectResources<Service>("Service");
+  for (const { spec } of selectResources<StatefulSet>("StatefulSet")) {
+    expect(spec!.podManagementPolicy).toBe("Parallel");
+    expect(
+      services.find(({ metadata }) => metadata!.name === spec!.serviceName),
+    ).toMatchObject({ spec: { publishNotReadyAddresses: true } });
+  }
+});
+
 test("the pods' commands and variables form a ready cluster", async () => {
   const directory = await mkdtemp(join(tmpdir(), "gemlog-kubernetes-"));
   const nodes: ChildProcess[] = [];
@@ -102,23 +112,27 @@ test("the pods' commands and variables form a ready cluster", async () => {
       ),
     );
   }
+  const probeUrls = pods.map(({ ipAddress, container }) => {
+    const { path, port } = container.readinessProbe!.httpGet!;
+    const { containerPort } = container.ports!.find(
+      ({ name }) => name === port,
+    )!;
+    return `https://${ipAddress}:${containerPort}${path}`;
+  });
+  const waitForProbes = async (status: number) => {
+    for (const url of probeUrls) {
+      await expect.poll(() => probeUrl(url), { timeout: 60_000 }).toBe(status);
+    }
+  };
+  expect(probeUrls).toHaveLength(7);
+  await waitForProbes(503);
+
   // As in a pod, the command's standard input is a pipe.
   await runScript(
     `cat admin.token | ${/sh -c '.*'/s.exec(clusterScript)![0].replace(/'$/, " --timeout 120'")}`,
   );
 
-  const probedPods = pods.filter(
-    (pod) => pod.container.readinessProbe?.httpGet,
-  );
-  expect(probedPods).toHaveLength(7);
-  for (const { ipAddress, container } of probedPods) {
-    const { path, port } = container.readinessProbe!.httpGet!;
-    const { containerPort } = container.ports!.find(
-      ({ name }) => name === port,
-    )!;
-    const url = `https://${ipAddress}:${containerPort}${path}`;
-    await expect.poll(() => probeUrl(url), { timeout: 60_000 }).toBe(200);
-  }
+  await waitForProbes(200);
 }, 240_000);
 
 /** Like the kubelet, it addresses the pod's IP address, and verifies no certificate. */

@@ -150,6 +150,14 @@ public final class Controller implements Node {
     return tenantRules;
   }
 
+  /**
+   * Returns whether this controller is a voter with the leader's log, so that another may stop.
+   * Only the event loop may call this.
+   */
+  public boolean isReady() {
+    return leader != null || group.isCurrentFollower();
+  }
+
   /** Only the event loop may call this. */
   public ControllerMeasurements getMeasurements() {
     return new ControllerMeasurements(

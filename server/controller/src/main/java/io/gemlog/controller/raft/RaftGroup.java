@@ -110,6 +110,19 @@ public final class RaftGroup {
     return findLeader() != null;
   }
 
+  /**
+   * Returns whether the leader's latest probe result has this voter, and no entry that it lacks.
+   */
+  public boolean isCurrentFollower() {
+    ControllerId leader = findLeader();
+    ProbeResult result =
+        leader == null || leader.equals(store.getSelf()) ? null : peers.findResult(leader);
+    return result != null
+        && result.sender().equals(result.leader())
+        && result.voters().contains(store.getSelf())
+        && getLogEnd().compareTo(result.logEnd()) >= 0;
+  }
+
   /** Passes the entry's result to {@code callback}, or nothing if its outcome is unknown. */
   public void replicateEntry(byte[] entry, Consumer<Boolean> callback) {
     requireNonNull(replica).replicateEntry(entry, callback);

@@ -24,14 +24,15 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@code /health} and {@code /metrics} on a controller's only port, once for each
- * connection. Such a connection never sends a {@code Hello}, so the limits on the number and the
- * age of those apply to it. Owned by the controller's loop.
+ * Answers {@code /health}, {@code /ready} and {@code /metrics} on a controller's only port, once
+ * for each connection. Such a connection never sends a {@code Hello}, so the limits on the number
+ * and the age of those apply to it. Owned by the controller's loop.
  */
 public final class ControllerEndpoint {
   /** As the start of a frame, it would be a length far above the limit. */
@@ -40,35 +41,25 @@ public final class ControllerEndpoint {
   private static final String TEXT = "text/plain; charset=utf-8";
 
   private final @Nullable NodeCredentials credentials;
+  private final BooleanSupplier readiness;
   private final Supplier<Consumer<MetricsPage>> measurement;
 
   /** Concurrent scrapes share one. */
   private @Nullable CompletableFuture<FullHttpResponse> scrape;
 
-  /** {@code measurement} runs on the loop, and its result on another thread. */
+  /** Both suppliers run on the loop, and the result of {@code measurement} on another thread. */
   public ControllerEndpoint(
-      @Nullable NodeCredentials credentials, Supplier<Consumer<MetricsPage>> measurement) {
+      @Nullable NodeCredentials credentials,
+      BooleanSupplier readiness,
+      Supplier<Consumer<MetricsPage>> measurement) {
+    this.readiness = readiness;
     this.credentials = credentials;
     this.measurement = measurement;
   }
 
   /** Returns the handler for the first plaintext of a connection. */
   public ChannelHandler createDetector() {
-    return new ByteToMessageDecoder() {
-      @Override
-      protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-        if (input.readableBytes() < REQUEST_START.length()) {
-          return;
-        }
-        if (input
-            .toString(input.readerIndex(), REQUEST_START.length(), US_ASCII)
-            .equals(REQUEST_START)) {
-          context.pipeline().addAfter(context.name(), null, new Responder());
-          context.pipeline().addAfter(context.name(), null, new HttpServerCodec());
-        }
-        context.pipeline().remove(this);
-      }
-    };
+    return new Detector();
   }
 
   private CompletableFuture<FullHttpResponse> handleRequest(HttpRequest request) {
@@ -77,10 +68,17 @@ public final class ControllerEndpoint {
     }
     return switch (new QueryStringDecoder(request.uri()).rawPath()) {
       case "/health" -> completeWithText(HttpResponseStatus.OK, "ok");
+      case "/ready" ->
+          readiness.getAsBoolean()
+              ? completeWithText(HttpResponseStatus.OK, "ok")
+              : completeWithText(
+                  HttpResponseStatus.SERVICE_UNAVAILABLE,
+                  "the controller is not a voter with the log of a leader");
       case "/metrics" -> serveMetrics(request.headers().get(HttpHeaderNames.AUTHORIZATION));
       default ->
           completeWithText(
-              HttpResponseStatus.NOT_FOUND, "a controller serves only /health and /metrics");
+              HttpResponseStatus.NOT_FOUND,
+              "a controller serves only /health, /ready and /metrics");
     };
   }
 
@@ -120,6 +118,41 @@ public final class ControllerEndpoint {
         .set(HttpHeaderNames.CONTENT_LENGTH, content.length)
         .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     return response;
+  }
+
+  /**
+   * Leaves the pipeline unless the input is HTTP. It copies the input, since a decoder keeps an
+   * incomplete message in the buffer that it was given, which the loop's next read overwrites.
+   */
+  private final class Detector extends ByteToMessageDecoder {
+    private boolean isHttp;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      ByteBuf input = (ByteBuf) message;
+      ByteBuf copy = context.alloc().buffer(input.readableBytes()).writeBytes(input);
+      input.release();
+      super.channelRead(context, copy);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (!isHttp) {
+        if (input.readableBytes() < REQUEST_START.length()) {
+          return;
+        }
+        if (!input
+            .toString(input.readerIndex(), REQUEST_START.length(), US_ASCII)
+            .equals(REQUEST_START)) {
+          context.pipeline().remove(this);
+          return;
+        }
+        isHttp = true;
+        context.pipeline().addAfter(context.name(), null, new Responder());
+        context.pipeline().addAfter(context.name(), null, new HttpServerCodec());
+      }
+      output.add(input.readBytes(input.readableBytes()));
+    }
   }
 
   /** Consumes all input, so that none reaches the handler of frames. */

@@ -165,6 +165,7 @@ final class NodeProcess {
     ControllerEndpoint endpoint =
         new ControllerEndpoint(
             credentials,
+            controller::isReady,
             () -> {
               ControllerMeasurements measurements = controller.getMeasurements();
               return page -> ControllerMetrics.addMetrics(measurements, page);
