@@ -22,7 +22,7 @@ The survivors are in the same state whether or not the later configuration exist
 
 The mark is set for each shard with a holder or target that the command declares lost, and lasts until the shard reopens, also through another forced recovery. A disk that returns before the operator decides supplies its entries, but does not remove the mark: its view was not adopted, and the shard may have moved.
 
-**Cost.** After `force-recovery --lost`, the shards of those servers wait for `admin reopen --all` or a salvage. Seven scenario cases gained that command.
+**Cost.** After `force-recovery --lost`, the shards of those servers wait for `admin reopen --all` or a salvage. Six scenario cases gained that command.
 
 ## The second cause
 
